@@ -1,0 +1,60 @@
+// Package node is one running node: it opens the data directory, finds or forms
+// a cluster, and wires the store to its peers, clients and operators.
+//
+// A node answers gRPC and HTTP from its first moment, and never waits on its
+// disk to do so. Faults enter only through Config.FS, Config.Clock and
+// Config.WrapLink.
+package node
+
+import (
+	"io"
+	"log/slog"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/transport"
+)
+
+// Config is all that a node is told. Dir, Addr and Region are required.
+type Config struct {
+	// Dir is the data directory. It is created if it is missing.
+	Dir string
+	// Addr is where gRPC listens, for clients and for other nodes.
+	Addr string
+	// Advertise is where others reach Addr. The default is Addr.
+	Advertise string
+	// HTTP is where leases, metrics and probes are served. Empty means nowhere.
+	HTTP string
+	// Region is fixed by the directory's first start.
+	Region string
+	// Join lists other nodes' addresses. It may include this node's own.
+	Join []string
+	// Insecure allows addresses other than loopback without certificates.
+	Insecure bool
+	// Moved is the operator's word that Dir was moved here from a stopped node
+	// that has not run since, and so is not an old copy.
+	Moved bool
+
+	// CacheBytes and MemTableBytes size the state engine. Zero is its default.
+	CacheBytes, MemTableBytes int64
+	// SnapshotBytesPerSecond limits all the snapshots that the node sends. Zero
+	// is 64 MB/s.
+	SnapshotBytesPerSecond int
+
+	// Log receives the node's log as text, from a goroutine of its own, so it may
+	// block. The default is standard error.
+	Log io.Writer
+	// LogLevel is the least severe level that is logged.
+	LogLevel slog.Level
+
+	// FS carries every access to Dir. The default is the machine's.
+	FS vfs.FS
+	// Clock defaults to the machine's.
+	Clock clock.Clock
+	// WrapLink, if set, sees every byte that this node sends to another node.
+	WrapLink transport.WrapLink
+	// Handlers are served on HTTP beside the node's own, by ServeMux pattern.
+	Handlers map[string]http.Handler
+}
