@@ -1,0 +1,184 @@
+package client
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// Batch runs atomically: Then if every condition of If holds, and Else if not.
+// Each operation sees the writes of those before it.
+//
+// All its keys must share one key group: the prefix through the first '}', or
+// the whole key if it has none.
+type Batch struct {
+	If         []Condition
+	Then, Else []Op
+}
+
+func (b Batch) proto() *api.Batch {
+	p := &api.Batch{Conditions: make([]*api.Condition, len(b.If)), ThenOps: opProtos(b.Then), ElseOps: opProtos(b.Else)}
+	for i, c := range b.If {
+		p.Conditions[i] = c.p
+	}
+	return p
+}
+
+func opProtos(ops []Op) []*api.Op {
+	protos := make([]*api.Op, len(ops))
+	for i, op := range ops {
+		protos[i] = op.p
+	}
+	return protos
+}
+
+// Condition tests a key as it was before the batch.
+type Condition struct{ p *api.Condition }
+
+// Comparison relates what is stored to a constant.
+type Comparison = api.Comparison
+
+// The comparisons. Values compare as bytes.
+const (
+	Equal    = api.Comparison_COMPARISON_EQUAL
+	NotEqual = api.Comparison_COMPARISON_NOT_EQUAL
+	Less     = api.Comparison_COMPARISON_LESS
+	Greater  = api.Comparison_COMPARISON_GREATER
+)
+
+// Exists holds if key has a value.
+func Exists(key string) Condition { return Version(key, Greater, 0) }
+
+// Missing holds if key has no value.
+func Missing(key string) Condition { return Version(key, Equal, 0) }
+
+// Value compares key's value. It never holds for a missing key.
+func Value(key string, is Comparison, value []byte) Condition {
+	return Condition{&api.Condition{Key: []byte(key), Target: api.Target_TARGET_VALUE, Comparison: is, Value: value}}
+}
+
+// Version compares how often key has been written, which is 0 if it is missing.
+func Version(key string, is Comparison, version int64) Condition {
+	return compareNumber(key, api.Target_TARGET_VERSION, is, version)
+}
+
+// CreateRevision compares the revision that created key, or 0 if it is missing.
+func CreateRevision(key string, is Comparison, revision int64) Condition {
+	return compareNumber(key, api.Target_TARGET_CREATE_REVISION, is, revision)
+}
+
+// ModRevision compares the revision that last wrote key, or 0 if it is missing.
+func ModRevision(key string, is Comparison, revision int64) Condition {
+	return compareNumber(key, api.Target_TARGET_MOD_REVISION, is, revision)
+}
+
+func compareNumber(key string, target api.Target, is Comparison, number int64) Condition {
+	return Condition{&api.Condition{Key: []byte(key), Target: target, Comparison: is, Number: number}}
+}
+
+// Op is one step of a batch.
+type Op struct{ p *api.Op }
+
+// Get reads key. Its result has one key in Kvs, or none. It takes splices made
+// by InKey.
+func Get(key string, splices ...Splice) Op {
+	return Op{&api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte(key), KeySplices: keySplices(splices)}}}}
+}
+
+// Put writes key.
+func Put(key string, value []byte, splices ...Splice) Op {
+	put := &api.Put{Key: []byte(key), Value: value}
+	for _, s := range splices {
+		if s.inValue {
+			put.ValueSplices = append(put.ValueSplices, s.p)
+		} else {
+			put.KeySplices = append(put.KeySplices, s.p)
+		}
+	}
+	return Op{&api.Op{Op: &api.Op_Put{Put: put}}}
+}
+
+// Delete removes key. Its result's Number is 1 if the key existed.
+func Delete(key string) Op {
+	return Op{&api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(key)}}}}
+}
+
+// DeleteRange removes the keys of span. Its result's Number counts them.
+func DeleteRange(span Span) Op {
+	return Op{&api.Op{Op: &api.Op_DeleteRange{DeleteRange: &api.DeleteRange{Start: []byte(span.Start), End: []byte(span.End)}}}}
+}
+
+// Scan reads the keys of span into its result's Kvs. If a limit stops it, the
+// result's Resume is the start of the rest, or in reverse its end.
+func Scan(span Span, opts ScanOptions) Op {
+	return Op{&api.Op{Op: &api.Op_Scan{Scan: &api.Scan{
+		Start: []byte(span.Start), End: []byte(span.End), Reverse: opts.Reverse,
+		MaxKeys: clamp(opts.MaxKeys), MaxBytes: clamp(opts.MaxBytes), KeysOnly: opts.KeysOnly,
+	}}}}
+}
+
+// Add adds delta to the decimal integer at key, which is 0 if missing. Its
+// result's Number is the sum. A sum outside the bounds undoes the whole batch
+// with ErrOutOfBounds.
+func Add(key string, delta int64, bounds ...Bound) Op {
+	add := &api.Add{Key: []byte(key), Delta: delta}
+	for _, b := range bounds {
+		if b.upper {
+			add.Max = &b.limit
+		} else {
+			add.Min = &b.limit
+		}
+	}
+	return Op{&api.Op{Op: &api.Op_Add{Add: add}}}
+}
+
+// Nested runs b as one step. Its conditions see the data as it was before the
+// outermost batch, and its result is in Batch.
+func Nested(b Batch) Op { return Op{&api.Op{Op: &api.Op_Batch{Batch: b.proto()}}} }
+
+// Bound limits the sum of an Add.
+type Bound struct {
+	limit int64
+	upper bool
+}
+
+// AtLeast is an inclusive floor.
+func AtLeast(floor int64) Bound { return Bound{limit: floor} }
+
+// AtMost is an inclusive ceiling.
+func AtMost(ceiling int64) Bound { return Bound{limit: ceiling, upper: true} }
+
+// Splice inserts the sum of an earlier Add into a key or value, in decimal.
+// List a key's or a value's splices in order of offset.
+type Splice struct {
+	p       *api.Splice
+	inValue bool
+}
+
+// InKey inserts the sum of the Add at position op of the same branch into the
+// key at offset, which must be past the key group. It is padded with zeros to
+// width digits, so that keys sort by number.
+func InKey(op, offset, width int) Splice {
+	return Splice{p: &api.Splice{Op: clamp(op), Offset: clamp(offset), Width: clamp(width)}}
+}
+
+// InValue is InKey for a Put's value.
+func InValue(op, offset, width int) Splice {
+	return Splice{p: InKey(op, offset, width).p, inValue: true}
+}
+
+func keySplices(splices []Splice) []*api.Splice {
+	protos := slices.Grow([]*api.Splice(nil), len(splices))
+	for _, s := range splices {
+		if s.inValue {
+			panic("client: a Get has no value for InValue to splice into")
+		}
+		protos = append(protos, s.p)
+	}
+	return protos
+}
+
+// clamp keeps a number that does not fit from wrapping round to one that does.
+// A negative one becomes the largest, which as a position is refused and as a
+// limit is none.
+func clamp(n int) uint32 { return uint32(min(uint64(n), 1<<32-1)) }

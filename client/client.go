@@ -1,0 +1,160 @@
+// Package client reads and writes a leasekeeper cluster.
+//
+// A Client sends each request straight to the node that holds its range's
+// lease, and retries through failures and lease moves until the context ends.
+// Every read reflects all writes acknowledged before it began, and a write
+// applies once however often the client sends it. A write that fails had no
+// effect, unless its error matches ErrOutcomeUnknown.
+//
+// Share one Client among goroutines, so that their requests travel together.
+// Do not change a value after passing it to a write: after an error it may
+// still be on its way out.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/rpc"
+
+	"google.golang.org/grpc"
+)
+
+// Options configures Dial. The zero value suits a cluster on loopback.
+type Options struct {
+	// TLS secures every connection. Nil means plain text.
+	TLS *tls.Config
+	// Region is where this program runs. When a holder fails, replicas there
+	// are asked first. It defaults to the holder's own region.
+	Region string
+	// Timeout bounds each request whose context has no deadline. It defaults
+	// to 15 s.
+	Timeout time.Duration
+	// DialOptions are added to those of every connection.
+	DialOptions []grpc.DialOption
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	conns  *rpc.Pool
+	router *router.Router
+}
+
+// KeyValue is a stored key with its Value, Version, CreateRevision and
+// ModRevision. Revisions are comparable only within a key group.
+type KeyValue = api.KeyValue
+
+// OpResult is what one Op returned.
+type OpResult = api.OpResult
+
+// Result is what a Batch returned.
+type Result struct {
+	// Succeeded reports whether Then ran. If not, FailedCondition is the
+	// position of the first condition that failed.
+	Succeeded       bool
+	FailedCondition int
+	// Ops has one result for each operation of the branch that ran.
+	Ops []*OpResult
+	// Revision is the key group's, after a batch that writes.
+	Revision int64
+	// Who answered, for which range, and under which lease.
+	Node          uint32
+	Range         uint64
+	LeaseSequence uint64
+}
+
+// Dial connects to the cluster through any of addrs, each a host and port, and
+// learns the other nodes from there. It fails if none of them answers.
+func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
+	if len(addrs) == 0 {
+		return nil, errors.New("no address to dial: give at least one HOST:PORT")
+	}
+	for _, addr := range addrs {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return nil, fmt.Errorf("want HOST:PORT: %w", err)
+		}
+	}
+	c := &Client{conns: rpc.NewPool(opts.TLS, opts.DialOptions...)}
+	c.router = router.New(router.Config{Open: c.open, Region: opts.Region, Timeout: opts.Timeout})
+	return c, nil
+}
+
+func (c *Client) open(ctx context.Context, node ranges.NodeID, addr string) (router.Stream, error) {
+	if addr == "" {
+		return nil, fmt.Errorf("the address of node %d is not known yet", node)
+	}
+	conn, err := c.conns.Conn(addr)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewKVClient(conn).Stream(ctx)
+}
+
+// Close fails the requests in flight with ErrClosed, and closes every connection.
+func (c *Client) Close() error {
+	c.router.Close()
+	return c.conns.Close()
+}
+
+// Do runs b atomically. A condition that fails is not an error: see
+// Result.Succeeded.
+func (c *Client) Do(ctx context.Context, b Batch) (Result, error) {
+	return newResult(c.router.Do(ctx, &api.Request{Batch: b.proto()}))
+}
+
+// Start is Do without a goroutine to wait for it. done is called once, perhaps
+// before Start returns. It must not block, since other answers wait behind it.
+func (c *Client) Start(ctx context.Context, b Batch, done func(Result, error)) {
+	c.router.Start(ctx, &api.Request{Batch: b.proto()}, func(resp *api.Response, err error) {
+		done(newResult(resp, err))
+	})
+}
+
+func newResult(resp *api.Response, err error) (Result, error) {
+	if err != nil {
+		return Result{}, publicError(err)
+	}
+	return Result{
+		Succeeded: resp.Result.GetSucceeded(), FailedCondition: int(resp.Result.GetFailedCondition()), Ops: resp.Result.GetResults(),
+		Revision: resp.Revision, Node: resp.NodeId, Range: resp.RangeId, LeaseSequence: resp.LeaseSequence,
+	}, nil
+}
+
+func (c *Client) one(ctx context.Context, op Op) (*OpResult, error) {
+	result, err := c.Do(ctx, Batch{Then: []Op{op}})
+	if err != nil {
+		return nil, err
+	}
+	return result.Ops[0], nil
+}
+
+// Get reads key. It returns ErrNotFound if there is none.
+func (c *Client) Get(ctx context.Context, key string) (*KeyValue, error) {
+	result, err := c.one(ctx, Get(key))
+	if err != nil {
+		return nil, err
+	}
+	if len(result.Kvs) == 0 {
+		return nil, ErrNotFound
+	}
+	return result.Kvs[0], nil
+}
+
+// Put writes key.
+func (c *Client) Put(ctx context.Context, key string, value []byte) error {
+	_, err := c.one(ctx, Put(key, value))
+	return err
+}
+
+// Delete removes key, and reports whether it existed.
+func (c *Client) Delete(ctx context.Context, key string) (existed bool, err error) {
+	result, err := c.one(ctx, Delete(key))
+	return result.GetNumber() > 0, err
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+
+	"tallybrook.example/leasekeeper/internal/keys"
+)
+
+// Span is the keys from Start up to, and not including, End. An empty End means
+// that there is no upper bound, so the zero Span is every key.
+type Span struct{ Start, End string }
+
+// Prefix returns the span of the keys that start with prefix.
+func Prefix(prefix string) Span {
+	return Span{Start: prefix, End: string(keys.Prefix([]byte(prefix)).End)}
+}
+
+// rest returns what is left of s after an operation stopped at resume.
+func (s Span) rest(resume []byte, reverse bool) *Span {
+	switch {
+	case len(resume) == 0:
+		return nil
+	case reverse:
+		return &Span{Start: s.Start, End: string(resume)}
+	}
+	return &Span{Start: string(resume), End: s.End}
+}
+
+// ScanOptions orders and limits a scan.
+type ScanOptions struct {
+	// Reverse starts with the last key.
+	Reverse bool
+	// MaxKeys is the most keys to return. Zero is no limit.
+	MaxKeys int
+	// MaxBytes stops the scan once its keys and values add up to this much.
+	MaxBytes int
+	// KeysOnly leaves out the values.
+	KeysOnly bool
+}
+
+// pageBytes is Client.Scan's MaxBytes when the caller sets none.
+const pageBytes = 4 << 20
+
+// Page is the result of Client.Scan.
+type Page struct {
+	KeyValues []*KeyValue
+	// Rest is the span to scan for the next page, or nil after the last.
+	Rest *Span
+}
+
+// Scan reads span until it ends or a limit is reached. MaxBytes defaults to
+// 4 MiB. A scan across ranges reads each at its own instant.
+func (c *Client) Scan(ctx context.Context, span Span, opts ScanOptions) (Page, error) {
+	if opts.MaxBytes <= 0 {
+		opts.MaxBytes = pageBytes
+	}
+	page := Page{Rest: &span}
+	for page.Rest != nil {
+		part, err := c.scanOnce(ctx, *page.Rest, opts)
+		if err != nil {
+			return Page{}, err
+		}
+		page = Page{KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest}
+		if opts.spend(part.KeyValues) {
+			break
+		}
+	}
+	return page, nil
+}
+
+// All yields the keys of span up to the limits, if any, fetching them as it
+// goes. It stops after yielding an error.
+func (c *Client) All(ctx context.Context, span Span, opts ScanOptions) iter.Seq2[*KeyValue, error] {
+	return func(yield func(*KeyValue, error) bool) {
+		left := opts
+		for rest := &span; rest != nil; {
+			part, err := c.scanOnce(ctx, *rest, left)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			spent := left.spend(part.KeyValues)
+			for _, kv := range part.KeyValues {
+				if !yield(kv, nil) {
+					return
+				}
+			}
+			if spent {
+				return
+			}
+			rest = part.Rest
+		}
+	}
+}
+
+// scanOnce reads no further than the end of one range.
+func (c *Client) scanOnce(ctx context.Context, span Span, opts ScanOptions) (Page, error) {
+	result, err := c.one(ctx, Scan(span, opts))
+	return Page{KeyValues: result.GetKvs(), Rest: span.rest(result.GetResume(), opts.Reverse)}, err
+}
+
+// spend takes kvs off the limits that are set, and reports whether one has run out.
+func (o *ScanOptions) spend(kvs []*KeyValue) bool {
+	size := 0
+	for _, kv := range kvs {
+		size += len(kv.Key) + len(kv.Value)
+	}
+	spent := (o.MaxKeys > 0 && len(kvs) >= o.MaxKeys) || (o.MaxBytes > 0 && size >= o.MaxBytes)
+	o.MaxKeys, o.MaxBytes = max(o.MaxKeys-len(kvs), 0), max(o.MaxBytes-size, 0)
+	return spent
+}
+
+// DeleteRange removes the keys of span, and returns how many there were. Across
+// ranges it is not atomic: with an error, the keys counted are still gone.
+func (c *Client) DeleteRange(ctx context.Context, span Span) (deleted int64, err error) {
+	for rest := &span; rest != nil; {
+		result, err := c.one(ctx, DeleteRange(*rest))
+		if err != nil {
+			return deleted, fmt.Errorf("deleting from %q, after %d keys: %w", rest.Start, deleted, err)
+		}
+		deleted += result.Number
+		rest = rest.rest(result.Resume, false)
+	}
+	return deleted, nil
+}

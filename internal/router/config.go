@@ -1,0 +1,45 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// DefaultTimeout bounds a request whose context has no deadline.
+const DefaultTimeout = 15 * time.Second
+
+// Stream is the client's end of KV.Stream.
+type Stream interface {
+	Send(*api.Requests) error
+	Recv() (*api.Responses, error)
+}
+
+// Store is the store of the node that the router runs in.
+type Store interface {
+	Submit(req *api.Request, done func(*api.Response))
+	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
+	Working() bool
+	Now() clock.Wall
+}
+
+// Config connects a Router to a cluster.
+type Config struct {
+	// Locate returns a page of the directory. It may use the router itself.
+	Locate func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)
+	// Open starts a stream to a node, which ends when the context does. addr is
+	// the latest that Locate gave for the node, or empty if it gave none.
+	Open func(ctx context.Context, node ranges.NodeID, addr string) (Stream, error)
+	// Region is where the caller runs, if that is known.
+	Region string
+	// Timeout replaces DefaultTimeout if it is set.
+	Timeout time.Duration
+
+	// Node and Store are set on a node. Requests for that node then skip the
+	// network, and its replicas are believed before the directory.
+	Node  ranges.NodeID
+	Store Store
+}

@@ -1,0 +1,71 @@
+// Package rpc makes every gRPC connection and server, so that both ends agree
+// on the codec, windows, message sizes and keepalives. A nil *tls.Config means
+// plain text.
+package rpc
+
+import (
+	"crypto/tls"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+)
+
+// MaxMessage bounds one message in either direction.
+const MaxMessage = 64 << 20
+
+const (
+	// Fixed windows spare the pings that gRPC would send after each burst to
+	// size them. 4 MiB carries 28 MB/s over a round trip of 150 ms.
+	streamWindow = 4 << 20
+	connWindow   = 16 << 20
+
+	// Keepalives only clear away dead connections: requests leave a silent node
+	// long before. gRPC allows no shorter interval.
+	pingEvery   = 10 * time.Second
+	pingTimeout = 5 * time.Second
+)
+
+// reconnect finds a restarted node within half a second.
+var reconnect = grpc.ConnectParams{
+	Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 400 * time.Millisecond},
+	MinConnectTimeout: 3 * time.Second,
+}
+
+// Dial returns a connection to addr, a host and port. It connects on first use.
+func Dial(addr string, security *tls.Config, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+	// The dialer resolves the name at each attempt. gRPC's own resolver would
+	// take up to 30 s to see a node's new address.
+	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials(security)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(newCodec()), grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
+		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticConnWindowSize(connWindow),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingTimeout}),
+		grpc.WithConnectParams(reconnect),
+	}, extra...)...)
+}
+
+// NewServer returns a server with no services.
+func NewServer(security *tls.Config, extra ...grpc.ServerOption) *grpc.Server {
+	return grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(transportCredentials(security)),
+		grpc.ForceServerCodecV2(newCodec()),
+		grpc.MaxRecvMsgSize(MaxMessage),
+		grpc.MaxSendMsgSize(MaxMessage),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingEvery, Timeout: 2 * pingTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2, PermitWithoutStream: true}),
+	}, extra...)...)
+}
+
+func transportCredentials(security *tls.Config) credentials.TransportCredentials {
+	if security == nil {
+		return insecure.NewCredentials()
+	}
+	return credentials.NewTLS(security)
+}
