@@ -1,0 +1,38 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+const explicitAnnotation = "leasekeeper-explicit"
+
+// explicit keeps flags from being read from the environment. A forgotten
+// variable must not change which keys a command deletes.
+func explicit(flags *pflag.FlagSet, names ...string) {
+	for _, name := range names {
+		if err := flags.SetAnnotation(name, explicitAnnotation, nil); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// readEnvironment sets each flag that was not given from its variable:
+// --cache-bytes from LEASEKEEPER_CACHE_BYTES.
+func readEnvironment(flags *pflag.FlagSet) error {
+	var errs []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := "LEASEKEEPER_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
+		_, isExplicit := flag.Annotations[explicitAnnotation]
+		if value := os.Getenv(name); value != "" && !flag.Changed && !isExplicit {
+			if err := flags.Set(flag.Name, value); err != nil {
+				errs = append(errs, fmt.Errorf("%s: %w", name, err))
+			}
+		}
+	})
+	return errors.Join(errs...)
+}

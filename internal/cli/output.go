@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// addJSONFlag gives cmd the --json flag that printResult obeys.
+func addJSONFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("json", false, "print the result as JSON")
+}
+
+func wantsJSON(cmd *cobra.Command) bool {
+	return cmd.Flag("json").Value.String() == "true"
+}
+
+// printResult prints result as one line of JSON if asked to, and otherwise
+// calls text. What text separates with tabs is lined up in columns.
+func printResult[T any](cmd *cobra.Command, result T, text func(w io.Writer)) error {
+	if wantsJSON(cmd) {
+		return writeJSON(cmd.OutOrStdout(), result)
+	}
+	w := newTable(cmd.OutOrStdout())
+	text(w)
+	return w.Flush()
+}
+
+func newTable(w io.Writer) *tabwriter.Writer {
+	return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+}
+
+func writeJSON[T any](w io.Writer, value T) error {
+	var line strings.Builder
+	encoder := json.NewEncoder(&line)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		return err
+	}
+	_, err := io.WriteString(w, safeJSON(line.String()))
+	return err
+}
+
+// progress reports long work on standard error: a line when something has
+// changed, at most each second, and a reminder when nothing has.
+type progress struct {
+	w           io.Writer
+	began, last time.Time
+	line        string
+}
+
+func newProgress(cmd *cobra.Command) *progress {
+	return &progress{w: cmd.ErrOrStderr(), began: time.Now()}
+}
+
+func (p *progress) printf(format string, args ...any) {
+	line, gap := fmt.Sprintf(format, args...), time.Second
+	if line == p.line {
+		gap = 10 * time.Second
+	}
+	if time.Since(p.last) >= gap {
+		p.line, p.last = line, time.Now()
+		fmt.Fprintf(p.w, "[%v] %s\n", time.Since(p.began).Round(time.Second), safeLines(line))
+	}
+}

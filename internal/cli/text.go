@@ -1,0 +1,67 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+	"strings"
+	"unicode/utf16"
+	"unicode/utf8"
+)
+
+// blob is a key or value, which may be any bytes.
+type blob []byte
+
+// String returns b as it is if that cannot be misread or garble a terminal,
+// and otherwise quoted as in Go.
+func (b blob) String() string {
+	s := string(b)
+	plain := s != "" && s[0] != '"' && s == strings.TrimSpace(s) && utf8.ValidString(s) &&
+		!strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) })
+	if plain {
+		return s
+	}
+	return strconv.Quote(s)
+}
+
+// MarshalJSON gives a string, or {"base64": ...} for what a JSON string cannot hold.
+func (b blob) MarshalJSON() ([]byte, error) {
+	if !utf8.Valid(b) {
+		return json.Marshal(map[string][]byte{"base64": b})
+	}
+	var s strings.Builder
+	err := writeJSON(&s, string(b))
+	return []byte(s.String()), err
+}
+
+// safeLines escapes all that is not printable but line breaks. Messages from
+// nodes can quote what users wrote.
+func safeLines(s string) string {
+	return escapeUnprintable(s, func(w *strings.Builder, r rune) {
+		quoted := strconv.QuoteRune(r)
+		w.WriteString(quoted[1 : len(quoted)-1])
+	})
+}
+
+// safeJSON escapes the control characters that encoding/json lets through,
+// such as U+009B, which starts a terminal command.
+func safeJSON(s string) string {
+	return escapeUnprintable(s, func(w *strings.Builder, r rune) {
+		for _, unit := range utf16.AppendRune(nil, r) {
+			fmt.Fprintf(w, `\u%04x`, unit)
+		}
+	})
+}
+
+func escapeUnprintable(s string, escape func(*strings.Builder, rune)) string {
+	var w strings.Builder
+	w.Grow(len(s))
+	for _, r := range s {
+		if r == '\n' || strconv.IsPrint(r) {
+			w.WriteRune(r)
+		} else {
+			escape(&w, r)
+		}
+	}
+	return w.String()
+}
