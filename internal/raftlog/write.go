@@ -1,0 +1,138 @@
+package raftlog
+
+import (
+	"fmt"
+	"math"
+	"slices"
+)
+
+// A buffer that a burst grew past this is not kept for the next write.
+const maxSpareBytes = 1 << 20
+
+// Write is one frame on its way to the disk. It must not be used after FinishWrite.
+type Write struct {
+	files *files
+	// at is fixed before the first record is added, so that an entry's slot is
+	// known as soon as it is appended.
+	at       address
+	position Position
+	frame    []byte // room for the header, then records
+
+	keepFrom segmentID // if not zero, the frame makes the segments before it needless
+	moves    []move
+	done     bool
+}
+
+// Buffered returns the bytes that wait for StartWrite. The caller must bound them.
+func (l *Log) Buffered() int { return len(l.next.frame) - headerSize }
+
+// prepare readies l.next, in a new segment if the active one is full.
+func (l *Log) prepare() {
+	if s := l.active(); s.bytes > labelSize && (s.bytes >= l.opts.SegmentBytes || s.written >= l.opts.SegmentEntries) {
+		l.segments = append(l.segments, segment{id: s.id + 1, bytes: labelSize})
+	}
+	w := l.spare
+	if l.spare = nil; w == nil {
+		w = new(Write)
+	}
+	s := l.active()
+	*w = Write{files: l.files, at: address{s.id, uint32(s.bytes)}, frame: slices.Grow(w.frame[:0], headerSize)[:headerSize]}
+	l.next = w
+}
+
+// cursor returns the address of the next byte added to the frame.
+func (w *Write) cursor() address { return address{w.at.segment, w.at.offset + uint32(len(w.frame))} }
+
+func (w *Write) addEntry(e Entry) slot {
+	s := slot{shape: shapeOf(e), sum: checksum(e.Data)}
+	w.frame = appendEntryHead(w.frame, e.Term, s.shape)
+	s.address = w.cursor()
+	w.frame = append(w.frame, e.Data...)
+	return s
+}
+
+// StartWrite takes all that is buffered, which may be nothing. The write before it
+// must have been finished.
+func (l *Log) StartWrite() *Write {
+	if l.running != nil {
+		panic(fmt.Sprintf("raftlog: write %d is not finished", l.running.position))
+	}
+	w := l.next
+	for _, node := range l.unsaved {
+		w.frame = appendWitness(w.frame, node, l.witnesses[node])
+	}
+	l.unsaved = l.unsaved[:0]
+	w.position = l.position + 1
+
+	s := l.active()
+	if s.bytes += int64(len(w.frame)) + headerSize; s.bytes > math.MaxInt32 {
+		panic(fmt.Sprintf("raftlog: a write of %d bytes overflows segment %d", len(w.frame), s.id))
+	}
+	l.running = w
+	l.prepare()
+	return w
+}
+
+// Run makes the write durable. After an error its fate is unknown, and the log can
+// only be closed.
+func (w *Write) Run() error {
+	f := w.files
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.err == nil {
+		f.err = w.run(f)
+	}
+	if f.err != nil {
+		return fmt.Errorf("write the raft log in %s: %w", f.path, f.err)
+	}
+	w.done = true
+	return nil
+}
+
+func (w *Write) run(f *files) error {
+	if err := w.fetchMoved(); err != nil {
+		return err
+	}
+	if w.at.segment != f.last {
+		if err := f.rotate(w.position - 1); err != nil {
+			return err
+		}
+	}
+	body := w.frame[headerSize:]
+	header{w.position, uint32(len(body)), checksum(body)}.put(w.frame, w.at)
+	if _, err := f.tail.WriteAt(w.frame, int64(w.at.offset)); err != nil {
+		return err
+	}
+	if err := f.tail.SyncData(); err != nil {
+		return err
+	}
+	end, buf := w.cursor(), w.frame[:headerSize]
+	receipt(w.position).put(buf, end)
+	if _, err := f.tail.WriteAt(buf, int64(end.offset)); err != nil {
+		return err
+	}
+	if w.keepFrom == 0 {
+		return nil
+	}
+	if err := f.setManifest(w.keepFrom, f.last); err != nil {
+		return err
+	}
+	return f.sweep()
+}
+
+// FinishWrite takes back a write whose Run has returned nil.
+func (l *Log) FinishWrite(w *Write) {
+	if w != l.running || !w.done {
+		panic(fmt.Sprintf("raftlog: write %d is finished twice or without success, at position %d", w.position, l.position))
+	}
+	l.position = w.position
+	l.synced = w.cursor()
+	l.synced.offset += headerSize
+	if w.keepFrom != 0 {
+		l.finishTruncation(w)
+	}
+	if w.moves = nil; cap(w.frame) > maxSpareBytes {
+		w.frame = nil
+	}
+	l.running, l.spare = nil, w
+}
