@@ -1,4 +1,3 @@
-// Package transport carries frames and snapshots between nodes.
 package transport
 
 import "net"

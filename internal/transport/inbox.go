@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/peerpb"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+var errSuperseded = status.Error(codes.Aborted, "a newer stream from the same node has taken over")
+
+// peerServer passes what members send to the store.
+type peerServer struct {
+	peerpb.UnimplementedPeerServer
+	store Receiver
+
+	mu      sync.Mutex
+	inboxes map[ranges.NodeID]*inbox
+}
+
+// inbox lets only a node's latest stream deliver. An older one can still have
+// frames in flight, which would otherwise arrive after later ones.
+type inbox struct {
+	mu     sync.Mutex
+	latest peerpb.Peer_StreamServer
+}
+
+func (p *peerServer) inbox(from ranges.NodeID) *inbox {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.inboxes[from] == nil {
+		p.inboxes[from] = new(inbox)
+	}
+	return p.inboxes[from]
+}
+
+func (p *peerServer) Stream(stream peerpb.Peer_StreamServer) error {
+	h, err := readHandshake(stream.Context())
+	if err != nil {
+		return err
+	}
+	in := p.inbox(h.from)
+	in.mu.Lock()
+	in.latest = stream
+	in.mu.Unlock()
+
+	var batch peerpb.Frames
+	for {
+		clear(batch.Frames)
+		batch.Frames = batch.Frames[:0]
+		if err := stream.RecvMsg(&batch); err != nil {
+			return err
+		}
+		in.mu.Lock()
+		if in.latest != stream {
+			in.mu.Unlock()
+			return errSuperseded
+		}
+		for _, frame := range batch.Frames {
+			p.store.Deliver(h.from, frame)
+		}
+		in.mu.Unlock()
+	}
+}

@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/internal/peerpb"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/rpc"
+)
+
+// frameWindow is so wide that frames never wait for the receiver's credit, which
+// would make a link that is cut one way fail both ways. The receiver reads at
+// once, so the window does not fill.
+const frameWindow = 256 << 20
+
+// Servers are the gRPC servers behind an endpoint, for one stage of a node's
+// life. The next stage's may start while these finish their calls.
+type Servers struct {
+	// Clients and Nodes take their services before Start.
+	Clients, Nodes *grpc.Server
+
+	frames   *grpc.Server
+	endpoint *Endpoint
+}
+
+// NewServers returns the servers of a node that is not yet serving. Of other
+// nodes' calls they admit only Formation's. called is told the address of each
+// cluster member that is refused. clientOpts apply to Clients.
+func (e *Endpoint) NewServers(called func(addr string), clientOpts ...grpc.ServerOption) *Servers {
+	return e.newServers(peerpb.UnimplementedPeerServer{}, func(h handshake) error {
+		called(h.addr)
+		return errNotServing
+	}, clientOpts)
+}
+
+// NewServers returns the servers of a cluster member.
+func (t *Transport) NewServers(to Receiver) *Servers {
+	return t.endpoint.newServers(&peerServer{store: to, inboxes: map[ranges.NodeID]*inbox{}}, t.admit, nil)
+}
+
+func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpts []grpc.ServerOption) *Servers {
+	guard := Guard(admit.check)
+	s := &Servers{
+		Clients:  rpc.NewServer(e.opts.ServeClients, clientOpts...),
+		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),
+		frames:   rpc.NewServer(e.opts.ServeNodes, append(guard, grpc.StaticStreamWindowSize(frameWindow), grpc.StaticConnWindowSize(frameWindow))...),
+		endpoint: e,
+	}
+	peerpb.RegisterPeerServer(s.Nodes, peer)
+	peerpb.RegisterPeerServer(s.frames, peer)
+	return s
+}
+
+// Guard returns the options that make a server refuse each call for which check
+// returns an error.
+func Guard(check func(ctx context.Context, method string) error) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(func(ctx context.Context, req any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+			if err := check(ctx, info.FullMethod); err != nil {
+				return nil, err
+			}
+			return next(ctx, req)
+		}),
+		grpc.ChainStreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+			if err := check(stream.Context(), info.FullMethod); err != nil {
+				return err
+			}
+			return next(srv, stream)
+		}),
+	}
+}
+
+func (s *Servers) byLane() [lanes]*grpc.Server {
+	return [lanes]*grpc.Server{clientLane: s.Clients, callLane: s.Nodes, frameLane: s.frames}
+}
+
+// Start begins to take connections.
+func (s *Servers) Start() {
+	for l, server := range s.byLane() {
+		closed := make(chan struct{})
+		listener := &laneListener{s.endpoint.listener.Addr(), s.endpoint.accepted[l], closed, sync.OnceFunc(func() { close(closed) })}
+		go server.Serve(listener) //nolint:errcheck // The listener fails only when Stop closes it.
+	}
+}
+
+// Stop takes no more calls, and lets those in progress finish until ctx ends.
+func (s *Servers) Stop(ctx context.Context) {
+	var stopping sync.WaitGroup
+	stopping.Go(s.Clients.GracefulStop)
+	stopping.Go(s.Nodes.GracefulStop)
+	finished := make(chan struct{})
+	go func() {
+		stopping.Wait()
+		close(finished)
+	}()
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
+	for _, server := range s.byLane() {
+		// Stop can wait behind a GracefulStop whose handler is stuck on the disk.
+		go server.Stop()
+	}
+}
+
+// laneListener is one server's share of the endpoint's connections.
+type laneListener struct {
+	addr     net.Addr
+	accepted <-chan net.Conn
+	closed   <-chan struct{}
+	close    func()
+}
+
+func (l *laneListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.accepted:
+		return conn, nil
+	case <-l.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *laneListener) Close() error {
+	l.close()
+	return nil
+}
+
+func (l *laneListener) Addr() net.Addr { return l.addr }
