@@ -58,6 +58,8 @@ type Cluster struct {
 	Merchants int `json:"merchants"`
 	RTT       RTT `json:"rtt_ms"`
 	Port      int `json:"port"`
+	// Created is whether the ranges have been made.
+	Created bool `json:"created"`
 	// StartFlags are added to every node's start command.
 	StartFlags []string `json:"start_flags,omitempty"`
 	// Faults are those set since the last heal. Kills are not among them.
@@ -66,6 +68,10 @@ type Cluster struct {
 
 // Read returns the present state of the lab in dir.
 func Read(dir string) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
 	path := filepath.Join(dir, clusterFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -80,8 +86,14 @@ func Read(dir string) (*Cluster, error) {
 	if len(c.Nodes) == 0 || c.Port == 0 {
 		return nil, fmt.Errorf("%s is not a lab's file: it lacks nodes or a port", path)
 	}
+	// A lab that was copied must not reach into the original.
+	for i := range c.Nodes {
+		c.Nodes[i].Dir = nodeDir(dir, c.Nodes[i].ID)
+	}
 	return &c, nil
 }
+
+func nodeDir(dir string, id NodeID) string { return filepath.Join(dir, fmt.Sprintf("n%d", id)) }
 
 // Node returns the node with the given number.
 func (c *Cluster) Node(id NodeID) (Node, error) {

@@ -1,0 +1,72 @@
+package hooks
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// WrapFS returns a disk that faults can stall, slow or fill.
+func (h *Hooks) WrapFS(inner vfs.FS) vfs.FS {
+	return disk{errorfs.Wrap(inner, errorfs.InjectorFunc(h.beforeDisk)), h}
+}
+
+type disk struct {
+	*errorfs.FS
+	hooks *Hooks
+}
+
+func (d disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := d.FS.GetDiskUsage(path)
+	if d.hooks.present.Load().DiskFull {
+		usage.AvailBytes, usage.UsedBytes = 0, usage.TotalBytes
+	}
+	return usage, err
+}
+
+// Remove fails for a missing file, as a real disk does and errorfs does not.
+func (d disk) Remove(name string) error {
+	d.hooks.awaitDisk()
+	return d.Unwrap().Remove(name)
+}
+
+// awaitDisk blocks while the disk is stalled.
+func (h *Hooks) awaitDisk() *weather {
+	for {
+		w := h.present.Load()
+		if !w.DiskStalled {
+			return w
+		}
+		<-w.over
+	}
+}
+
+// beforeDisk runs before each operation, which its error replaces.
+func (h *Hooks) beforeDisk(op errorfs.Op) error {
+	w := h.awaitDisk()
+	switch op.Kind {
+	case errorfs.OpFileSync, errorfs.OpFileSyncData:
+		// SyncTo is not among them: it starts a write-back, and waits for nothing.
+		for began := time.Now(); w.SyncDelay > 0 && !w.outlasts(w.SyncDelay-time.Since(began)); {
+			w = h.awaitDisk()
+		}
+	case errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpFilePreallocate:
+		if w.DiskFull {
+			return &fs.PathError{Op: "write", Path: op.Path, Err: syscall.ENOSPC}
+		}
+	}
+	return nil
+}
+
+// outlasts waits for d, and reports false if the weather changes before that.
+func (w *weather) outlasts(d time.Duration) bool {
+	select {
+	case <-w.over:
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,138 @@
+// Package hooks puts a lab's distances and faults in force inside one node. It
+// wraps the node's disk, clock and links, and the node cannot tell the wrappers
+// from the real things. With no delay and no fault they only pass calls on.
+//
+// It reads the lab's cluster.json at its start, and again whenever its control
+// port is dialled. Neither goes through the disk that it stalls.
+package hooks
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/time/rate"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/lab"
+)
+
+// Hooks is safe for concurrent use.
+type Hooks struct {
+	present atomic.Pointer[weather]
+	claim   io.Closer
+	control net.Listener
+}
+
+// weather is all that is being done to the node. It never changes once made.
+type weather struct {
+	lab.Conditions
+	// outbound has the links that are not plain, by the peer's address.
+	outbound map[string]lab.Link
+	// inbound is nil when there is no limit.
+	inbound *rate.Limiter
+	// over is closed when another weather has taken this one's place.
+	over chan struct{}
+}
+
+// Start attaches the calling process to the lab, as the node whose data
+// directory is dir. The node's faults are in force when it returns.
+func Start(dir string) (*Hooks, error) {
+	h := &Hooks{}
+	self, err := h.load(dir)
+	if err != nil {
+		return nil, err
+	}
+	if h.claim, err = self.Claim(); err != nil {
+		return nil, err
+	}
+	if h.control, err = net.Listen("tcp", self.Control); err != nil {
+		return nil, errors.Join(err, h.claim.Close())
+	}
+	// The lab tells only claimed nodes of a change, so one may have been missed.
+	if _, err := h.load(dir); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	if h.present.Load().Paused {
+		if err := syscall.Kill(os.Getpid(), syscall.SIGSTOP); err != nil {
+			return nil, errors.Join(err, h.Close())
+		}
+	}
+	go h.serve(dir)
+	return h, nil
+}
+
+// Close detaches the process from the lab, which then takes it for dead.
+func (h *Hooks) Close() error { return errors.Join(h.control.Close(), h.claim.Close()) }
+
+func (h *Hooks) serve(dir string) {
+	for {
+		conn, err := h.control.Accept()
+		if err != nil {
+			return
+		}
+		answer := lab.InForce
+		if _, err := h.load(dir); err != nil {
+			answer = err.Error()
+		}
+		// The lab dials again if it gets no answer.
+		_, _ = io.WriteString(conn, answer)
+		_ = conn.Close()
+	}
+}
+
+// load reads the lab's file and puts it in force.
+func (h *Hooks) load(dir string) (lab.Node, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return lab.Node{}, err
+	}
+	c, err := lab.Read(filepath.Dir(dir))
+	if err != nil {
+		return lab.Node{}, err
+	}
+	i := slices.IndexFunc(c.Nodes, func(n lab.Node) bool { return n.Dir == dir })
+	if i < 0 {
+		return lab.Node{}, fmt.Errorf("%s is not the directory of any of the lab's nodes", dir)
+	}
+	self := c.Nodes[i]
+	outbound := map[string]lab.Link{}
+	for _, peer := range c.Nodes {
+		if link := c.Link(self, peer); link != (lab.Link{}) {
+			outbound[peer.Addr] = link
+		}
+	}
+	h.set(c.Conditions(self.ID), outbound)
+	return self, nil
+}
+
+func (h *Hooks) set(conditions lab.Conditions, outbound map[string]lab.Link) {
+	next := &weather{Conditions: conditions, outbound: outbound, over: make(chan struct{})}
+	if limit := conditions.InboundRate; limit > 0 {
+		// A burst of 10 ms, so that small frames are not held up long by bulk.
+		next.inbound = rate.NewLimiter(rate.Limit(limit), int(limit/100)+1)
+	}
+	if last := h.present.Swap(next); last != nil {
+		close(last.over)
+	}
+}
+
+// WrapClock returns a clock whose wall reading a skew fault offsets.
+func (h *Hooks) WrapClock(inner clock.Clock) clock.Clock { return skewed{h, inner} }
+
+type skewed struct {
+	hooks *Hooks
+	inner clock.Clock
+}
+
+func (s skewed) Now() clock.Time {
+	now := s.inner.Now()
+	now.Wall = now.Wall.Add(s.hooks.present.Load().Skew)
+	return now
+}

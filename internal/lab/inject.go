@@ -1,0 +1,91 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"syscall"
+	"time"
+)
+
+// InForce is what a node answers on its control port once it has read its faults.
+const InForce = "in force"
+
+// Inject sets a fault, and returns once every running node has it in force. But
+// for a kill it lasts until Heal, through any restarts.
+func (l *Lab) Inject(ctx context.Context, f Fault) error {
+	return l.change(func(c *Cluster) error {
+		if err := f.check(c); err != nil {
+			return err
+		}
+		if f.Kind == Kill {
+			return kill(ctx, c.pick(f.Nodes))
+		}
+		c.Faults = append(c.Faults, f)
+		if f.Kind != Pause {
+			return l.publish(ctx, c)
+		}
+		if err := l.save(c); err != nil {
+			return err
+		}
+		return each(c.pick(f.Nodes), func(n Node) error {
+			if err := n.signal(syscall.SIGSTOP); err != nil {
+				return err
+			}
+			return n.await(ctx, Paused, Dead)
+		})
+	})
+}
+
+// Heal ends every fault but a kill. It also resumes nodes paused from outside.
+func (l *Lab) Heal(ctx context.Context) error {
+	return l.change(func(c *Cluster) error {
+		c.Faults = nil
+		if err := each(c.Nodes, func(n Node) error { return n.signal(syscall.SIGCONT) }); err != nil {
+			return err
+		}
+		return l.publish(ctx, c)
+	})
+}
+
+// publish saves c and has every node put it in force.
+func (l *Lab) publish(ctx context.Context, c *Cluster) error {
+	if err := l.save(c); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	return each(c.Nodes, func(n Node) error { return n.reload(ctx) })
+}
+
+// reload has a node read cluster.json again. The connection itself is the
+// request, so a paused node finds it waiting when it resumes.
+func (n Node) reload(ctx context.Context) error {
+	return poll(ctx, pollEvery, func() (string, error) {
+		_, state, err := n.Process()
+		if err != nil || state == Dead {
+			return "", err
+		}
+		// The next round notices if the node has died or paused meanwhile.
+		const patience = 500 * time.Millisecond
+		conn, err := net.DialTimeout("tcp", n.Control, patience)
+		var answer []byte
+		if err == nil {
+			defer conn.Close()
+			if state == Paused {
+				return "", nil
+			}
+			_ = conn.SetDeadline(time.Now().Add(patience)) // It fails only on a closed connection.
+			answer, err = io.ReadAll(conn)
+		}
+		switch {
+		case string(answer) == InForce:
+			return "", nil
+		case len(answer) > 0:
+			return "", fmt.Errorf("node %d cannot read its faults: %s", n.ID, answer)
+		default:
+			return fmt.Sprintf("node %d has not confirmed its faults (%v)", n.ID, err), nil
+		}
+	})
+}

@@ -1,0 +1,71 @@
+package lab
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"strconv"
+)
+
+const (
+	// DefaultPort is the first node's gRPC port.
+	DefaultPort = 7001
+	// portsPerNode are gRPC, HTTP and control.
+	portsPerNode = 3
+)
+
+// appendNode gives the next node its number, ports and directory.
+func (l *Lab) appendNode(c *Cluster, region string) Node {
+	n := nodeAt(c.Port, len(c.Nodes))
+	n.Region, n.Dir = region, nodeDir(l.dir, n.ID)
+	c.Nodes = append(c.Nodes, n)
+	return n
+}
+
+func nodeAt(firstPort, index int) Node {
+	addr := func(offset int) string { return "127.0.0.1:" + strconv.Itoa(firstPort+index*portsPerNode+offset) }
+	return Node{ID: NodeID(index + 1), Addr: addr(0), HTTP: addr(1), Control: addr(2)}
+}
+
+func checkPortRange(first, nodes int) error {
+	if first < 1 || first > math.MaxUint16 || nodes > (math.MaxUint16-first+1)/portsPerNode {
+		return fmt.Errorf("%d nodes need %d ports each, which do not fit from port %d to %d", nodes, portsPerNode, first, math.MaxUint16)
+	}
+	return nil
+}
+
+func checkPorts(nodes []Node) error {
+	for _, n := range nodes {
+		for _, addr := range []string{n.Addr, n.HTTP, n.Control} {
+			listener, err := net.Listen("tcp", addr)
+			if err != nil {
+				return fmt.Errorf("node %d cannot have its port: %w: free it, or make a lab with another --port", n.ID, err)
+			}
+			if err := listener.Close(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// FreePort returns a first port from which the given number of nodes find all
+// their ports free at this moment.
+func FreePort(nodes int) (int, error) {
+	// Below the ports that the kernel gives to outgoing connections, which could
+	// take a dead node's.
+	const low, span, tries = 10_000, 10_000, 20
+	for range tries {
+		first := low + rand.IntN(span)
+		block := make([]Node, nodes)
+		for i := range block {
+			block[i] = nodeAt(first, i)
+		}
+		if checkPorts(block) == nil {
+			return first, nil
+		}
+	}
+	return 0, errors.New("found no block of free ports on loopback")
+}
