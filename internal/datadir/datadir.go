@@ -13,12 +13,14 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/disk"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
@@ -72,21 +74,21 @@ func Open(opts Options) (*Dir, error) {
 
 // create makes the directory, and refuses one that holds somebody else's files.
 func (d *Dir) create() error {
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
+	if err := disk.MakeDir(d.fs, d.path); err != nil {
 		return err
 	}
 	names, err := d.fs.List(d.path)
 	if err != nil || slices.Contains(names, string(identityFile)) {
 		return err
 	}
-	harmless := []string{"lost+found", lockName, markName, pulseName, identityFile.draft()}
+	harmless := []string{"lost+found", lockName, markName, pulseName, string(identityFile)}
 	slices.Sort(names)
 	for _, name := range names {
-		if !slices.Contains(harmless, name) {
+		if !slices.Contains(harmless, strings.TrimSuffix(name, ".tmp")) {
 			return fmt.Errorf("it has %q and no %s file, so it is not a node's: choose an empty directory", name, identityFile)
 		}
 	}
-	return d.syncDir(d.fs.PathDir(d.fs.PathJoin(d.path)))
+	return nil
 }
 
 func (d *Dir) start(opts Options) error {
@@ -150,7 +152,7 @@ func (d *Dir) Check() error {
 func (d *Dir) Assign(cluster string, node ranges.NodeID) error {
 	return d.change(func(id *Identity) error {
 		id.Cluster, id.Node = cluster, node
-		return errors.Join(d.fs.MkdirAll(d.LogPath(), 0o700), d.fs.MkdirAll(d.StatePath(), 0o700), d.syncDir(d.path))
+		return errors.Join(disk.MakeDir(d.fs, d.LogPath()), disk.MakeDir(d.fs, d.StatePath()))
 	})
 }
 
@@ -178,7 +180,7 @@ func (d *Dir) clearLeftovers() error {
 	aside := d.join(setAsideName)
 	for _, name := range []string{logName, stateName} {
 		if id.Replaces != 0 {
-			if err := d.fs.MkdirAll(aside, 0o700); err != nil {
+			if err := disk.MakeDir(d.fs, aside); err != nil {
 				return err
 			}
 			// If the name is taken, these are the empty ones of an unfinished Assign.
@@ -191,7 +193,7 @@ func (d *Dir) clearLeftovers() error {
 			return err
 		}
 	}
-	return d.syncDir(d.path)
+	return disk.SyncDir(d.fs, d.path)
 }
 
 // SetAsidePath is where Retire puts a node's files.

@@ -2,12 +2,10 @@ package datadir
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"tallybrook.example/leasekeeper/internal/disk"
 )
 
 // File names a small file that is replaced whole.
@@ -30,29 +28,15 @@ const (
 	header = "leasekeeper %d %08x\n"
 )
 
-func (f File) draft() string { return string(f) + ".new" }
-
 // Write replaces the file, atomically and durably. Calls for one file must not
 // overlap.
 func (d *Dir) Write(file File, data []byte) error {
-	draft := d.join(file.draft())
-	if err := d.writeSynced(draft, append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...)); err != nil {
-		return err
-	}
-	if err := d.fs.Rename(draft, d.join(string(file))); err != nil {
-		return err
-	}
-	return d.syncDir(d.path)
+	return disk.WriteFile(d.fs, d.join(string(file)), append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...))
 }
 
 // Read returns what Write saved, or an error that wraps fs.ErrNotExist.
 func (d *Dir) Read(file File) ([]byte, error) {
-	f, err := d.fs.Open(d.join(string(file)))
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	content, err := io.ReadAll(f)
+	content, err := disk.ReadFile(d.fs, d.join(string(file)))
 	if err != nil {
 		return nil, err
 	}
@@ -66,21 +50,4 @@ func (d *Dir) Read(file File) ([]byte, error) {
 		return nil, fmt.Errorf("its %s file is damaged or not a node's: start on an empty directory to join as a new node", file)
 	}
 	return data, nil
-}
-
-func (d *Dir) writeSynced(path string, data []byte) error {
-	f, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.Write(data)
-	return errors.Join(err, f.Sync(), f.Close())
-}
-
-func (d *Dir) syncDir(path string) error {
-	f, err := d.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
 }

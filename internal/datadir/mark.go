@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/disk"
 )
 
 // Two files show that a directory was put back from a copy. Both rest on the
@@ -64,10 +66,8 @@ func (d *Dir) carries(want mark) (bool, error) {
 
 // remark makes id the identity of these very files. The caller saves it.
 func (d *Dir) remark(id *Identity) (err error) {
-	for _, name := range []string{markName, pulseName} {
-		if err := d.writeSynced(d.join(name), []byte("\n")); err != nil {
-			return err
-		}
+	if err := errors.Join(d.pulse(vfs.File.Sync), disk.WriteFile(d.fs, d.join(markName), nil)); err != nil {
+		return err
 	}
 	id.Copied = false
 	id.Mark, _, err = d.stat(markName)
@@ -79,11 +79,13 @@ func (d *Dir) ProveCurrent() error { return d.change(d.remark) }
 
 // Pulse shows that the directory is newer than any copy made before now. It
 // costs no sync.
-func (d *Dir) Pulse() error {
+func (d *Dir) Pulse() error { return d.pulse(func(vfs.File) error { return nil }) }
+
+func (d *Dir) pulse(then func(vfs.File) error) error {
 	f, err := d.fs.OpenReadWrite(d.join(pulseName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	_, err = f.WriteAt([]byte("\n"), 0)
-	return errors.Join(err, f.Close())
+	return errors.Join(err, then(f), f.Close())
 }

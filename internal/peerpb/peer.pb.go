@@ -153,7 +153,6 @@ type Candidate struct {
 	Directory     string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	Http          string                 `protobuf:"bytes,4,opt,name=http,proto3" json:"http,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,13 +204,6 @@ func (x *Candidate) GetAddr() string {
 func (x *Candidate) GetRegion() string {
 	if x != nil {
 		return x.Region
-	}
-	return ""
-}
-
-func (x *Candidate) GetHttp() string {
-	if x != nil {
-		return x.Http
 	}
 	return ""
 }
@@ -270,7 +262,11 @@ type HelloResponse struct {
 	// Its --join addresses.
 	Join []string `protobuf:"bytes,3,rep,name=join,proto3" json:"join,omitempty"`
 	// The addresses that have lately said hello to it.
-	Callers       []string `protobuf:"bytes,4,rep,name=callers,proto3" json:"callers,omitempty"`
+	Callers []string `protobuf:"bytes,4,rep,name=callers,proto3" json:"callers,omitempty"`
+	// The address of a member of some cluster that has lately called it.
+	Member string `protobuf:"bytes,5,opt,name=member,proto3" json:"member,omitempty"`
+	// It has waited long enough to have been called by all who would.
+	Settled       bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,18 +329,94 @@ func (x *HelloResponse) GetCallers() []string {
 	return nil
 }
 
+func (x *HelloResponse) GetMember() string {
+	if x != nil {
+		return x.Member
+	}
+	return ""
+}
+
+func (x *HelloResponse) GetSettled() bool {
+	if x != nil {
+		return x.Settled
+	}
+	return false
+}
+
+// Plan is a cluster that has yet to begin.
+type Plan struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Nodes   []*Candidate           `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// What each node needs to create its first replicas.
+	Layout        []byte `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Plan) Reset() {
+	*x = Plan{}
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Plan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Plan) ProtoMessage() {}
+
+func (x *Plan) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Plan.ProtoReflect.Descriptor instead.
+func (*Plan) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Plan) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *Plan) GetNodes() []*Candidate {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Plan) GetLayout() []byte {
+	if x != nil {
+		return x.Layout
+	}
+	return nil
+}
+
 type OfferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The directory that the plan expects at this address.
 	Directory     string `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Plan          []byte `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
+	Plan          *Plan  `protobuf:"bytes,2,opt,name=plan,proto3" json:"plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferRequest) Reset() {
 	*x = OfferRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -356,7 +428,7 @@ func (x *OfferRequest) String() string {
 func (*OfferRequest) ProtoMessage() {}
 
 func (x *OfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -369,7 +441,7 @@ func (x *OfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
 func (*OfferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OfferRequest) GetDirectory() string {
@@ -379,7 +451,7 @@ func (x *OfferRequest) GetDirectory() string {
 	return ""
 }
 
-func (x *OfferRequest) GetPlan() []byte {
+func (x *OfferRequest) GetPlan() *Plan {
 	if x != nil {
 		return x.Plan
 	}
@@ -389,14 +461,16 @@ func (x *OfferRequest) GetPlan() []byte {
 type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The plan that the node has promised itself to, if it is another.
-	Rival         []byte `protobuf:"bytes,1,opt,name=rival,proto3" json:"rival,omitempty"`
+	Rival *Plan `protobuf:"bytes,1,opt,name=rival,proto3" json:"rival,omitempty"`
+	// The cluster that it knows to have begun, if any.
+	Cluster       string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OfferResponse) Reset() {
 	*x = OfferResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -408,7 +482,7 @@ func (x *OfferResponse) String() string {
 func (*OfferResponse) ProtoMessage() {}
 
 func (x *OfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -421,14 +495,21 @@ func (x *OfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferResponse.ProtoReflect.Descriptor instead.
 func (*OfferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *OfferResponse) GetRival() []byte {
+func (x *OfferResponse) GetRival() *Plan {
 	if x != nil {
 		return x.Rival
 	}
 	return nil
+}
+
+func (x *OfferResponse) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type BeginRequest struct {
@@ -440,7 +521,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +533,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +546,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginRequest) GetCluster() string {
@@ -488,7 +569,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +581,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +594,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetSelf() *Candidate {
@@ -548,7 +629,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +641,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +654,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResponse) GetNode() uint32 {
@@ -599,24 +680,30 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x06Frames\x12\x16\n" +
 	"\x06frames\x18\x01 \x03(\fR\x06frames\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"i\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"U\n" +
 	"\tCandidate\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\x12\x12\n" +
-	"\x04http\x18\x04 \x01(\tR\x04http\"\"\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\"\"\n" +
 	"\fHelloRequest\x12\x12\n" +
-	"\x04addr\x18\x01 \x01(\tR\x04addr\"\x8b\x01\n" +
+	"\x04addr\x18\x01 \x01(\tR\x04addr\"\xbd\x01\n" +
 	"\rHelloResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\x04self\x18\x02 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x12\n" +
 	"\x04join\x18\x03 \x03(\tR\x04join\x12\x18\n" +
-	"\acallers\x18\x04 \x03(\tR\acallers\"@\n" +
+	"\acallers\x18\x04 \x03(\tR\acallers\x12\x16\n" +
+	"\x06member\x18\x05 \x01(\tR\x06member\x12\x18\n" +
+	"\asettled\x18\x06 \x01(\bR\asettled\"n\n" +
+	"\x04Plan\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x124\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1e.leasekeeper.peer.v1.CandidateR\x05nodes\x12\x16\n" +
+	"\x06layout\x18\x03 \x01(\fR\x06layout\"[\n" +
 	"\fOfferRequest\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
-	"\x04plan\x18\x02 \x01(\fR\x04plan\"%\n" +
-	"\rOfferResponse\x12\x14\n" +
-	"\x05rival\x18\x01 \x01(\fR\x05rival\"(\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12-\n" +
+	"\x04plan\x18\x02 \x01(\v2\x19.leasekeeper.peer.v1.PlanR\x04plan\"Z\n" +
+	"\rOfferResponse\x12/\n" +
+	"\x05rival\x18\x01 \x01(\v2\x19.leasekeeper.peer.v1.PlanR\x05rival\x12\x18\n" +
+	"\acluster\x18\x02 \x01(\tR\acluster\"(\n" +
 	"\fBeginRequest\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\"w\n" +
 	"\vJoinRequest\x122\n" +
@@ -647,7 +734,7 @@ func file_leasekeeper_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescData
 }
 
-var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*Done)(nil),          // 0: leasekeeper.peer.v1.Done
 	(*Frames)(nil),        // 1: leasekeeper.peer.v1.Frames
@@ -655,32 +742,36 @@ var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*Candidate)(nil),     // 3: leasekeeper.peer.v1.Candidate
 	(*HelloRequest)(nil),  // 4: leasekeeper.peer.v1.HelloRequest
 	(*HelloResponse)(nil), // 5: leasekeeper.peer.v1.HelloResponse
-	(*OfferRequest)(nil),  // 6: leasekeeper.peer.v1.OfferRequest
-	(*OfferResponse)(nil), // 7: leasekeeper.peer.v1.OfferResponse
-	(*BeginRequest)(nil),  // 8: leasekeeper.peer.v1.BeginRequest
-	(*JoinRequest)(nil),   // 9: leasekeeper.peer.v1.JoinRequest
-	(*JoinResponse)(nil),  // 10: leasekeeper.peer.v1.JoinResponse
+	(*Plan)(nil),          // 6: leasekeeper.peer.v1.Plan
+	(*OfferRequest)(nil),  // 7: leasekeeper.peer.v1.OfferRequest
+	(*OfferResponse)(nil), // 8: leasekeeper.peer.v1.OfferResponse
+	(*BeginRequest)(nil),  // 9: leasekeeper.peer.v1.BeginRequest
+	(*JoinRequest)(nil),   // 10: leasekeeper.peer.v1.JoinRequest
+	(*JoinResponse)(nil),  // 11: leasekeeper.peer.v1.JoinResponse
 }
 var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
-	3,  // 1: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
-	1,  // 2: leasekeeper.peer.v1.Peer.Stream:input_type -> leasekeeper.peer.v1.Frames
-	2,  // 3: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
-	4,  // 4: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
-	6,  // 5: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
-	8,  // 6: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
-	9,  // 7: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
-	0,  // 8: leasekeeper.peer.v1.Peer.Stream:output_type -> leasekeeper.peer.v1.Done
-	0,  // 9: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
-	5,  // 10: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
-	7,  // 11: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
-	0,  // 12: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
-	10, // 13: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	3,  // 1: leasekeeper.peer.v1.Plan.nodes:type_name -> leasekeeper.peer.v1.Candidate
+	6,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
+	6,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
+	3,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
+	1,  // 5: leasekeeper.peer.v1.Peer.Stream:input_type -> leasekeeper.peer.v1.Frames
+	2,  // 6: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
+	4,  // 7: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
+	7,  // 8: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
+	9,  // 9: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
+	10, // 10: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
+	0,  // 11: leasekeeper.peer.v1.Peer.Stream:output_type -> leasekeeper.peer.v1.Done
+	0,  // 12: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
+	5,  // 13: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
+	8,  // 14: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
+	0,  // 15: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
+	11, // 16: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
+	11, // [11:17] is the sub-list for method output_type
+	5,  // [5:11] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_peer_v1_peer_proto_init() }
@@ -694,7 +785,7 @@ func file_leasekeeper_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_peer_v1_peer_proto_rawDesc), len(file_leasekeeper_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -95,11 +95,11 @@ func (o *outbox) run() {
 			reported = err.Error()
 			o.t.endpoint.opts.Logger.Warn("cannot send to a peer", "peer", o.to, "error", err)
 		}
-		o.take(nil)
 		select {
 		case <-o.wake:
 		default:
 		}
+		o.take(nil)
 		time.Sleep(pause)
 		pause = min(2*pause, maxRedial)
 		if !o.await() {
