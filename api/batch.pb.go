@@ -131,6 +131,8 @@ func (Comparison) EnumDescriptor() ([]byte, []int) {
 // whole key if it has none. The exception is a batch that is nothing but one
 // Scan or one DeleteRange. That may cross groups, and stops with a resume key
 // where its range ends.
+//
+// A key is never empty. A span that ends at or before its start has no keys.
 type Batch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Conditions    []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
@@ -731,6 +733,8 @@ func (x *Delete) GetReturnPrevious() bool {
 	return false
 }
 
+// DeleteRange alone in its batch stops with a resume key at the server's limit.
+// In any other batch it is atomic, and past that limit it undoes the batch.
 type DeleteRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1000,7 +1004,10 @@ type OpResult struct {
 	// for a reverse Scan its end.
 	Resume []byte `protobuf:"bytes,3,opt,name=resume,proto3" json:"resume,omitempty"`
 	// A nested Batch's result.
-	Batch         *BatchResult `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	Batch *BatchResult `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
+	// Set when a Scan that counts has a span that leaves its range: the resume
+	// key for the count. It differs from resume if the Scan also met a limit.
+	CountResume   []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1066,13 @@ func (x *OpResult) GetResume() []byte {
 func (x *OpResult) GetBatch() *BatchResult {
 	if x != nil {
 		return x.Batch
+	}
+	return nil
+}
+
+func (x *OpResult) GetCountResume() []byte {
+	if x != nil {
+		return x.CountResume
 	}
 	return nil
 }
@@ -1212,12 +1226,13 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\x99\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xbc\x01\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x121\n" +
-	"\x05batch\x18\x04 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x05batch\"\x98\x01\n" +
+	"\x05batch\x18\x04 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x05batch\x12!\n" +
+	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\"\x98\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +

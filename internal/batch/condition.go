@@ -1,0 +1,92 @@
+package batch
+
+import (
+	"bytes"
+	"cmp"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/keys"
+)
+
+// decide tests the conditions of b, and of the batches nested in the branch that
+// they choose, before anything is written. It returns a result with an empty
+// place for each operation that will run.
+func (e *Evaluator) decide(b *api.Batch) (*api.BatchResult, error) {
+	result := &e.results.batches.take(1, chunkValues)[0]
+	result.Succeeded = true
+	for i, cond := range b.Conditions {
+		holds, err := e.test(cond)
+		if err != nil {
+			return nil, err
+		}
+		if e.data.exhausted() {
+			return nil, errExamined
+		}
+		if !holds {
+			result.Succeeded, result.FailedCondition = false, uint32(i)
+			break
+		}
+	}
+	ops := branch(b, result)
+	result.Results = e.results.forOps(len(ops))
+	for i, op := range ops {
+		if nested := op.GetBatch(); nested != nil {
+			var err error
+			if result.Results[i].Batch, err = e.decide(nested); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return result, nil
+}
+
+func branch(b *api.Batch, result *api.BatchResult) []*api.Op {
+	if result.Succeeded {
+		return b.ThenOps
+	}
+	return b.ElseOps
+}
+
+func (e *Evaluator) test(cond *api.Condition) (bool, error) {
+	if len(cond.End) > 0 {
+		return e.testSpan(cond)
+	}
+	found, err := e.data.load(cond.Key)
+	return err == nil && satisfies(found.now, cond), err
+}
+
+func (e *Evaluator) testSpan(cond *api.Condition) (bool, error) {
+	holds := satisfies(Record{}, cond)
+	err := e.data.scan(keys.Span{Start: cond.Key, End: cond.End}, false, func(_ []byte, r Record) bool {
+		holds = satisfies(r, cond)
+		return holds && !e.data.exhausted()
+	})
+	return holds, err
+}
+
+func satisfies(r Record, cond *api.Condition) bool {
+	var order int
+	switch cond.Target {
+	case api.Target_TARGET_VALUE:
+		if !r.Exists() {
+			return false
+		}
+		order = bytes.Compare(r.Value, cond.Value)
+	case api.Target_TARGET_VERSION:
+		order = cmp.Compare(r.Version, cond.Number)
+	case api.Target_TARGET_CREATE_REVISION:
+		order = cmp.Compare(r.CreateRevision, cond.Number)
+	case api.Target_TARGET_MOD_REVISION:
+		order = cmp.Compare(r.ModRevision, cond.Number)
+	}
+	switch cond.Comparison {
+	case api.Comparison_COMPARISON_NOT_EQUAL:
+		return order != 0
+	case api.Comparison_COMPARISON_LESS:
+		return order < 0
+	case api.Comparison_COMPARISON_GREATER:
+		return order > 0
+	default:
+		return order == 0
+	}
+}

@@ -1,0 +1,73 @@
+package batch
+
+import "tallybrook.example/leasekeeper/api"
+
+// framingBytes is the most that encoding adds to a returned key and value: three
+// numbers of 10 bytes and three lengths of 4, with their tags.
+const framingBytes = 42
+
+// results is the memory of one batch's result, and its budget.
+type results struct {
+	// size counts toward MaxResultBytes.
+	size int
+
+	batches slab[api.BatchResult]
+	ops     slab[api.OpResult]
+	opLists slab[*api.OpResult]
+	kvs     slab[api.KeyValue]
+	kvLists slab[*api.KeyValue]
+	bytes   slab[byte]
+}
+
+func (r *results) reuse() {
+	r.size = 0
+	r.batches.reuse()
+	r.ops.reuse()
+	r.opLists.reuse()
+	r.kvs.reuse()
+	r.kvLists.reuse()
+	r.bytes.reuse()
+}
+
+func (r *results) forOps(n int) []*api.OpResult {
+	list, ops := r.opLists.take(n, chunkValues), r.ops.take(n, chunkValues)
+	for i := range list {
+		list[i] = &ops[i]
+	}
+	return list
+}
+
+// add copies a key and its record into out, unless that would pass MaxResultBytes.
+func (r *results) add(out *api.OpResult, key []byte, rec Record) bool {
+	size := len(key) + len(rec.Value)
+	if r.size+size+framingBytes > MaxResultBytes {
+		return false
+	}
+	r.size += size + framingBytes
+	buf := r.bytes.take(size, chunkBytes)
+	n := copy(buf, key)
+	copy(buf[n:], rec.Value)
+	kv := &r.kvs.take(1, chunkValues)[0]
+	kv.Key, kv.Value = buf[:n:n], buf[n:]
+	kv.CreateRevision, kv.ModRevision, kv.Version = rec.CreateRevision, rec.ModRevision, rec.Version
+	if out.Kvs == nil {
+		out.Kvs = r.kvLists.take(1, chunkValues)[:0]
+	}
+	out.Kvs = append(out.Kvs, kv)
+	return true
+}
+
+// report adds a key if it exists, and undoes the batch if there is no room.
+func (r *results) report(out *api.OpResult, e *entry) error {
+	if e.now.Exists() && !r.add(out, e.key, e.now) {
+		return errResultSize
+	}
+	return nil
+}
+
+// resume copies a resume key. It may take the result past its budget, after which
+// add fails, so the excess is that of one operation.
+func (r *results) resume(key []byte) []byte {
+	r.size += len(key)
+	return clone(&r.bytes, key)
+}
