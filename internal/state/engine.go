@@ -1,0 +1,145 @@
+// Package state keeps a node's replicated state in one Pebble store: every
+// replica's keys, request IDs, descriptor and progress.
+//
+// It has no log of its own. A commit is atomic and at once visible, but durable
+// only after Flush. A crash takes the store back to some earlier commit, and the
+// caller replays the Raft log from the progress that it then loads. So the caller
+// must save a range's progress in the same commit as its writes, and keep its log
+// from the last flushed progress on.
+package state
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// formatVersion names the layout in layout.go.
+const formatVersion = "1"
+
+var (
+	// ErrFormat means that a store or snapshot is in a format that this version
+	// does not read.
+	ErrFormat = errors.New("unknown format")
+	// ErrCorrupt means that a store or snapshot is not what was written.
+	ErrCorrupt = errors.New("damaged data")
+)
+
+// Options says where an engine is and how much memory it may use.
+type Options struct {
+	FS  vfs.FS
+	Dir string
+	// CacheBytes is the block cache, 256 MiB if zero.
+	CacheBytes int64
+	// MemTableBytes is the size of one write buffer, 16 MiB if zero. Two are
+	// usually in use, on top of the cache.
+	MemTableBytes int64
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Engine is safe for concurrent use.
+type Engine struct {
+	db      *pebble.DB
+	options *pebble.Options
+	fs      vfs.FS
+
+	// stagingDir holds the tables of incoming snapshots, numbered by staged.
+	stagingDir string
+	staged     atomic.Uint64
+	// installing is read-locked while a snapshot goes in, and locked while old
+	// request IDs are deleted: the snapshot's mark may still need them.
+	installing sync.RWMutex
+
+	// commits counts finished commits. flushed holds how many of them are durable,
+	// and is empty while a flush runs.
+	commits atomic.Uint64
+	flushed chan uint64
+}
+
+// Open opens the store in opts.Dir, or creates it.
+func Open(opts Options) (*Engine, error) {
+	opts.CacheBytes = cmp.Or(opts.CacheBytes, 256<<20)
+	opts.MemTableBytes = cmp.Or(opts.MemTableBytes, 16<<20)
+	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
+	e := &Engine{
+		options: pebbleOptions(opts), fs: opts.FS,
+		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
+	}
+	e.flushed <- 0
+	var err error
+	if e.db, err = pebble.Open(opts.Dir, e.options); err != nil {
+		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)
+	}
+	if err = e.checkFormat(); err == nil {
+		err = e.emptyStaging()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the state in %s: %w", opts.Dir, err), e.db.Close())
+	}
+	return e, nil
+}
+
+// checkFormat marks a new store. The mark is its first write, so no other can be
+// durable without it.
+func (e *Engine) checkFormat() error {
+	return withCursor(e.db, func(c *cursor) error {
+		version, marked, err := c.get(formatKey)
+		if err != nil || string(version) == formatVersion {
+			return err
+		}
+		if marked {
+			return fmt.Errorf("%w: the store has version %q, and this program reads %q: run the release that wrote it", ErrFormat, version, formatVersion)
+		}
+		if c.it.First() {
+			return fmt.Errorf("%w: this is not a leasekeeper store", ErrFormat)
+		}
+		if err := c.it.Error(); err != nil {
+			return err
+		}
+		return e.db.Set(formatKey, []byte(formatVersion), pebble.NoSync)
+	})
+}
+
+// emptyStaging removes what a crash left of incoming snapshots. Installed tables
+// have links of their own.
+func (e *Engine) emptyStaging() error {
+	if err := e.fs.RemoveAll(e.stagingDir); err != nil {
+		return err
+	}
+	return e.fs.MkdirAll(e.stagingDir, 0o700)
+}
+
+func (e *Engine) commit(b *pebble.Batch) error {
+	if b.Empty() {
+		return nil
+	}
+	defer e.commits.Add(1)
+	return b.Commit(pebble.NoSync)
+}
+
+// Flush returns once all earlier commits are durable. Callers that arrive during a
+// flush share the next one. While the disk refuses writes, it keeps waiting.
+func (e *Engine) Flush() error {
+	needed := e.commits.Load()
+	durable := <-e.flushed
+	defer func() { e.flushed <- durable }()
+	if durable >= needed {
+		return nil
+	}
+	covered := e.commits.Load()
+	if err := e.db.Flush(); err != nil {
+		return fmt.Errorf("flushing the state: %w", err)
+	}
+	durable = covered
+	return nil
+}
+
+// Close does not flush. No call may be running, and every Snapshot must be closed.
+func (e *Engine) Close() error { return e.db.Close() }

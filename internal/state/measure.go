@@ -1,0 +1,61 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// Measure reads a range, and returns the size of its keys and records. It also
+// returns the key group that starts nearest to half way, or nil if the range has
+// fewer than two groups.
+func (e *Engine) Measure(desc *ranges.Descriptor) (size int64, middle []byte, err error) {
+	x := dataExtent(extent{}, desc.Space, desc.Span)
+	err = withCursor(e.db, func(c *cursor) error {
+		err := c.each(x, func(key, value []byte) error {
+			size += storedSize(key, value)
+			return nil
+		})
+		if err == nil {
+			middle, err = c.groupNearest(x, size/2)
+		}
+		return err
+	})
+	if err != nil {
+		return 0, nil, fmt.Errorf("measuring range %d: %w", desc.ID, err)
+	}
+	return size, middle, nil
+}
+
+func storedSize(key, value []byte) int64 { return int64(len(key) - dataPrefixLen + len(value)) }
+
+// groupNearest returns the group, other than the first, that starts nearest to
+// target bytes into x.
+func (c *cursor) groupNearest(x extent, target int64) (nearest []byte, err error) {
+	var current []byte
+	var offset, nearestOffset int64
+	err = c.walk(x, false, func(key, value []byte) (bool, error) {
+		if group := keys.Group(key[dataPrefixLen:]); !bytes.Equal(group, current) {
+			if offset > 0 && (nearest == nil || offset-target < target-nearestOffset) {
+				nearest, nearestOffset = append(nearest[:0], group...), offset
+			}
+			if offset > target {
+				return false, nil
+			}
+			current = append(current[:0], group...)
+		}
+		offset += storedSize(key, value)
+		return true, nil
+	})
+	return nearest, err
+}
+
+// Estimate returns the disk space of a range's keys, from table metadata. It counts
+// compressed bytes and overwritten records, and nothing that is yet to be flushed.
+func (e *Engine) Estimate(desc *ranges.Descriptor) (int64, error) {
+	x := dataExtent(extent{}, desc.Space, desc.Span)
+	size, err := e.db.EstimateDiskUsage(x.lo, x.hi)
+	return int64(size), err
+}

@@ -1,0 +1,78 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"sync"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+// reader is the memory that one Read needs and does not return.
+type reader struct {
+	view      view
+	evaluator batch.Evaluator
+}
+
+var readers = sync.Pool{New: func() any { return new(reader) }}
+
+// Read runs a request that does not write, at one instant and within desc's span.
+// The error is for disk failures only.
+func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
+	shape, refusal := admit(req, desc)
+	if refusal != nil {
+		return &api.Response{Error: refusal}, nil
+	}
+	if shape.Writes {
+		panic(fmt.Sprintf("range %d: a write to %q bypassed the log", desc.ID, shape.Key))
+	}
+	it, err := e.db.NewIter(&iterOptions)
+	if err != nil {
+		return nil, err
+	}
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	r.view.cursor, r.view.space = cursor{it: it}, desc.Space
+	resp, err := r.read(req, desc)
+	if err = cmp.Or(it.Close(), err); err != nil {
+		return nil, fmt.Errorf("reading range %d: %w", desc.ID, err)
+	}
+	return resp, nil
+}
+
+func (r *reader) read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
+	resp := new(api.Response)
+	if req.WantRevision {
+		data, found, err := r.view.get(rangeKey(nil, desc.ID, progressSuffix))
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			resp.Error = &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: fmt.Sprintf("range %d is not stored on this node: retry", desc.ID)}
+			return resp, nil
+		}
+		var st replica.State
+		if err := st.DecodeProgress(data); err != nil {
+			return nil, fmt.Errorf("%w: its progress: %w", ErrCorrupt, err)
+		}
+		resp.Revision = int64(st.Applied.Index)
+	}
+	defer r.evaluator.Keep()
+	return resp, r.evaluator.Run(req.Batch, &r.view, desc.Span, 0, resp)
+}
+
+// admit returns req's shape, or why the range cannot run it.
+func admit(req *api.Request, desc *ranges.Descriptor) (batch.Shape, *api.Error) {
+	shape, err := batch.Check(req)
+	if err != nil {
+		return shape, &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}
+	}
+	if req.Space != desc.Space || !shape.In(desc.Span) {
+		message := fmt.Sprintf("key %q is not in range %d %v: locate it again", shape.Key, desc.ID, desc.Span)
+		return shape, &api.Error{Code: api.Code_CODE_WRONG_RANGE, Message: message, Range: desc.Proto()}
+	}
+	return shape, nil
+}

@@ -1,0 +1,66 @@
+package state
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"golang.org/x/time/rate"
+)
+
+// iterOptions turns on the last level's filters, which Pebble skips by default on
+// the guess that lookups succeed. Most of a write's lookups are for new keys.
+var iterOptions = pebble.IterOptions{UseL6Filters: true}
+
+func pebbleOptions(opts Options) *pebble.Options {
+	log := &pebbleLogger{Logger: opts.Logger, errors: rate.Sometimes{Interval: time.Second}}
+	o := &pebble.Options{
+		// With a file system given, Pebble adds no stall detector. The store's
+		// heartbeats notice a stall far sooner.
+		FS:         opts.FS,
+		DisableWAL: true,
+		// Named, so that a newer Pebble does not upgrade the files by itself.
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		// Pebble charges memtables to the cache.
+		CacheSize:                   opts.CacheBytes + 2*opts.MemTableBytes,
+		MemTableSize:                uint64(opts.MemTableBytes),
+		MemTableStopWritesThreshold: 4,
+		// A write stall silences the node, so prefer slower reads to one.
+		L0StopWritesThreshold:      100,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     log,
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) { log.Errorf("%v", err) },
+			// The default ends the process. The read that found it fails instead.
+			DataCorruption: func(info pebble.DataCorruptionInfo) { log.Errorf("%v", info) },
+		},
+	}
+	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
+	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	o.Experimental.FileCacheShards = 2
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	o.EnsureDefaults()
+	return o
+}
+
+type pebbleLogger struct {
+	*slog.Logger
+	// errors thins the log: Pebble retries a failed flush with no pause.
+	errors rate.Sometimes
+}
+
+func (l *pebbleLogger) Infof(format string, args ...any) {
+	l.Debug("pebble", "detail", fmt.Sprintf(format, args...))
+}
+
+func (l *pebbleLogger) Errorf(format string, args ...any) {
+	l.errors.Do(func() { l.Error("the state engine failed", "error", fmt.Sprintf(format, args...)) })
+}
+
+// Fatalf must not return: Pebble calls it when it cannot tell what is on disk.
+func (l *pebbleLogger) Fatalf(format string, args ...any) {
+	panic("state engine: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,192 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/wire"
+)
+
+// Writer gathers changes to any number of ranges for one atomic commit, and sees
+// its own. One goroutine uses it at a time. Between its first change to a range
+// and Commit, nothing else may change that range.
+type Writer struct {
+	engine *Engine
+	batch  *pebble.Batch
+	// view's iterator is opened on demand, and closed by Commit.
+	view      view
+	evaluator batch.Evaluator
+	// err is the first disk failure. After one, nothing is ever committed.
+	err error
+	// forget is the oldest bucket that the caller needs, and forgotten its value
+	// when the older ones were last looked for.
+	forget, forgotten bucket
+
+	// Spare memory.
+	key, id, value []byte
+	response       api.Response
+}
+
+// NewWriter returns a Writer with no changes.
+func (e *Engine) NewWriter() *Writer { return &Writer{engine: e, batch: e.db.NewIndexedBatch()} }
+
+// fail records err, if it is the first, and reports whether there has been any.
+func (w *Writer) fail(err error) bool {
+	w.err = cmp.Or(w.err, err)
+	return w.err != nil
+}
+
+// look makes w.view show every change so far.
+func (w *Writer) look() (err error) {
+	if w.view.it == nil {
+		w.view.it, err = w.batch.NewIter(&iterOptions)
+	} else {
+		w.view.it.SetOptions(&iterOptions)
+	}
+	w.view.bounded = false
+	return err
+}
+
+// Apply runs an encoded api.Request as the entry at.Applied of its range, unless
+// its ID shows that it has already run. The response is nil unless wanted, and
+// shares no memory with the request. The error is for disk failures only.
+func (w *Writer) Apply(request []byte, at *replica.State, wantResponse bool) (*api.Response, error) {
+	resp := &w.response
+	if wantResponse {
+		resp = new(api.Response)
+		defer w.evaluator.Keep()
+	}
+	resp.Result, resp.Error = nil, nil
+	if w.err != nil || w.fail(w.apply(request, at, resp)) {
+		return nil, fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
+	}
+	if !wantResponse {
+		return nil, nil
+	}
+	return resp, nil
+}
+
+func (w *Writer) apply(request []byte, at *replica.State, resp *api.Response) error {
+	var req api.Request
+	if err := req.UnmarshalVTUnsafe(request); err != nil {
+		return fmt.Errorf("%w: the logged request: %w", ErrCorrupt, err)
+	}
+	var shape batch.Shape
+	if shape, resp.Error = admit(&req, at.Desc); resp.Error != nil {
+		return nil
+	}
+	if err := w.look(); err != nil {
+		return err
+	}
+	if req.Id != nil {
+		w.id = idKey(w.id[:0], req.Space, keys.Group(shape.Key), req.Id)
+		if answered, err := w.recall(req.Id, at.Mark, resp); answered || err != nil {
+			return err
+		}
+	}
+	w.view.space, resp.Revision = req.Space, int64(at.Applied.Index)
+	if err := w.evaluator.Run(req.Batch, &w.view, at.Desc.Span, resp.Revision, resp); err != nil {
+		return err
+	}
+	for key, record := range w.evaluator.Writes() {
+		w.write(req.Space, key, record)
+	}
+	if req.Id != nil {
+		return w.remember(resp)
+	}
+	return nil
+}
+
+func (w *Writer) write(space api.Space, key []byte, r batch.Record) {
+	w.key = dataKey(w.key[:0], space, key)
+	if !r.Exists() {
+		w.fail(w.batch.Delete(w.key, nil))
+		return
+	}
+	w.value = appendRecord(w.value[:0], r)
+	w.fail(w.batch.Set(w.key, w.value, nil))
+}
+
+// Put creates a key outside any log, to bootstrap a cluster.
+func (w *Writer) Put(space api.Space, key, value []byte, revision int64) {
+	w.write(space, key, batch.Record{Value: value, CreateRevision: revision, ModRevision: revision, Version: 1})
+}
+
+// SaveProgress saves all of st but its descriptor.
+func (w *Writer) SaveProgress(st *replica.State) {
+	w.key, w.value = rangeKey(w.key[:0], st.Desc.ID, progressSuffix), st.AppendProgress(w.value[:0])
+	w.fail(w.batch.Set(w.key, w.value, nil))
+}
+
+// SaveDescriptor saves desc. A new range's progress must be in the same commit.
+func (w *Writer) SaveDescriptor(desc *ranges.Descriptor) {
+	w.fail(w.batch.Set(rangeKey(nil, desc.ID, descriptorSuffix), replica.EncodeDescriptor(desc), nil))
+}
+
+// Destroy removes a replica's keys, request IDs and state. It leaves a tombstone
+// for the range's replicas up to and including through.
+func (w *Writer) Destroy(desc *ranges.Descriptor, through ranges.ReplicaID) {
+	w.clear(desc.Space, desc.Span)
+	w.fail(w.batch.Delete(rangeKey(nil, desc.ID, descriptorSuffix), nil))
+	w.fail(w.batch.Delete(rangeKey(nil, desc.ID, progressSuffix), nil))
+	if w.err != nil {
+		return
+	}
+	key := rangeKey(nil, desc.ID, tombstoneSuffix)
+	data, found, err := w.view.get(key)
+	var earlier ranges.ReplicaID
+	if found && err == nil {
+		earlier, err = decodeTombstone(data)
+	}
+	w.fail(cmp.Or(err, w.batch.Set(key, wire.Append(nil, max(earlier, through)), nil)))
+}
+
+// maxPointDeletes is how many keys of an extent are deleted one by one. Pebble
+// sorts all of a memtable's range deletions again after each new one, so thousands
+// of tiny ranges must not bring some each.
+const maxPointDeletes = 256
+
+// clear deletes the keys and request IDs of span.
+func (w *Writer) clear(space api.Space, span keys.Span) {
+	if w.fail(w.look()) {
+		return
+	}
+	extents, err := w.view.extents(space, span, 0)
+	w.fail(err)
+	for _, x := range extents {
+		deleted := 0
+		w.fail(w.view.walk(x, false, func(key, _ []byte) (bool, error) {
+			if deleted++; deleted > maxPointDeletes {
+				return false, w.batch.DeleteRange(key, x.hi, nil)
+			}
+			return true, w.batch.Delete(key, nil)
+		}))
+	}
+}
+
+// Commit makes the changes visible, all at once. They are durable after the next
+// Flush. The Writer can then be used again.
+func (w *Writer) Commit() error {
+	if w.view.it != nil {
+		w.fail(w.view.it.Close())
+		w.view.it = nil
+	}
+	if w.err == nil {
+		w.fail(w.engine.commit(w.batch))
+	}
+	w.batch.Reset()
+	if w.err == nil && w.forget > w.forgotten {
+		w.fail(w.forgetIDs())
+	}
+	if w.err != nil {
+		return fmt.Errorf("committing to the state: %w", w.err)
+	}
+	return nil
+}
