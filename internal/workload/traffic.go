@@ -1,0 +1,156 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// releaseEvery is how often due arrivals are sent. A timer for each would
+	// cost more than the request. The delay counts as part of the wait.
+	releaseEvery = time.Millisecond
+	// maxFailures ends the traffic early. Failed posts are remembered until the
+	// end, so this bounds the memory of a run against a dead cluster.
+	maxFailures = 10_000_000
+)
+
+var errNotSent = errors.New("not sent before its timeout: too many requests were in flight")
+
+type job struct {
+	arrival
+	account *account
+	release *release
+}
+
+// release is the requests sent at one tick. They share a context and its timer.
+type release struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	users  atomic.Int32
+}
+
+func newRelease(ctx context.Context, deadline time.Time) *release {
+	r := &release{}
+	r.ctx, r.cancel = context.WithDeadline(ctx, deadline)
+	r.users.Store(1)
+	return r
+}
+
+func (r *release) leave() {
+	if r.users.Add(-1) == 0 {
+		r.cancel()
+	}
+}
+
+// senders is a pool of goroutines that grows on demand. Reusing them saves
+// growing a new stack for each request.
+type senders struct {
+	inFlight atomic.Int64
+
+	// The rest belongs to the goroutine that submits.
+	limit, started int
+	do             func(job)
+	jobs           chan job
+	running        sync.WaitGroup
+}
+
+// submit blocks while limit jobs are running.
+func (s *senders) submit(j job) {
+	s.inFlight.Add(1)
+	select {
+	case s.jobs <- j:
+		return
+	default:
+	}
+	if s.started == s.limit {
+		s.jobs <- j
+		return
+	}
+	s.started++
+	s.start(j)
+}
+
+func (s *senders) start(j job) {
+	s.running.Go(func() {
+		for ok := true; ok; j, ok = <-s.jobs {
+			s.do(j)
+			s.inFlight.Add(-1)
+		}
+	})
+}
+
+// sendTraffic follows the schedule until it ends or sending is cancelled, and
+// returns when every request has.
+func (r *Run) sendTraffic(ctx, sending context.Context) {
+	r.meter.update(func(report *Report) { report.Phase = WarmingUp })
+	origin := time.Now()
+	s := &r.senders
+	s.limit, s.jobs, s.do = r.cfg.MaxInFlight, make(chan job), func(j job) { r.send(origin, j) }
+	defer func() {
+		close(s.jobs)
+		s.running.Wait()
+		r.meter.update(func(report *Report) { report.Touched = int64(len(r.accounts)) })
+		r.meter.end()
+	}()
+
+	ticker := time.NewTicker(releaseEvery)
+	defer ticker.Stop()
+	next, timed := r.schedule.next(), false
+	for sending.Err() == nil && r.problems.failures() < maxFailures {
+		now := time.Since(origin)
+		if !timed && now >= r.cfg.Warmup {
+			timed = true
+			r.meter.begin(origin.Add(r.cfg.Warmup))
+		}
+		last := r.cfg.Duration > 0 && now >= r.cfg.Warmup+r.cfg.Duration
+		if last {
+			now = r.cfg.Warmup + r.cfg.Duration
+		}
+		for next.at < now {
+			next = r.releaseFrom(ctx, origin, next, min(now, next.at+releaseEvery))
+		}
+		if last {
+			return
+		}
+		<-ticker.C
+	}
+}
+
+// releaseFrom sends this shard's arrivals from next up to until, and returns the
+// first one that is left.
+func (r *Run) releaseFrom(ctx context.Context, origin time.Time, next arrival, until time.Duration) arrival {
+	release := newRelease(ctx, origin.Add(until+r.cfg.Timeout))
+	defer release.leave()
+	for ; next.at < until; next = r.schedule.next() {
+		if !r.cfg.owns(next.merchant) {
+			continue
+		}
+		a := r.accounts[next.merchant]
+		if a == nil {
+			a = &account{merchant: r.cfg.merchant(next.merchant)}
+			r.accounts[next.merchant] = a
+		}
+		release.users.Add(1)
+		r.senders.submit(job{arrival: next, account: a, release: release})
+	}
+	return next
+}
+
+func (r *Run) send(origin time.Time, j job) {
+	defer j.release.leave()
+	lag := time.Since(origin) - j.at
+	err := errNotSent
+	if lag < r.cfg.Timeout {
+		err = r.caller.call(j.release.ctx, j.account, j.action, j.limit)
+	}
+	wait := time.Since(origin) - j.at
+	if err != nil {
+		r.problems.add(j.account.merchant, j.action.String(), err)
+	}
+	if j.at >= r.cfg.Warmup {
+		r.meter.record(j.action, j.at-r.cfg.Warmup, lag, wait, err == nil || isWrong(err))
+	}
+}
