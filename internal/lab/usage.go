@@ -28,6 +28,14 @@ type Usage struct {
 	SyncsPerSecond        float64 `json:"syncs_per_second"`
 }
 
+// Plus returns the usage of two nodes together.
+func (u Usage) Plus(v Usage) Usage {
+	return Usage{
+		u.Cores + v.Cores, u.ResidentBytes + v.ResidentBytes,
+		u.RenewalsPerSecond + v.RenewalsPerSecond, u.AcquisitionsPerSecond + v.AcquisitionsPerSecond, u.SyncsPerSecond + v.SyncsPerSecond,
+	}
+}
+
 // Meter reads a running node's counters, and its CPU time and memory as Linux
 // accounts them.
 func (n Node) Meter(ctx context.Context) (Meter, error) {

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/lab/hooks"
+	"tallybrook.example/leasekeeper/internal/node"
+)
+
+func newStartCommand() *cobra.Command {
+	var (
+		cfg          node.Config
+		join         addrList
+		cache        = byteSize(512 << 20)
+		headroom     = byteSize(256 << 20)
+		memTable     byteSize
+		snapshotRate byteRate
+		inLab        bool
+	)
+	cmd := &cobra.Command{
+		Use:   "start --dir DIR",
+		Short: "Run a node",
+		Long: `Run a node until SIGTERM or SIGINT, on which it hands over its leases and exits.
+A second signal ends it at once.
+
+A node with an empty directory joins the cluster of the nodes in --join, or waits
+for 'init' if they have none yet.`,
+		Example: `  leasekeeper start --dir n1 --region east --addr 127.0.0.1:7001 --http 127.0.0.1:7002 --join 127.0.0.1:7001,127.0.0.1:7004`,
+		Args:    arguments(0, 0),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := cfg.LogLevel.UnmarshalText([]byte(cmd.Flag("log-level").Value.String())); err != nil {
+				return usagef(cmd, "--log-level must be debug, info, warn or error")
+			}
+			cfg.Join, cfg.Log = join.list, cmd.ErrOrStderr()
+			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
+			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
+			if inLab {
+				faults, err := hooks.Start(cfg.Dir)
+				if err != nil {
+					return fmt.Errorf("--lab is for the nodes of a lab: %w", err)
+				}
+				defer faults.Close()
+				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(vfs.Default), faults.WrapClock(clock.System{}), faults.WrapLink
+			}
+			if os.Getenv("GOGC") == "" {
+				go paceGC(cmd.Context(), uint64(headroom))
+			}
+			return node.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&cfg.Dir, "dir", "", "the data directory, made if it is missing")
+	flags.StringVar(&cfg.Addr, "addr", defaultAddr, "where gRPC listens, for clients and other nodes")
+	flags.StringVar(&cfg.Advertise, "advertise", "", "where others reach --addr (default --addr)")
+	flags.StringVar(&cfg.HTTP, "http", "", "where leases, metrics and probes are served (default nowhere)")
+	flags.StringVar(&cfg.Region, "region", "default", "the node's region, fixed by the directory's first start")
+	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
+	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")
+	flags.BoolVar(&cfg.Moved, "moved", false, "declare that --dir was moved here from a node that has not run since, and is no old copy")
+	flags.Var(&cache, "cache", "memory for the block cache")
+	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default the engine's)")
+	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
+	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default 64MB/s)")
+	flags.String("log-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&inLab, "lab", false, "obey the delays and faults of the lab that --dir is in")
+	// Each of these is a decision about one start, which a variable would repeat.
+	explicit(flags, "lab", "moved")
+	require(cmd, "dir")
+	return cmd
+}
+
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
