@@ -11,12 +11,12 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/resolver"
-	"google.golang.org/grpc/resolver/manual"
+	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
 // defaultAddr is where a node listens unless told otherwise.
@@ -60,22 +60,69 @@ func (l *addrList) Set(value string) error {
 	return nil
 }
 
-// withAdmin calls use with the admin service of the first node that answers.
-// The errors of its unary calls are ready to show.
-func (c *cluster) withAdmin(use func(api.AdminClient) error) error {
-	var state resolver.State
-	for _, addr := range c.addrs.list {
-		state.Addresses = append(state.Addresses, resolver.Address{Addr: addr})
+// dial returns a client of the cluster. The caller closes it.
+func (c *cluster) dial(ctx context.Context) (*client.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Timeout: c.timeout})
+	if err != nil {
+		return nil, c.unreachable(err.Error())
 	}
-	nodes := manual.NewBuilderWithScheme("leasekeeper")
-	nodes.InitialState(state)
-	conn, err := grpc.NewClient("leasekeeper:///cluster", grpc.WithResolvers(nodes),
-		grpc.WithUnaryInterceptor(c.intercept), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	return conn, nil
+}
+
+// withClient calls use with a client, and adds advice to its error.
+func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error) error {
+	conn, err := c.dial(ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	return use(api.NewAdminClient(conn))
+	switch err := use(conn); {
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return exitError{fmt.Errorf("%w\nThe write may have happened: read the key before you repeat it", err), exitUnknown}
+	case errors.Is(err, client.ErrUnavailable):
+		return fmt.Errorf("%w\n'leasekeeper status' shows what is down", err)
+	default:
+		return err
+	}
+}
+
+// withAdmin calls use with the admin service of the first node that answers.
+// The errors of its unary calls are ready to show.
+func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error) error {
+	pool := rpc.NewPool(nil, grpc.WithUnaryInterceptor(c.intercept))
+	defer pool.Close()
+	type answer struct {
+		conn *grpc.ClientConn
+		err  error
+	}
+	answers := make(chan answer, len(c.addrs.list))
+	for _, addr := range c.addrs.list {
+		go func() {
+			conn, err := pool.Conn(addr)
+			if err == nil {
+				_, err = health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
+			}
+			answers <- answer{conn, err}
+		}()
+	}
+	var first answer
+	for range c.addrs.list {
+		if first = <-answers; first.err == nil {
+			return use(api.NewAdminClient(first.conn))
+		}
+	}
+	return first.err
+}
+
+// ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).
+func ask[Req, Resp any](cmd *cobra.Command, c *cluster, method func(api.AdminClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
+	err = c.withAdmin(cmd.Context(), func(node api.AdminClient) error {
+		resp, err = method(node, cmd.Context(), req)
+		return err
+	})
+	return resp, err
 }
 
 func (c *cluster) intercept(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
@@ -94,8 +141,12 @@ func (c *cluster) explain(err error) error {
 	case codes.DeadlineExceeded:
 		return fmt.Errorf("no answer from %s within %v: try another node with --addr, or a longer --timeout", &c.addrs, c.timeout)
 	case codes.Unavailable:
-		return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr", &c.addrs, s.Message())
+		return c.unreachable(s.Message())
 	default:
 		return errors.New(s.Message())
 	}
+}
+
+func (c *cluster) unreachable(why string) error {
+	return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr", &c.addrs, why)
 }

@@ -68,3 +68,47 @@ func (p *progress) printf(format string, args ...any) {
 		fmt.Fprintf(p.w, "[%v] %s\n", time.Since(p.began).Round(time.Second), safeLines(line))
 	}
 }
+
+// list prints results as they come, since there may be millions: a line each,
+// or as JSON {"name": [...]}. Without end the JSON stays unfinished, so that a
+// script cannot take a listing that failed for a whole one.
+type list[T fmt.Stringer] struct {
+	// w buffers, and its Flush reports any error.
+	w      io.Writer
+	asJSON bool
+	n      int
+}
+
+func newList[T fmt.Stringer](cmd *cobra.Command, w io.Writer, name string) *list[T] {
+	l := &list[T]{w: w, asJSON: wantsJSON(cmd)}
+	if l.asJSON {
+		fmt.Fprintf(w, "{%q:[\n", name)
+	}
+	return l
+}
+
+func (l *list[T]) add(item T) error {
+	l.n++
+	if !l.asJSON {
+		_, err := fmt.Fprintln(l.w, item)
+		return err
+	}
+	if l.n > 1 {
+		fmt.Fprint(l.w, ",")
+	}
+	return writeJSON(l.w, item)
+}
+
+func (l *list[T]) end() {
+	if l.asJSON {
+		fmt.Fprintln(l.w, "]}")
+	}
+}
+
+// count returns "1 key" or "2 keys".
+func count[N int | int64 | uint32 | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // Exit codes. A script must be able to tell "no" from "could not ask", and a
@@ -56,6 +57,18 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 
 func newRoot() *cobra.Command {
 	root := group("leasekeeper", "A replicated key-value store whose ranges always have a ready leaseholder",
+		newStartCommand(),
+		newStatusCommand(),
+		newGetCommand(),
+		newPutCommand(),
+		newDeleteCommand(),
+		newScanCommand(),
+		newTxnCommand(),
+		newNodeCommand(),
+		newRangeCommand(),
+		newLeaseCommand(),
+		newPlacementCommand(),
+		newLabCommand(),
 		newVersionCommand(),
 	)
 	root.Long = root.Short + `.
@@ -74,7 +87,12 @@ LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not.`
 		}
 		return nil
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error { return usagef(cmd, "%w", err) })
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
+			return usagef(cmd, "%w: write -- before arguments that start with a dash", err)
+		}
+		return usagef(cmd, "%w", err)
+	})
 	return root
 }
 

@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"bytes"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/keys"
+)
+
+// addEscapedFlag gives cmd the --escaped flag that parseKey obeys. No argument
+// can hold a zero byte, so some keys could not be named without it.
+func addEscapedFlag(cmd *cobra.Command) {
+	cmd.Flags().Bool("escaped", false, `read escapes such as \x00 and \n in keys`)
+	explicit(cmd.Flags(), "escaped")
+}
+
+func parseKey(cmd *cobra.Command, text string) ([]byte, error) {
+	if cmd.Flag("escaped").Value.String() != "true" {
+		return []byte(text), nil
+	}
+	key, err := unescape(text)
+	if err != nil {
+		return nil, usagef(cmd, `%s has a bad escape: write \\ for a backslash, \" for a quote and \xHH for any byte`, blob(text))
+	}
+	return []byte(key), nil
+}
+
+// unescape reads what would stand between the quotes of a Go string.
+func unescape(text string) (string, error) {
+	return strconv.Unquote(`"` + text + `"`)
+}
+
+// addSpanFlags gives cmd the flags that parseSpan reads.
+func addSpanFlags(cmd *cobra.Command) {
+	cmd.Flags().String("prefix", "", "the keys that start with this")
+	cmd.Flags().String("from", "", "the keys from this one on")
+	cmd.Flags().String("to", "", "the keys before this one")
+	explicit(cmd.Flags(), "prefix", "from", "to")
+	addEscapedFlag(cmd)
+}
+
+// parseSpan returns the keys that satisfy all of --prefix, --from and --to.
+func parseSpan(cmd *cobra.Command) (keys.Span, error) {
+	var bounds [3][]byte
+	for i, name := range []string{"prefix", "from", "to"} {
+		var err error
+		if bounds[i], err = parseKey(cmd, cmd.Flag(name).Value.String()); err != nil {
+			return keys.Span{}, err
+		}
+	}
+	span, from, to := keys.Prefix(bounds[0]), bounds[1], bounds[2]
+	if bytes.Compare(from, span.Start) > 0 {
+		span.Start = from
+	}
+	if len(to) > 0 && (len(span.End) == 0 || bytes.Compare(to, span.End) < 0) {
+		span.End = to
+	}
+	if !span.Contains(span.Start) {
+		return keys.Span{}, usagef(cmd, "no key is both at or after %s and before %s: --from is the lower end, also in reverse", blob(span.Start), blob(span.End))
+	}
+	return span, nil
+}
+
+func clientSpan(span keys.Span) client.Span {
+	return client.Span{Start: string(span.Start), End: string(span.End)}
+}
+
+// shellWord quotes text for a command that a message suggests.
+func shellWord(text []byte) string {
+	return "'" + strings.ReplaceAll(string(text), "'", `'\''`) + "'"
+}

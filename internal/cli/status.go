@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+type clusterStatus struct {
+	// Healthy means that Problems is empty.
+	Healthy  bool           `json:"healthy"`
+	Problems []string       `json:"problems"`
+	Regions  []regionStatus `json:"regions"`
+	User     rangeCounts    `json:"user_ranges"`
+	System   rangeCounts    `json:"system_ranges"`
+	Nodes    []nodeRow      `json:"nodes"`
+}
+
+// regionStatus sums up the nodes that answered.
+type regionStatus struct {
+	Region   string  `json:"region"`
+	Nodes    int     `json:"nodes"`
+	Answered int     `json:"answered"`
+	Replicas uint64  `json:"replicas"`
+	Leases   uint64  `json:"leases"`
+	Load     float64 `json:"requests_per_second"`
+}
+
+type rangeCounts struct {
+	Total           uint64 `json:"total"`
+	Leased          uint64 `json:"leased"`
+	NoLease         uint64 `json:"no_lease"`
+	AtHome          uint64 `json:"at_home"`
+	Away            uint64 `json:"away"`
+	UnderReplicated uint64 `json:"under_replicated"`
+	AtRisk          uint64 `json:"at_risk"`
+}
+
+func newRangeCounts(c *api.RangeCounts) rangeCounts {
+	return rangeCounts{
+		Total: c.GetTotal(), Leased: c.GetLeased(), NoLease: c.GetTotal() - c.GetLeased(),
+		AtHome: c.GetAtHome(), Away: c.GetLeased() - c.GetAtHome(),
+		UnderReplicated: c.GetUnderReplicated(), AtRisk: c.GetAtRisk(),
+	}
+}
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Sum up the cluster's nodes, ranges and leases",
+		Long: `Sum up the cluster's nodes, ranges and leases. It asks the nodes themselves, so
+it answers while the system ranges are down. AT RISK counts ranges that one more
+failure would make unavailable.`,
+		Example: `  leasekeeper status --addr 127.0.0.1:7001
+  leasekeeper status --check --json`,
+		Args: arguments(0, 0),
+	}
+	cluster := addClusterFlags(cmd)
+	addJSONFlag(cmd)
+	check := cmd.Flags().Bool("check", false, "exit 3 if anything is amiss")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		resp, err := ask(cmd, cluster, api.AdminClient.Status, &api.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		status := newClusterStatus(resp)
+		if err := printResult(cmd, status, status.print); err != nil || status.Healthy || !*check {
+			return err
+		}
+		return exitError{fmt.Errorf("the cluster has %s", count(len(status.Problems), "problem")), exitNo}
+	}
+	return cmd
+}
+
+func newClusterStatus(resp *api.StatusResponse) clusterStatus {
+	s := clusterStatus{
+		User: newRangeCounts(resp.GetUser()), System: newRangeCounts(resp.GetSystem()),
+		Nodes: newNodeRows(resp), Problems: []string{},
+	}
+	var silent, notReady int
+	for _, node := range s.Nodes {
+		i, found := slices.BinarySearchFunc(s.Regions, node.Region, func(r regionStatus, name string) int { return cmp.Compare(r.Region, name) })
+		if !found {
+			s.Regions = slices.Insert(s.Regions, i, regionStatus{Region: node.Region})
+		}
+		region := &s.Regions[i]
+		region.Nodes++
+		if node.nodeVitals == nil {
+			silent++
+			continue
+		}
+		if node.State == stateNotReady {
+			notReady++
+		}
+		region.Answered++
+		region.Replicas += node.Replicas
+		region.Leases += node.Leases
+		region.Load += node.Load
+	}
+	if silent > 0 {
+		s.problemf("%s did not answer, so what is there is unknown: see 'leasekeeper node list'", count(silent, "node"))
+	}
+	if notReady > 0 {
+		s.problemf("%s cannot serve: see 'leasekeeper node list'", count(notReady, "node"))
+	}
+	s.addRangeProblems(s.System, "system range", " --system")
+	s.addRangeProblems(s.User, "user range", "")
+	s.Healthy = len(s.Problems) == 0
+	return s
+}
+
+func (s *clusterStatus) problemf(format string, args ...any) {
+	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
+}
+
+func (s *clusterStatus) addRangeProblems(c rangeCounts, noun, flag string) {
+	if c.Total == 0 {
+		s.problemf("no node that answered has a %s", noun)
+	}
+	for _, p := range []struct {
+		n            uint64
+		what, filter string
+	}{
+		{c.NoLease, "with no lease", "no-lease"},
+		{c.AtRisk, "one failure from unavailable", "at-risk"},
+		{c.UnderReplicated, "under-replicated", "under-replicated"},
+		{c.Away, "served away from home", "away"},
+	} {
+		if p.n > 0 {
+			s.problemf("%s %s: see 'leasekeeper range list%s --only %s'", count(p.n, noun), p.what, flag, p.filter)
+		}
+	}
+}
+
+func (s clusterStatus) print(w io.Writer) {
+	fmt.Fprintln(w, "REGION\tNODES UP\tREPLICAS\tLEASES\tREQUESTS/S")
+	for _, r := range s.Regions {
+		if r.Answered == 0 {
+			fmt.Fprintf(w, "%s\t0 of %d\t?\t?\t?\n", blob(r.Region), r.Nodes)
+			continue
+		}
+		fmt.Fprintf(w, "%s\t%d of %d\t%d\t%d\t%.0f\n", blob(r.Region), r.Answered, r.Nodes, r.Replicas, r.Leases, r.Load)
+	}
+	fmt.Fprintln(w, "\nRANGES\tTOTAL\tLEASED\tNO LEASE\tAT HOME\tAWAY\tUNDER-REPLICATED\tAT RISK")
+	row := func(name string, c rangeCounts) {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n", name, c.Total, c.Leased, c.NoLease, c.AtHome, c.Away, c.UnderReplicated, c.AtRisk)
+	}
+	row("user", s.User)
+	row("system", s.System)
+	fmt.Fprintln(w)
+	if s.Healthy {
+		fmt.Fprintln(w, "Every node is up, and every range has a lease at home.")
+	}
+	for _, problem := range s.Problems {
+		fmt.Fprintln(w, problem)
+	}
+}
