@@ -188,6 +188,9 @@ func (d *Dir) clearLeftovers() error {
 			if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrExist) {
 				return err
 			}
+			if err := disk.SyncDir(d.fs, aside); err != nil {
+				return err
+			}
 		}
 		if err := d.fs.RemoveAll(d.join(name)); err != nil {
 			return err

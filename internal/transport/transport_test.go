@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/peerpb"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/wire"
+)
+
+// member is a node whose store keeps what it is sent.
+type member struct {
+	*Transport
+	addr     string
+	servers  *Servers
+	frames   chan []byte
+	snapshot func(io.Reader) error
+	// gate is locked while nothing that the member sends gets through.
+	gate  sync.RWMutex
+	links atomic.Int32
+	peer  atomic.Pointer[member]
+}
+
+func (m *member) Deliver(_ ranges.NodeID, frame []byte) { m.frames <- frame }
+
+func (m *member) ReceiveSnapshot(r io.Reader, done func(error)) {
+	go func() { done(m.snapshot(r)) }()
+}
+
+type gated struct {
+	net.Conn
+	gate *sync.RWMutex
+}
+
+func (g gated) Write(data []byte) (int, error) {
+	g.gate.RLock()
+	g.gate.RUnlock() //nolint:gocritic,staticcheck // It only waits for the gate to open.
+	return g.Conn.Write(data)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func start(t *testing.T, cluster string, id ranges.NodeID) *member {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	m := &member{addr: listener.Addr().String(), frames: make(chan []byte, 1<<12)}
+	e, err := NewEndpoint(listener, Options{Advertise: m.addr, Logger: slog.New(slog.DiscardHandler), WrapLink: func(conn net.Conn, peer string) net.Conn {
+		if p := m.peer.Load(); p != nil && p.addr != peer {
+			t.Errorf("a link is said to be with %s, not %s", peer, p.addr)
+		}
+		m.links.Add(1)
+		return gated{conn, &m.gate}
+	}})
+	must(t, err)
+	m.Transport = New(e, Config{
+		Cluster: cluster, Node: id, SnapshotBytesPerSecond: 1 << 30,
+		Resolve: func(ranges.NodeID) string { return m.peer.Load().addr },
+		Heard:   func(ranges.NodeID, string) {},
+	})
+	m.serve()
+	t.Cleanup(func() {
+		m.stop()
+		must(t, errors.Join(m.Close(), e.Close()))
+	})
+	return m
+}
+
+func (m *member) serve() {
+	m.servers = m.NewServers(m)
+	grpc_health_v1.RegisterHealthServer(m.servers.Clients, health.NewServer())
+	m.servers.Start()
+}
+
+func (m *member) stop() {
+	for _, server := range m.servers.byLane() {
+		server.Stop()
+	}
+}
+
+func pair(t *testing.T) (a, b *member) {
+	a, b = start(t, "c", 1), start(t, "c", 2)
+	a.peer.Store(b)
+	b.peer.Store(a)
+	return a, b
+}
+
+func (m *member) expect(t *testing.T, want []byte) {
+	t.Helper()
+	select {
+	case got := <-m.frames:
+		if !bytes.Equal(got, want) {
+			t.Fatalf("got frame %.20q, want %.20q", got, want)
+		}
+	case <-time.After(time.Minute):
+		t.Fatalf("frame %.20q never came", want)
+	}
+}
+
+func TestFramesArriveInOrder(t *testing.T) {
+	a, b := pair(t)
+	for i := range 1000 {
+		a.Send(2, wire.Append(nil, i))
+	}
+	for i := range 1000 {
+		b.expect(t, wire.Append(nil, i))
+	}
+}
+
+func TestACutIsOneWayAndDropsTheOldest(t *testing.T) {
+	a, b := pair(t)
+	a.Send(2, []byte("hello"))
+	b.expect(t, []byte("hello"))
+	b.Send(1, []byte("hello"))
+	a.expect(t, []byte("hello"))
+
+	a.gate.Lock()
+	big := make([]byte, 1<<20)
+	const sent = 4 * maxQueued >> 20
+	for range sent {
+		a.Send(2, big)
+		b.Send(1, big)
+		a.expect(t, big)
+	}
+	a.Send(2, []byte("last"))
+	if len(b.frames) > 0 {
+		t.Error("a frame crossed the cut")
+	}
+	a.gate.Unlock()
+	arrived := 0
+	for len(<-b.frames) == len(big) {
+		arrived++
+	}
+	if arrived >= sent {
+		t.Errorf("all %d MiB waited out the cut", arrived)
+	}
+}
+
+func TestFramesFindARestartedPeer(t *testing.T) {
+	a, b := pair(t)
+	a.Send(2, []byte("before"))
+	b.expect(t, []byte("before"))
+	b.stop()
+	b.serve()
+	for len(b.frames) == 0 {
+		a.Send(2, []byte("after"))
+		time.Sleep(minRedial)
+	}
+	b.expect(t, []byte("after"))
+}
+
+func (m *member) sendSnapshot(to ranges.NodeID, data []byte) error {
+	result := make(chan error)
+	m.SendSnapshot(to, bytes.NewReader(data), func(err error) { result <- err })
+	return <-result
+}
+
+func TestSnapshots(t *testing.T) {
+	a, b := pair(t)
+	data := make([]byte, 40*chunkBytes+17)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	b.snapshot = func(r io.Reader) error {
+		if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, data) {
+			return errors.Join(errors.New("damaged"), err)
+		}
+		return nil
+	}
+	must(t, a.sendSnapshot(2, data))
+
+	a, b = pair(t)
+	b.snapshot = func(io.Reader) error { return errors.New("too busy") }
+	if err := a.sendSnapshot(2, data); err == nil || !strings.Contains(err.Error(), "too busy") {
+		t.Errorf("got %v, want the receiver's refusal", err)
+	}
+}
+
+func TestForeignCallsAreRefused(t *testing.T) {
+	for _, c := range []struct {
+		cluster string
+		to      ranges.NodeID
+		want    string
+	}{
+		{"other", 2, `is in cluster "c"`},
+		{"c", 3, "is now node 2, not node 3"},
+	} {
+		a := start(t, c.cluster, 1)
+		a.peer.Store(start(t, "c", 2))
+		if err := a.sendSnapshot(c.to, []byte("x")); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("got %v, want a refusal that says %q", err, c.want)
+		}
+	}
+}
+
+func TestClientsShareThePortAndAreNotLinks(t *testing.T) {
+	m := start(t, "c", 1)
+	conn, err := rpc.Dial(m.addr, nil)
+	must(t, err)
+	defer conn.Close()
+	_, err = grpc_health_v1.NewHealthClient(conn).Check(context.Background(), &grpc_health_v1.HealthCheckRequest{})
+	must(t, err)
+	stream, err := peerpb.NewPeerClient(conn).Stream(context.Background())
+	must(t, err)
+	if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Unimplemented || m.links.Load() != 0 {
+		t.Errorf("a client's frames got %v over %d links, want no such service and no link", err, m.links.Load())
+	}
+}
