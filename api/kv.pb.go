@@ -218,8 +218,9 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 }
 
 type Requests struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If empty, the node answers with a frame if it is working.
+	Requests      []*Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -266,7 +267,10 @@ type Responses struct {
 	// Empty when the node only shows that it is still working.
 	Responses []*Response `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The cluster's time in Unix milliseconds, for making request IDs.
-	UnixMilli     int64 `protobuf:"varint,2,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	UnixMilli int64 `protobuf:"varint,2,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	// The node's disk is stalled or it is cut off from its peers. The responses
+	// stand, but the frame is no reason to go on waiting for the others.
+	Stalled       bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +317,13 @@ func (x *Responses) GetUnixMilli() int64 {
 		return x.UnixMilli
 	}
 	return 0
+}
+
+func (x *Responses) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
 }
 
 type Request struct {
@@ -1058,11 +1069,12 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"\x17leasekeeper/v1/kv.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\"?\n" +
 	"\bRequests\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.leasekeeper.v1.RequestR\brequests\"b\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.leasekeeper.v1.RequestR\brequests\"|\n" +
 	"\tResponses\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.leasekeeper.v1.ResponseR\tresponses\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\"\xff\x01\n" +
+	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\x12\x18\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\"\xff\x01\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +

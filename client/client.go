@@ -12,27 +12,29 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/router"
 	"tallybrook.example/leasekeeper/internal/rpc"
-
-	"google.golang.org/grpc"
 )
 
 // Options configures Dial. The zero value suits a cluster on loopback.
 type Options struct {
 	// TLS secures every connection. Nil means plain text.
 	TLS *tls.Config
-	// Region is where this program runs. When a holder fails, replicas there
-	// are asked first. It defaults to the holder's own region.
+	// Region is where this program runs. It is optional: replicas there are
+	// asked first for a range whose holder is not known.
 	Region string
 	// Timeout bounds each request whose context has no deadline. It defaults
 	// to 15 s.
@@ -43,8 +45,10 @@ type Options struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	conns  *rpc.Pool
-	router *router.Router
+	conns   *rpc.Pool
+	locator *locator
+	router  *router.Router
+	timeout time.Duration
 }
 
 // KeyValue is a stored key with its Value, Version, CreateRevision and
@@ -81,8 +85,15 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 			return nil, fmt.Errorf("want HOST:PORT: %w", err)
 		}
 	}
-	c := &Client{conns: rpc.NewPool(opts.TLS, opts.DialOptions...)}
-	c.router = router.New(router.Config{Open: c.open, Region: opts.Region, Timeout: opts.Timeout})
+	if opts.Timeout < 0 {
+		return nil, fmt.Errorf("the timeout is %v: it must not be negative", opts.Timeout)
+	}
+	c := &Client{conns: rpc.NewPool(opts.TLS, opts.DialOptions...), timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
+	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs)}
+	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
+	if _, err := c.loadPage(ctx, nil); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
 	return c, nil
 }
 

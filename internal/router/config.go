@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/server/session"
 )
 
 // DefaultTimeout bounds a request whose context has no deadline.
@@ -20,10 +20,8 @@ type Stream interface {
 
 // Store is the store of the node that the router runs in.
 type Store interface {
-	Submit(req *api.Request, done func(*api.Response))
+	session.Store
 	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
-	Working() bool
-	Now() clock.Wall
 }
 
 // Config connects a Router to a cluster.

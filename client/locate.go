@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/rpc"
+)
+
+const (
+	// askNextAfter is how long one node has to answer before another is asked too.
+	askNextAfter = 300 * time.Millisecond
+	// maxAsked bounds the nodes that one lookup asks, besides those given to Dial.
+	maxAsked = 8
+)
+
+// locator reads the directory through whichever node answers.
+type locator struct {
+	conns *rpc.Pool
+	seeds int
+
+	mu sync.Mutex
+	// addrs is every node heard of. One that is asked and is not the one to
+	// answer goes to the back.
+	addrs []string
+}
+
+func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		addr string
+		page *api.LocateResponse
+		err  error
+	}
+	addrs := l.candidates()
+	answers := make(chan answer, len(addrs))
+	var failures []error
+	for asked := 0; len(failures) < len(addrs); {
+		var next <-chan time.Time
+		if asked < len(addrs) {
+			addr := addrs[asked]
+			asked++
+			next = time.After(askNextAfter)
+			go func() {
+				page, err := l.ask(ctx, addr, req)
+				answers <- answer{addr, page, err}
+			}()
+		}
+		select {
+		case <-next:
+		case a := <-answers:
+			if a.err == nil {
+				l.update(slices.DeleteFunc(addrs[:asked], func(addr string) bool { return addr == a.addr }), a.page.Nodes)
+				return a.page, nil
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", a.addr, a.err))
+		}
+	}
+	l.update(addrs, nil)
+	return nil, errors.Join(append(failures, ctx.Err())...)
+}
+
+func (l *locator) ask(ctx context.Context, addr string, req *api.LocateRequest) (*api.LocateResponse, error) {
+	conn, err := l.conns.Conn(addr)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewKVClient(conn).Locate(ctx, req)
+}
+
+func (l *locator) candidates() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.addrs[:min(len(l.addrs), l.seeds+maxAsked)])
+}
+
+func (l *locator) update(failed []string, nodes []*api.NodeAddress) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, node := range nodes {
+		if node.Addr != "" && !slices.Contains(l.addrs, node.Addr) {
+			l.addrs = append(l.addrs, node.Addr)
+		}
+	}
+	l.addrs = append(slices.DeleteFunc(l.addrs, func(addr string) bool { return slices.Contains(failed, addr) }), failed...)
+}
+
+// Preload caches the directory for span. It is optional. A server that calls it
+// at start-up spares its first requests a lookup, and can reach every range even
+// if the system ranges then go down.
+func (c *Client) Preload(ctx context.Context, span Span) error {
+	for key := []byte(span.Start); ; {
+		end, err := c.loadPage(ctx, key)
+		if err != nil {
+			return err
+		}
+		if len(end) == 0 || (span.End != "" && string(end) >= span.End) {
+			return nil
+		}
+		key = end
+	}
+}
+
+// loadPage caches the page that starts with key's range, and returns its end.
+func (c *Client) loadPage(ctx context.Context, key []byte) (end []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	page, err := c.locator.locate(ctx, &api.LocateRequest{Key: key, Limit: router.PageSize})
+	if err != nil {
+		return nil, fmt.Errorf("%w: no node could read the directory: %w", ErrUnavailable, err)
+	}
+	c.router.Learn(page)
+	if n := len(page.Ranges); n > 0 {
+		if end = page.Ranges[n-1].Range.GetEnd(); len(end) == 0 || string(end) > string(key) {
+			return end, nil
+		}
+	}
+	return nil, fmt.Errorf("%w: the directory has no range for %q yet", ErrUnavailable, key)
+}

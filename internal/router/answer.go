@@ -1,0 +1,107 @@
+package router
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// readdressEvery limits how often the directory is asked for the address of a
+// node that others can reach and we cannot.
+const readdressEvery = time.Second
+
+// answered acts on the response to a pending attempt.
+func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
+	c, awaited := a.call, a.call.current == a
+	a.settle()
+	refusal := resp.Error
+	if refusal == nil {
+		r.earn(1)
+		if awaited && a.route != nil {
+			r.served(a, ranges.NodeID(resp.NodeId), now)
+		}
+		resp.Tag = c.req.Tag
+		r.finish(c, resp, nil)
+		return
+	}
+
+	switch refusal.Code {
+	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND:
+		// These are recorded under the ID, so they are every attempt's answer.
+		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op})
+		return
+	case api.Code_CODE_INVALID, api.Code_CODE_DISK_FULL, api.Code_CODE_OVERLOADED,
+		api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
+	default:
+		// A code from a newer version promises nothing either.
+		c.unknown = true
+	}
+	if awaited {
+		r.refused(a, refusal, now)
+	}
+}
+
+// served notes who answered. That is not the attempt's node if it forwarded.
+func (r *Router) served(a *attempt, holder ranges.NodeID, now clock.Mono) {
+	a.route.holder, a.route.confirmed = holder, now
+	if holder == a.link.node || holder == 0 {
+		return
+	}
+	if l := r.link(holder); l.suspect && now.Sub(l.readdressed) > readdressEvery {
+		l.readdressed = now
+		r.refresh(a.call)
+	}
+}
+
+// refused retries the call of an awaited attempt, or fails it.
+func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
+	c, node := a.call, a.link.node
+	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: refusal.Message, node: node}
+	switch refusal.Code {
+	case api.Code_CODE_OVERLOADED:
+		c.fault.code = refusal.Code
+		if c.oneHop {
+			r.fail(c, nil)
+			return
+		}
+		if a.req.Forward {
+			c.noteTried(node) // it may be the detour that is full, and not the holder
+		}
+		c.backOff(now)
+	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
+		c.noteTried(node)
+		if refusal.Code == api.Code_CODE_NOT_HOLDER {
+			c.redirect = ranges.NodeID(refusal.Holder)
+		}
+		if !c.oneHop {
+			r.reroute(a, refusal, now)
+		} else if node == r.cfg.Node && c.redirect == 0 {
+			r.fail(c, nil) // the store has waited for a holder already
+			return
+		}
+		r.retry(c, now)
+	case api.Code_CODE_INVALID, api.Code_CODE_DISK_FULL:
+		c.fault.code, c.fault.op = refusal.Code, refusal.Op
+		r.fail(c, nil)
+	default:
+		r.fail(c, nil)
+	}
+}
+
+// reroute corrects the cache from a refusal.
+func (r *Router) reroute(a *attempt, refusal *api.Error, now clock.Mono) {
+	c := a.call
+	outdated := refusal.Range != nil && r.learn(ranges.FromProto(refusal.Range)) == nil
+	switch rt, _ := c.dir.find(c.shape); {
+	case rt == nil:
+	case c.redirect != 0 && !outdated:
+		rt.holder, rt.confirmed = c.redirect, now
+	case rt.holder == a.link.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:
+		rt.holder = 0
+	}
+	if refusal.Code == api.Code_CODE_WRONG_RANGE {
+		r.refresh(c)
+	}
+}

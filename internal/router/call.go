@@ -1,0 +1,150 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// call is one request, from start to answer.
+type call struct {
+	ctx      context.Context
+	req      *api.Request
+	shape    batch.Shape
+	dir      *directory
+	id       *api.RequestID
+	oneHop   bool
+	started  clock.Mono
+	deadline clock.Mono // Never if ctx has one
+	index    int        // in Router.calls
+
+	// current is the attempt being waited for. Without one, the call waits for
+	// wake or for a lookup.
+	current *attempt
+	wake    clock.Mono
+	// left are the other attempts with no answer yet, at most one for each node.
+	left []*attempt
+	// unknown means that an attempt which is in neither may have had its effect.
+	unknown bool
+
+	redirect  ranges.NodeID   // the holder named by the last answer
+	avoid     ranges.NodeID   // not to be taken for the holder next time
+	tried     []ranges.NodeID // latest last
+	retries   int
+	overloads int
+	patience  time.Duration // for one attempt at a node that is working
+	fault     fault
+
+	finished  bool
+	resp      *api.Response
+	err       error
+	waiter    chan struct{}
+	done      func(*api.Response, error) // if there is no waiter
+	nextEnded *call
+
+	first attempt // saves most calls an allocation
+}
+
+// fault is why a call has no result so far.
+type fault struct {
+	code    api.Code
+	message string
+	op      uint32
+	node    ranges.NodeID
+}
+
+// attempt is one sending of a call. It is pending while its link lists it.
+type attempt struct {
+	req   api.Request // never changes once queued
+	call  *call
+	link  *link
+	route *route // nil when forwarding
+	at    clock.Mono
+	sent  bool // it may have reached the node
+}
+
+// leftAt returns the attempt that was left at l, or nil.
+func (c *call) leftAt(l *link) *attempt {
+	if i := slices.IndexFunc(c.left, func(a *attempt) bool { return a.link == l }); i >= 0 {
+		return c.left[i]
+	}
+	return nil
+}
+
+// settle forgets an attempt whose fate is known, or no longer of interest.
+func (a *attempt) settle() {
+	c := a.call
+	delete(a.link.pending, a.req.Tag)
+	if c.current == a {
+		c.current = nil
+	} else {
+		c.left = slices.DeleteFunc(c.left, func(other *attempt) bool { return other == a })
+	}
+}
+
+// abandon forgets an attempt that has had no answer.
+func (a *attempt) abandon() {
+	a.call.unknown = a.call.unknown || a.sent
+	a.settle()
+}
+
+// leave stops waiting for the current attempt, but still listens for its answer.
+func (c *call) leave(why string) {
+	a := c.current
+	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: why, node: a.link.node}
+	c.noteTried(a.link.node)
+	if !a.sent {
+		a.settle()
+		return
+	}
+	c.current, c.left = nil, append(c.left, a)
+}
+
+func (c *call) noteTried(node ranges.NodeID) {
+	c.avoid = node
+	c.tried = append(slices.DeleteFunc(c.tried, func(n ranges.NodeID) bool { return n == node }), node)
+}
+
+func (c *call) abandonAll() {
+	if c.current != nil {
+		c.leave("no answer yet")
+	}
+	for len(c.left) > 0 {
+		c.left[0].abandon()
+	}
+}
+
+func (r *Router) refuse(c *call, code api.Code, message string) {
+	c.fault = fault{code: code, message: message}
+	r.fail(c, nil)
+}
+
+// fail ends c with its latest fault, unless an attempt may have written.
+func (r *Router) fail(c *call, cause error) {
+	c.abandonAll()
+	err := &Error{Code: c.fault.code, Message: c.fault.message, Op: c.fault.op, Cause: cause}
+	if c.fault.node != 0 {
+		err.Message = fmt.Sprintf("node %d: %s", c.fault.node, err.Message)
+	}
+	if c.unknown && c.shape.Writes {
+		err.Code = api.Code_CODE_OUTCOME_UNKNOWN
+	}
+	r.finish(c, nil, err)
+}
+
+func (r *Router) finish(c *call, resp *api.Response, err error) {
+	c.abandonAll()
+	c.finished, c.resp, c.err = true, resp, err
+	last := len(r.calls) - 1
+	r.calls[c.index] = r.calls[last]
+	r.calls[c.index].index = c.index
+	r.calls[last] = nil
+	r.calls = r.calls[:last]
+	c.nextEnded, r.ended = r.ended, c
+}

@@ -1,0 +1,151 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+)
+
+const (
+	// sweepEvery is the resolution of every timeout and pause. One timer serves
+	// them all, and retries that fall due together share a frame.
+	sweepEvery = 20 * time.Millisecond
+	// ownPause is how late a sweep must be to show that this process, and not
+	// the nodes, was stopped.
+	ownPause = 100 * time.Millisecond
+
+	// firstPatience is how long a request waits at a node that is working before
+	// it is also sent to another. It doubles each time.
+	firstPatience = time.Second
+	// promptRetries go out with no pause: a redirect or a dead node needs no more.
+	promptRetries = 3
+
+	// Retries that add to a node's load are paid for: each result earns one
+	// credit, and so does each sweep. A cluster that answers nothing thus gets
+	// 50 such retries a second from a router, whatever is waiting.
+	maxCredit    = 4096
+	overloadCost = 1
+	stuckCost    = 10
+)
+
+type sweeper struct {
+	timer *time.Timer
+	due   clock.Mono // zero while stopped, so an idle router costs nothing
+}
+
+// retry dispatches c again, after a pause once that has become a habit.
+func (r *Router) retry(c *call, now clock.Mono) {
+	if c.retries++; c.retries <= promptRetries {
+		r.dispatch(c, now)
+		return
+	}
+	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, c.retries-promptRetries), c.longestPause(now))))
+}
+
+// longestPause is short while a failover may be about to end, and grows once
+// the trouble has lasted.
+func (c *call) longestPause(now clock.Mono) time.Duration {
+	return min(max(80*time.Millisecond, now.Sub(c.started)/16), 500*time.Millisecond)
+}
+
+// backOff pauses c after an overload.
+func (c *call) backOff(now clock.Mono) {
+	c.overloads++
+	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
+}
+
+func doubled(d time.Duration, times int) time.Duration { return d << min(times, 10) }
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+
+func (r *Router) earn(credit int) { r.credit = min(r.credit+credit, maxCredit) }
+
+func (r *Router) spend(credit int) bool {
+	if r.credit < credit {
+		return false
+	}
+	r.credit -= credit
+	return true
+}
+
+func (r *Router) startSweeping(now clock.Mono) {
+	s := &r.sweeper
+	if s.due != 0 {
+		return
+	}
+	s.due = now.Add(sweepEvery)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(sweepEvery, r.sweep)
+	} else {
+		s.timer.Reset(sweepEvery)
+	}
+}
+
+func (r *Router) sweep() {
+	r.mu.Lock()
+	defer r.unlock()
+	now := monotonic()
+	paused := now.Sub(r.sweeper.due) > ownPause
+	r.earn(1)
+	for _, l := range r.links {
+		l.checkSilence(now, paused)
+	}
+	// Backwards, because finishing a call moves the last one into its place.
+	for i := len(r.calls) - 1; i >= 0; i-- {
+		r.check(r.calls[i], now)
+	}
+	r.sweeper.due = 0
+	if len(r.calls) > 0 {
+		r.startSweeping(monotonic())
+	}
+}
+
+// check does what time has made due for c.
+func (r *Router) check(c *call, now clock.Mono) {
+	switch a := c.current; {
+	case c.ctx.Err() != nil:
+		r.fail(c, c.ctx.Err())
+	case now >= c.deadline:
+		r.fail(c, context.DeadlineExceeded)
+	case a != nil && a.link.suspect && (a.at < a.link.lost || now.Sub(a.at) > silence):
+		c.leave("silent")
+		r.retry(c, now)
+	case now < c.wake:
+	case a != nil:
+		r.checkSlow(a, now)
+	case c.fault.code == api.Code_CODE_OVERLOADED && !r.spend(overloadCost):
+		c.wake = now.Add(jitter(c.longestPause(now)))
+	default:
+		r.dispatch(c, now)
+	}
+}
+
+// checkSlow leaves an attempt at a working node if the lease is known to be
+// elsewhere by now, or if it has waited too long.
+func (r *Router) checkSlow(a *attempt, now clock.Mono) {
+	c := a.call
+	switch {
+	case r.moved(a, now):
+		c.leave("no longer the holder")
+	case now.Sub(a.at) > c.patience && !c.oneHop && r.spend(stuckCost):
+		c.patience *= 2
+		c.leave("no answer yet")
+	default:
+		c.wake = now.Add(c.longestPause(now))
+		return
+	}
+	r.retry(c, now)
+}
+
+// moved reports whether a went to a holder that has since been replaced. An
+// attempt that is waiting for whoever holds the lease has nothing to gain.
+func (r *Router) moved(a *attempt, now clock.Mono) bool {
+	if a.req.Forward || (a.call.oneHop && a.link.node == r.cfg.Node) {
+		return false
+	}
+	rt := r.find(a.call, now)
+	return rt != nil && rt.holder != 0 && rt.holder != a.link.node && rt.confirmed > a.at && !r.link(rt.holder).suspect
+}

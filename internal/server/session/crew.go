@@ -1,0 +1,113 @@
+package session
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// helpAfter is how long requests wait behind others before more workers
+	// start. It is also the longest that a response is held for company.
+	helpAfter  = time.Millisecond
+	maxWorkers = 64
+)
+
+// crew runs a session's requests. Reads run on the goroutine that submits them,
+// so one worker does everything while they are quick, and the crew doubles each
+// helpAfter while they are not.
+type crew struct {
+	queue   fifo[job]
+	workers int  // including an idle one
+	idle    bool // one worker stays for the next frame, and keeps its grown stack
+	wake    sync.Cond
+	// watching means that watch is armed. Responses then wait for the queue to
+	// empty or for watch to fire, so that a frame's answers share a frame.
+	watching bool
+	watch    *time.Timer
+}
+
+func (s *Session) startWork() {
+	c := &s.crew
+	if c.queue.len() == 0 {
+		return
+	}
+	unclaimed := c.queue.len()
+	if c.idle || c.workers == 0 {
+		s.addWorker()
+		unclaimed--
+	}
+	if unclaimed > 0 && !c.watching {
+		c.watching = true
+		arm(&c.watch, helpAfter, s.help)
+	}
+}
+
+func (s *Session) addWorker() {
+	c := &s.crew
+	if c.idle {
+		c.idle = false
+		c.wake.Signal()
+	} else if c.workers < maxWorkers {
+		c.workers++
+		go s.work()
+	}
+}
+
+func (s *Session) help() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.crew
+	for range min(c.queue.len(), max(c.workers, 1)) {
+		s.addWorker()
+	}
+	if c.watching = c.queue.len() > 0 && c.workers < maxWorkers; c.watching {
+		c.watch.Reset(helpAfter)
+	}
+	s.flush()
+}
+
+func (s *Session) work() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for {
+		for s.crew.queue.len() > 0 {
+			j := s.crew.queue.pop()
+			unwanted := s.outbox.full() || s.ctx.Err() != nil
+			s.mu.Unlock()
+			if unwanted {
+				s.answer(j, Overloaded())
+			} else {
+				s.run(j)
+			}
+			s.mu.Lock()
+		}
+		if s.crew.watching {
+			s.crew.watching = false
+			s.crew.watch.Stop()
+			s.flush()
+		}
+		if s.crew.idle || s.ctx.Err() != nil {
+			s.crew.workers--
+			return
+		}
+		s.crew.idle = true
+		s.crew.wake.Wait()
+	}
+}
+
+// dismiss sends the idle worker home when the session ends.
+func (s *Session) dismiss() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.crew.idle {
+		s.addWorker()
+	}
+}
+
+func arm(timer **time.Timer, after time.Duration, fire func()) {
+	if *timer == nil {
+		*timer = time.AfterFunc(after, fire)
+	} else {
+		(*timer).Reset(after)
+	}
+}
