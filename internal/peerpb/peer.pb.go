@@ -13,6 +13,7 @@ import (
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
+	api "tallybrook.example/leasekeeper/api"
 	unsafe "unsafe"
 )
 
@@ -671,11 +672,125 @@ func (x *JoinResponse) GetView() []byte {
 	return nil
 }
 
+type GossipRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Self          *api.NodeAddress       `protobuf:"bytes,2,opt,name=self,proto3" json:"self,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GossipRequest) Reset() {
+	*x = GossipRequest{}
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipRequest) ProtoMessage() {}
+
+func (x *GossipRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipRequest.ProtoReflect.Descriptor instead.
+func (*GossipRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *GossipRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
+func (x *GossipRequest) GetSelf() *api.NodeAddress {
+	if x != nil {
+		return x.Self
+	}
+	return nil
+}
+
+type GossipResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Self  *api.NodeAddress       `protobuf:"bytes,1,opt,name=self,proto3" json:"self,omitempty"`
+	// What the answering node caches of the system ranges.
+	View []byte `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
+	// The nodes that it has heard from at another address than the view's.
+	Moved         []*api.NodeAddress `protobuf:"bytes,3,rep,name=moved,proto3" json:"moved,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GossipResponse) Reset() {
+	*x = GossipResponse{}
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GossipResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GossipResponse) ProtoMessage() {}
+
+func (x *GossipResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GossipResponse.ProtoReflect.Descriptor instead.
+func (*GossipResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *GossipResponse) GetSelf() *api.NodeAddress {
+	if x != nil {
+		return x.Self
+	}
+	return nil
+}
+
+func (x *GossipResponse) GetView() []byte {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *GossipResponse) GetMoved() []*api.NodeAddress {
+	if x != nil {
+		return x.Moved
+	}
+	return nil
+}
+
 var File_leasekeeper_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/peer/v1/peer.proto\x12\x13leasekeeper.peer.v1\"\x06\n" +
+	"\x1eleasekeeper/peer/v1/peer.proto\x12\x13leasekeeper.peer.v1\x1a\x17leasekeeper/v1/kv.proto\"\x06\n" +
 	"\x04Done\" \n" +
 	"\x06Frames\x12\x16\n" +
 	"\x06frames\x18\x01 \x03(\fR\x06frames\"\x1b\n" +
@@ -712,15 +827,23 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\"6\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04view\x18\x02 \x01(\fR\x04view2\x8f\x01\n" +
+	"\x04view\x18\x02 \x01(\fR\x04view\"Z\n" +
+	"\rGossipRequest\x12\x18\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\x12/\n" +
+	"\x04self\x18\x02 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04self\"\x88\x01\n" +
+	"\x0eGossipResponse\x12/\n" +
+	"\x04self\x18\x01 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04self\x12\x12\n" +
+	"\x04view\x18\x02 \x01(\fR\x04view\x121\n" +
+	"\x05moved\x18\x03 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05moved2\x8f\x01\n" +
 	"\x04Peer\x12B\n" +
 	"\x06Stream\x12\x1b.leasekeeper.peer.v1.Frames\x1a\x19.leasekeeper.peer.v1.Done(\x01\x12C\n" +
-	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x012\xbf\x02\n" +
+	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x012\x92\x03\n" +
 	"\tFormation\x12N\n" +
 	"\x05Hello\x12!.leasekeeper.peer.v1.HelloRequest\x1a\".leasekeeper.peer.v1.HelloResponse\x12N\n" +
 	"\x05Offer\x12!.leasekeeper.peer.v1.OfferRequest\x1a\".leasekeeper.peer.v1.OfferResponse\x12E\n" +
 	"\x05Begin\x12!.leasekeeper.peer.v1.BeginRequest\x1a\x19.leasekeeper.peer.v1.Done\x12K\n" +
-	"\x04Join\x12 .leasekeeper.peer.v1.JoinRequest\x1a!.leasekeeper.peer.v1.JoinResponseB0Z.tallybrook.example/leasekeeper/internal/peerpbb\x06proto3"
+	"\x04Join\x12 .leasekeeper.peer.v1.JoinRequest\x1a!.leasekeeper.peer.v1.JoinResponse\x12Q\n" +
+	"\x06Gossip\x12\".leasekeeper.peer.v1.GossipRequest\x1a#.leasekeeper.peer.v1.GossipResponseB0Z.tallybrook.example/leasekeeper/internal/peerpbb\x06proto3"
 
 var (
 	file_leasekeeper_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -734,20 +857,23 @@ func file_leasekeeper_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescData
 }
 
-var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
-	(*Done)(nil),          // 0: leasekeeper.peer.v1.Done
-	(*Frames)(nil),        // 1: leasekeeper.peer.v1.Frames
-	(*Chunk)(nil),         // 2: leasekeeper.peer.v1.Chunk
-	(*Candidate)(nil),     // 3: leasekeeper.peer.v1.Candidate
-	(*HelloRequest)(nil),  // 4: leasekeeper.peer.v1.HelloRequest
-	(*HelloResponse)(nil), // 5: leasekeeper.peer.v1.HelloResponse
-	(*Plan)(nil),          // 6: leasekeeper.peer.v1.Plan
-	(*OfferRequest)(nil),  // 7: leasekeeper.peer.v1.OfferRequest
-	(*OfferResponse)(nil), // 8: leasekeeper.peer.v1.OfferResponse
-	(*BeginRequest)(nil),  // 9: leasekeeper.peer.v1.BeginRequest
-	(*JoinRequest)(nil),   // 10: leasekeeper.peer.v1.JoinRequest
-	(*JoinResponse)(nil),  // 11: leasekeeper.peer.v1.JoinResponse
+	(*Done)(nil),            // 0: leasekeeper.peer.v1.Done
+	(*Frames)(nil),          // 1: leasekeeper.peer.v1.Frames
+	(*Chunk)(nil),           // 2: leasekeeper.peer.v1.Chunk
+	(*Candidate)(nil),       // 3: leasekeeper.peer.v1.Candidate
+	(*HelloRequest)(nil),    // 4: leasekeeper.peer.v1.HelloRequest
+	(*HelloResponse)(nil),   // 5: leasekeeper.peer.v1.HelloResponse
+	(*Plan)(nil),            // 6: leasekeeper.peer.v1.Plan
+	(*OfferRequest)(nil),    // 7: leasekeeper.peer.v1.OfferRequest
+	(*OfferResponse)(nil),   // 8: leasekeeper.peer.v1.OfferResponse
+	(*BeginRequest)(nil),    // 9: leasekeeper.peer.v1.BeginRequest
+	(*JoinRequest)(nil),     // 10: leasekeeper.peer.v1.JoinRequest
+	(*JoinResponse)(nil),    // 11: leasekeeper.peer.v1.JoinResponse
+	(*GossipRequest)(nil),   // 12: leasekeeper.peer.v1.GossipRequest
+	(*GossipResponse)(nil),  // 13: leasekeeper.peer.v1.GossipResponse
+	(*api.NodeAddress)(nil), // 14: leasekeeper.v1.NodeAddress
 }
 var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
@@ -755,23 +881,28 @@ var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
 	6,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
 	6,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
 	3,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
-	1,  // 5: leasekeeper.peer.v1.Peer.Stream:input_type -> leasekeeper.peer.v1.Frames
-	2,  // 6: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
-	4,  // 7: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
-	7,  // 8: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
-	9,  // 9: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
-	10, // 10: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
-	0,  // 11: leasekeeper.peer.v1.Peer.Stream:output_type -> leasekeeper.peer.v1.Done
-	0,  // 12: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
-	5,  // 13: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
-	8,  // 14: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
-	0,  // 15: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
-	11, // 16: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
-	11, // [11:17] is the sub-list for method output_type
-	5,  // [5:11] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
+	14, // 6: leasekeeper.peer.v1.GossipResponse.self:type_name -> leasekeeper.v1.NodeAddress
+	14, // 7: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
+	1,  // 8: leasekeeper.peer.v1.Peer.Stream:input_type -> leasekeeper.peer.v1.Frames
+	2,  // 9: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
+	4,  // 10: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
+	7,  // 11: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
+	9,  // 12: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
+	10, // 13: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
+	12, // 14: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
+	0,  // 15: leasekeeper.peer.v1.Peer.Stream:output_type -> leasekeeper.peer.v1.Done
+	0,  // 16: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
+	5,  // 17: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
+	8,  // 18: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
+	0,  // 19: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
+	11, // 20: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
+	13, // 21: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_peer_v1_peer_proto_init() }
@@ -785,7 +916,7 @@ func file_leasekeeper_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_peer_v1_peer_proto_rawDesc), len(file_leasekeeper_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -155,17 +155,18 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	Formation_Hello_FullMethodName = "/leasekeeper.peer.v1.Formation/Hello"
-	Formation_Offer_FullMethodName = "/leasekeeper.peer.v1.Formation/Offer"
-	Formation_Begin_FullMethodName = "/leasekeeper.peer.v1.Formation/Begin"
-	Formation_Join_FullMethodName  = "/leasekeeper.peer.v1.Formation/Join"
+	Formation_Hello_FullMethodName  = "/leasekeeper.peer.v1.Formation/Hello"
+	Formation_Offer_FullMethodName  = "/leasekeeper.peer.v1.Formation/Offer"
+	Formation_Begin_FullMethodName  = "/leasekeeper.peer.v1.Formation/Begin"
+	Formation_Join_FullMethodName   = "/leasekeeper.peer.v1.Formation/Join"
+	Formation_Gossip_FullMethodName = "/leasekeeper.peer.v1.Formation/Gossip"
 )
 
 // FormationClient is the client API for Formation service.
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Formation is all that a node without a cluster may call.
+// Formation is what may be asked of whichever node is at an address.
 type FormationClient interface {
 	Hello(ctx context.Context, in *HelloRequest, opts ...grpc.CallOption) (*HelloResponse, error)
 	// Offer asks a waiting node to promise itself to a plan. It keeps the first
@@ -175,6 +176,9 @@ type FormationClient interface {
 	Begin(ctx context.Context, in *BeginRequest, opts ...grpc.CallOption) (*Done, error)
 	// Join gives an empty directory a node ID: the same one, if it asks again.
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// Gossip swaps addresses with a member whose node ID the caller cannot know.
+	// It lets a cluster whose addresses have all changed find itself again.
+	Gossip(ctx context.Context, in *GossipRequest, opts ...grpc.CallOption) (*GossipResponse, error)
 }
 
 type formationClient struct {
@@ -225,11 +229,21 @@ func (c *formationClient) Join(ctx context.Context, in *JoinRequest, opts ...grp
 	return out, nil
 }
 
+func (c *formationClient) Gossip(ctx context.Context, in *GossipRequest, opts ...grpc.CallOption) (*GossipResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GossipResponse)
+	err := c.cc.Invoke(ctx, Formation_Gossip_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FormationServer is the server API for Formation service.
 // All implementations must embed UnimplementedFormationServer
 // for forward compatibility.
 //
-// Formation is all that a node without a cluster may call.
+// Formation is what may be asked of whichever node is at an address.
 type FormationServer interface {
 	Hello(context.Context, *HelloRequest) (*HelloResponse, error)
 	// Offer asks a waiting node to promise itself to a plan. It keeps the first
@@ -239,6 +253,9 @@ type FormationServer interface {
 	Begin(context.Context, *BeginRequest) (*Done, error)
 	// Join gives an empty directory a node ID: the same one, if it asks again.
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// Gossip swaps addresses with a member whose node ID the caller cannot know.
+	// It lets a cluster whose addresses have all changed find itself again.
+	Gossip(context.Context, *GossipRequest) (*GossipResponse, error)
 	mustEmbedUnimplementedFormationServer()
 }
 
@@ -260,6 +277,9 @@ func (UnimplementedFormationServer) Begin(context.Context, *BeginRequest) (*Done
 }
 func (UnimplementedFormationServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedFormationServer) Gossip(context.Context, *GossipRequest) (*GossipResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Gossip not implemented")
 }
 func (UnimplementedFormationServer) mustEmbedUnimplementedFormationServer() {}
 func (UnimplementedFormationServer) testEmbeddedByValue()                   {}
@@ -354,6 +374,24 @@ func _Formation_Join_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Formation_Gossip_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GossipRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).Gossip(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_Gossip_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).Gossip(ctx, req.(*GossipRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Formation_ServiceDesc is the grpc.ServiceDesc for Formation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -376,6 +414,10 @@ var Formation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Formation_Join_Handler,
+		},
+		{
+			MethodName: "Gossip",
+			Handler:    _Formation_Gossip_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

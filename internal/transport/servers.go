@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -43,9 +44,9 @@ func (t *Transport) NewServers(to Receiver) *Servers {
 }
 
 func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpts []grpc.ServerOption) *Servers {
-	guard := Guard(admit.check)
+	guard := append(Guard(admit.check), grpc.WaitForHandlers(true))
 	s := &Servers{
-		Clients:  rpc.NewServer(e.opts.ServeClients, clientOpts...),
+		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true))...),
 		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),
 		frames:   rpc.NewServer(e.opts.ServeNodes, append(guard, grpc.StaticStreamWindowSize(frameWindow), grpc.StaticConnWindowSize(frameWindow))...),
 		endpoint: e,
@@ -87,24 +88,18 @@ func (s *Servers) Start() {
 	}
 }
 
-// Stop takes no more calls, and lets those in progress finish until ctx ends.
-func (s *Servers) Stop(ctx context.Context) {
+// Stop takes no more calls, and gives those in progress grace to finish. It
+// returns once every handler has.
+func (s *Servers) Stop(grace time.Duration) {
 	var stopping sync.WaitGroup
-	stopping.Go(s.Clients.GracefulStop)
-	stopping.Go(s.Nodes.GracefulStop)
-	finished := make(chan struct{})
-	go func() {
-		stopping.Wait()
-		close(finished)
-	}()
-	select {
-	case <-finished:
-	case <-ctx.Done():
+	for _, server := range []*grpc.Server{s.Clients, s.Nodes} {
+		stopping.Go(func() {
+			defer time.AfterFunc(grace, server.Stop).Stop()
+			server.GracefulStop()
+		})
 	}
-	for _, server := range s.byLane() {
-		// Stop can wait behind a GracefulStop whose handler is stuck on the disk.
-		go server.Stop()
-	}
+	stopping.Wait()
+	s.frames.Stop()
 }
 
 // laneListener is one server's share of the endpoint's connections.

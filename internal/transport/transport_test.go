@@ -81,7 +81,7 @@ func start(t *testing.T, cluster string, id ranges.NodeID) *member {
 	})
 	m.serve()
 	t.Cleanup(func() {
-		m.stop()
+		m.servers.Stop(0)
 		must(t, errors.Join(m.Close(), e.Close()))
 	})
 	return m
@@ -91,12 +91,6 @@ func (m *member) serve() {
 	m.servers = m.NewServers(m)
 	grpc_health_v1.RegisterHealthServer(m.servers.Clients, health.NewServer())
 	m.servers.Start()
-}
-
-func (m *member) stop() {
-	for _, server := range m.servers.byLane() {
-		server.Stop()
-	}
 }
 
 func pair(t *testing.T) (a, b *member) {
@@ -161,7 +155,7 @@ func TestFramesFindARestartedPeer(t *testing.T) {
 	a, b := pair(t)
 	a.Send(2, []byte("before"))
 	b.expect(t, []byte("before"))
-	b.stop()
+	b.servers.Stop(0)
 	b.serve()
 	for len(b.frames) == 0 {
 		a.Send(2, []byte("after"))

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/placement"
+)
+
+const defaultSnapshotRate = 64_000_000
+
+// settle fills in the defaults, and checks all that can be checked before the
+// node touches a port or the disk.
+func (c *Config) settle() error {
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, defaultSnapshotRate)
+	if c.Log == nil {
+		c.Log = os.Stderr
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Clock == nil {
+		c.Clock = clock.System{}
+	}
+	if c.Dir == "" || c.Addr == "" {
+		return errors.New("a node needs --dir and --addr")
+	}
+	if c.SnapshotBytesPerSecond < 0 || c.CacheBytes < 0 || c.MemTableBytes < 0 {
+		return errors.New("sizes and rates cannot be negative")
+	}
+	for _, addr := range c.Join {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	return placement.CheckRegion(c.Region)
+}
+
+// listen binds the address of a flag. The name is resolved once, so what is
+// checked is what is bound.
+func (c *Config) listen(flag, addr string) (*net.TCPListener, error) {
+	resolved, err := net.ResolveTCPAddr("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	if !resolved.IP.IsLoopback() && !c.Insecure {
+		return nil, fmt.Errorf("%s %s is not a loopback address, and anyone who reached it would be trusted: give --certs, or accept that with --insecure", flag, addr)
+	}
+	listener, err := net.ListenTCP("tcp", resolved)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	return listener, nil
+}
+
+// advertised returns the address at which other nodes reach the one that is bound.
+func (c *Config) advertised(bound net.Addr) (string, error) {
+	host, port, err := net.SplitHostPort(cmp.Or(c.Advertise, c.Addr))
+	if err != nil {
+		return "", fmt.Errorf("--advertise: %w", err)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return "", fmt.Errorf("other nodes cannot dial %s: give --advertise with this machine's name or address", net.JoinHostPort(host, port))
+	}
+	if port == "0" {
+		_, port, err = net.SplitHostPort(bound.String())
+	}
+	return net.JoinHostPort(host, port), err
+}
