@@ -1,0 +1,163 @@
+package bootstrap
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"tallybrook.example/leasekeeper/internal/placement"
+)
+
+// LayoutExample shows each kind of line that ParseLayout reads.
+const LayoutExample = `# Each split key starts a range. Quote a key, as in Go, if it has spaces or raw bytes.
+split east/{00000075}
+split "west/{a b}"
+
+# A key prefix, then its preferred regions, home first. "" matches every key.
+place east/ east,central,west
+place west/ west,central,east
+
+# Optional round trips, for every pair of regions. They say which is nearest.
+rtt east central 30ms
+rtt east west 75ms
+rtt central west 45ms
+`
+
+// ParseLayout reads init's file, in UTF-8 or marked UTF-16, with any line endings.
+// Errors name the line. What depends on the nodes is left to NewPlan.
+func ParseLayout(r io.Reader) (Layout, error) {
+	data, err := io.ReadAll(io.LimitReader(r, maxPlanBytes+1))
+	if err != nil {
+		return Layout{}, err
+	}
+	if len(data) > maxPlanBytes {
+		return Layout{}, fmt.Errorf("the file is over the limit of %d MB", maxPlanBytes>>20)
+	}
+	p := parser{seen: map[subject]int{}}
+	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(asUTF8(data))
+	for line := range strings.Lines(text) {
+		p.line++
+		// Files that were joined together have a byte order mark in the middle too.
+		if err := p.parse(strings.TrimPrefix(line, "\ufeff")); err != nil {
+			return Layout{}, fmt.Errorf("line %d: %w", p.line, err)
+		}
+	}
+	return p.layout, nil
+}
+
+// asUTF8 converts the UTF-16 that Windows PowerShell writes. It leaves a truncated
+// file alone, to be refused as not text.
+func asUTF8(data []byte) string {
+	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
+		if len(data) > 0 && len(data)%2 == 0 && order.Uint16(data) == 0xfeff {
+			units := make([]uint16, len(data)/2)
+			for i := range units {
+				units[i] = order.Uint16(data[2*i:])
+			}
+			return string(utf16.Decode(units))
+		}
+	}
+	return string(data)
+}
+
+// subject is what a line is about, which no other line may be.
+type subject struct{ verb, name string }
+
+type parser struct {
+	layout Layout
+	line   int
+	seen   map[subject]int // to the line
+}
+
+func (p *parser) parse(line string) error {
+	words, err := fields(line)
+	if err != nil || len(words) == 0 {
+		return err
+	}
+	var name string
+	switch verb, args := words[0], words[1:]; verb {
+	case "split":
+		name, err = p.split(args)
+	case "place":
+		name, err = p.place(args)
+	case "rtt":
+		name, err = p.roundTrip(args)
+	default:
+		err = fmt.Errorf("%.60q is not split, place or rtt: to split at a key, write `split KEY`", verb)
+	}
+	if err != nil {
+		return err
+	}
+	if first, repeated := p.seen[subject{words[0], name}]; repeated {
+		return fmt.Errorf("%s %q is already on line %d", words[0], name, first)
+	}
+	p.seen[subject{words[0], name}] = p.line
+	return nil
+}
+
+func (p *parser) split(args []string) (string, error) {
+	if len(args) != 1 {
+		return "", errors.New("write `split KEY`, with quotes around a key that has spaces or starts with #")
+	}
+	key := []byte(args[0])
+	p.layout.Splits = append(p.layout.Splits, key)
+	return args[0], checkSplit(key)
+}
+
+func (p *parser) place(args []string) (string, error) {
+	if len(args) < 2 {
+		return "", errors.New("write `place PREFIX REGION[,REGION...]`, with \"\" as the prefix of every key")
+	}
+	regions := strings.FieldsFunc(strings.Join(args[1:], ","), func(r rune) bool { return r == ',' })
+	policy := placement.Policy{Prefix: []byte(args[0]), Regions: regions}
+	p.layout.Policies = append(p.layout.Policies, policy)
+	return args[0], policy.Validate()
+}
+
+func (p *parser) roundTrip(args []string) (string, error) {
+	if len(args) != 3 || args[0] == args[1] {
+		return "", errors.New("write `rtt REGION OTHER-REGION TIME`")
+	}
+	trip, err := time.ParseDuration(args[2])
+	if err != nil || trip < 0 {
+		return "", fmt.Errorf("%q is not a time such as 30ms", args[2])
+	}
+	p.layout.Nearness = append(p.layout.Nearness, placement.RoundTrip{A: args[0], B: args[1], Time: trip})
+	return min(args[0], args[1]) + " " + max(args[0], args[1]), errors.Join(placement.CheckRegion(args[0]), placement.CheckRegion(args[1]))
+}
+
+// fields cuts a line into bare and quoted words, up to a word that starts with #.
+func fields(line string) (words []string, err error) {
+	for {
+		if line = strings.TrimLeftFunc(line, unicode.IsSpace); line == "" || line[0] == '#' {
+			return words, nil
+		}
+		end := strings.IndexFunc(line+" ", unicode.IsSpace)
+		word := line[:end]
+		if line[0] == '"' {
+			quoted, err := strconv.QuotedPrefix(line)
+			if err != nil {
+				return nil, fmt.Errorf("%.60q has no closing quote, or a bad escape", strings.TrimSpace(line))
+			}
+			end = len(quoted)
+			if next, _ := utf8.DecodeRuneInString(line[end:] + " "); !unicode.IsSpace(next) {
+				return nil, fmt.Errorf("a space must follow %s", quoted)
+			}
+			if word, err = strconv.Unquote(quoted); err != nil {
+				return nil, err
+			}
+		}
+		// Taken as they are, these would make a key that its author cannot see or type.
+		if raw := line[:end]; !utf8.ValidString(raw) || strings.ContainsRune(raw, 0) {
+			return nil, errors.New(`this is not UTF-8 text: save the file as UTF-8, and write raw bytes as "\xff"`)
+		}
+		words, line = append(words, word), line[end:]
+	}
+}
