@@ -103,6 +103,17 @@ func (c *Cluster) Node(id NodeID) (Node, error) {
 	return c.Nodes[id-1], nil
 }
 
+// IDs returns the numbers of all nodes, but for those given.
+func (c *Cluster) IDs(but ...NodeID) []NodeID {
+	var ids []NodeID
+	for _, n := range c.Nodes {
+		if !slices.Contains(but, n.ID) {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids
+}
+
 // InRegion returns the numbers of a region's nodes.
 func (c *Cluster) InRegion(region string) ([]NodeID, error) {
 	if err := checkRegion(region); err != nil {

@@ -50,7 +50,7 @@ func (l *Lab) form(ctx context.Context, c *Cluster, progress func(string)) error
 		if len(c.Faults) == 0 {
 			want.Home = want.User
 		}
-		if err := l.await(ctx, want, report); err != nil {
+		if _, err := l.await(ctx, want, report); err != nil {
 			return "", err
 		}
 		status, err := cluster.Status(ctx, &api.StatusRequest{})
@@ -59,6 +59,7 @@ func (l *Lab) form(ctx context.Context, c *Cluster, progress func(string)) error
 		}
 		all := Counts{User: int(status.GetUser().GetTotal()), System: int(status.GetSystem().GetTotal())}
 		if want.covers(all) {
+			l.formed = want
 			return "", nil
 		}
 		want = Counts{User: max(want.User, all.User), System: max(want.System, all.System)}

@@ -12,11 +12,16 @@ import (
 	"syscall"
 )
 
-// Lab is a handle on a lab's directory. It keeps nothing of the cluster in
-// memory, so any number of goroutines and processes may use one lab.
+// Lab is a handle on a lab's directory. Any number of goroutines and processes may
+// use one lab.
 type Lab struct {
-	dir string
+	dir    string
+	formed Counts
 }
+
+// Formed returns the leases that Up waited for, which are all of them until a
+// range splits. It is zero for a handle from Open.
+func (l *Lab) Formed() Counts { return l.formed }
 
 // Open returns the lab that Up made in dir.
 func Open(dir string) (*Lab, error) {
@@ -27,7 +32,7 @@ func Open(dir string) (*Lab, error) {
 	if _, err := Read(dir); err != nil {
 		return nil, err
 	}
-	return &Lab{dir}, nil
+	return &Lab{dir: dir}, nil
 }
 
 // Dir returns the lab's directory, as an absolute path.

@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -13,11 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
-const (
-	// leasePollEvery is the resolution of the times that a wait reports.
-	leasePollEvery = 50 * time.Millisecond
-	httpTimeout    = 2 * time.Second
-)
+const httpTimeout = 2 * time.Second
 
 // Lease is an element of a node's /v1/leases.
 type Lease struct {
@@ -107,6 +104,24 @@ func (c Census) Counts() Counts {
 	return counts
 }
 
+// Of returns the part of the census that some nodes answered.
+func (c Census) Of(nodes ...NodeID) Census {
+	part := Census{}
+	for _, id := range nodes {
+		part[id] = c[id]
+	}
+	return part
+}
+
+// Busiest returns the candidate that holds the most system ranges, and of those
+// the most user ranges.
+func (c Census) Busiest(candidates []NodeID) NodeID {
+	return slices.MaxFunc(candidates, func(a, b NodeID) int {
+		x, y := c.Of(a).Counts(), c.Of(b).Counts()
+		return cmp.Or(cmp.Compare(x.System, y.System), cmp.Compare(x.User, y.User))
+	})
+}
+
 // ask calls all running nodes at once, but for those that a fault has disabled
 // and those in ignore. A node that does not answer is left out.
 func ask[T Counts | []Lease](l *Lab, ignore []NodeID, call func(Node) (T, error)) (map[NodeID]T, error) {
@@ -149,118 +164,4 @@ func Total(byNode map[NodeID]Counts) Counts {
 		total = Counts{total.User + c.User, total.System + c.System, total.Home + c.Home}
 	}
 	return total
-}
-
-// Await returns once at least want's numbers of ranges have a lease, and have
-// it at home, in one Census.
-func (l *Lab) Await(ctx context.Context, want Counts) error {
-	return l.await(ctx, want, func(string) {})
-}
-
-func (l *Lab) await(ctx context.Context, want Counts, progress func(string)) error {
-	var waitingFor string
-	return poll(ctx, leasePollEvery, func() (string, error) {
-		byNode, err := l.Counts(ctx)
-		got := Total(byNode)
-		if err == nil && got.covers(want) {
-			var census Census
-			census, err = l.Census(ctx)
-			if got = census.Counts(); got.covers(want) {
-				return "", err
-			}
-		}
-		// The last round is cut short, and the one before it is worth reporting.
-		if ctx.Err() == nil || waitingFor == "" {
-			waitingFor = fmt.Sprintf("leases: %d of %d system, %d of %d user, %d at home", got.System, want.System, got.User, want.User, got.Home)
-			progress(waitingFor)
-		}
-		return waitingFor, err
-	})
-}
-
-func (c Counts) covers(want Counts) bool {
-	return c.User >= want.User && c.System >= want.System && c.Home >= want.Home
-}
-
-// AwaitHome returns once 99% of the user ranges of an earlier census have their
-// lease at home.
-func (l *Lab) AwaitHome(ctx context.Context, before Census) error {
-	home := (before.Counts().User*99 + 99) / 100
-	return l.Await(ctx, Counts{User: home, Home: home})
-}
-
-// Recovery is how long the last system range and the last user range went
-// without a lease.
-type Recovery struct {
-	System, User time.Duration
-}
-
-// AwaitRecovery returns once every range of an earlier census has been seen with
-// a lease, on a node that Census would ask. Times count from since, and are those
-// of the answers, so they err on the long side.
-func (l *Lab) AwaitRecovery(ctx context.Context, before Census, since time.Time, ignore ...NodeID) (Recovery, error) {
-	var (
-		recovery Recovery
-		missing  = before.Ranges()
-		mu       sync.Mutex
-		listed   = map[NodeID]Counts{}
-	)
-	// Listing every lease in every round would slow what is being timed, so a node
-	// is listed only when its counts change. Lists of a second ago are forgotten,
-	// since a lease gained and a lease given away leave the counts as they were.
-	forgotten := time.Now()
-	look := func(n Node) (Counts, error) {
-		counts, err := n.Counts(ctx)
-		mu.Lock()
-		unchanged := counts == listed[n.ID]
-		mu.Unlock()
-		if err != nil || unchanged {
-			return counts, err
-		}
-		leases, err := n.Leases(ctx)
-		if err != nil {
-			return counts, err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		listed[n.ID] = counts
-		for _, lease := range leases {
-			if _, ok := missing[lease.Range]; !ok {
-				continue
-			}
-			delete(missing, lease.Range)
-			if lease.System {
-				recovery.System = time.Since(since)
-			} else {
-				recovery.User = time.Since(since)
-			}
-		}
-		return counts, nil
-	}
-	err := poll(ctx, leasePollEvery, func() (string, error) {
-		if time.Since(forgotten) > time.Second {
-			clear(listed)
-			forgotten = time.Now()
-		}
-		if _, err := ask(l, ignore, look); err != nil || len(missing) == 0 {
-			return "", err
-		}
-		return describeMissing(missing), nil
-	})
-	return recovery, err
-}
-
-func describeMissing(missing map[ranges.ID]Lease) string {
-	var (
-		system int
-		ids    []ranges.ID
-	)
-	for id, lease := range missing {
-		ids = append(ids, id)
-		if lease.System {
-			system++
-		}
-	}
-	slices.Sort(ids)
-	return fmt.Sprintf("%d system and %d user ranges have no lease, among them %v", system, len(ids)-system, ids[:min(len(ids), 5)])
 }

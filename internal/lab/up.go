@@ -52,7 +52,7 @@ func Up(ctx context.Context, opts Options) (*Lab, error) {
 	if opts.Progress == nil {
 		opts.Progress = func(string) {}
 	}
-	l := &Lab{dir}
+	l := &Lab{dir: dir}
 	// Bad options must not leave a directory behind.
 	if _, err := l.plan(opts); err != nil {
 		return nil, err

@@ -1,0 +1,154 @@
+//go:build faults
+
+package test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/lab"
+	"tallybrook.example/leasekeeper/internal/workload"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	nodes = 9
+	// settleTimeout bounds each wait that no promise limits.
+	settleTimeout = 3 * time.Minute
+)
+
+var (
+	// Nine nodes and the load share the machine, so the sizes grow with it.
+	cores      = min(runtime.GOMAXPROCS(0), 20)
+	userRanges = flag.Int("ranges", 600*cores, "user ranges, a multiple of 3")
+	rate       = flag.Float64("rate", 500*float64(cores), "ledger requests a second")
+	port       = flag.Int("port", 0, "the lab's first port (default free ones)")
+	rtt        = lab.DefaultRTT
+
+	binary string
+	// suite ends on a signal, or shortly before -timeout, which would skip clean-up
+	// and leave the nodes running.
+	suite context.Context
+)
+
+func TestMain(m *testing.M) {
+	flag.Var(&rtt, "rtt", "round trips between the regions")
+	flag.Parse()
+	if err := run(m); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func run(m *testing.M) error {
+	var stop func()
+	suite, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	dir, err := os.MkdirTemp("", "leasekeeper-build-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	binary = filepath.Join(dir, "leasekeeper")
+	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/leasekeeper").CombinedOutput(); err != nil {
+		return fmt.Errorf("building leasekeeper: %w\n%s", err, out)
+	}
+	m.Run()
+	return nil
+}
+
+// cluster is a lab that lasts for one test.
+type cluster struct {
+	*lab.Lab
+	*lab.Cluster
+	ctx context.Context
+}
+
+func newCluster(t *testing.T) cluster {
+	c := cluster{ctx: suite}
+	if deadline, ok := t.Deadline(); ok {
+		var cancel func()
+		c.ctx, cancel = context.WithDeadline(suite, deadline.Add(-10*time.Second))
+		t.Cleanup(cancel)
+	}
+	first := *port
+	if first == 0 {
+		first = must(lab.FreePort(nodes))(t)
+	}
+	dir := must(os.MkdirTemp("", "leasekeeper-faults-"))(t)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the nodes' logs and data are in %s", dir)
+		} else {
+			check(t, os.RemoveAll(dir))
+		}
+	})
+	c.Lab = c.up(t, lab.Options{Dir: dir, Nodes: nodes, Ranges: *userRanges, RTT: &rtt, Port: first})
+	t.Cleanup(func() { check(t, c.Down(context.Background())) })
+	c.Cluster = must(c.Lab.Cluster())(t)
+	return c
+}
+
+func (c cluster) up(t *testing.T, opts lab.Options) *lab.Lab {
+	ctx, cancel := context.WithTimeout(c.ctx, settleTimeout)
+	defer cancel()
+	began := time.Now()
+	opts.Binary = binary
+	l := must(lab.Up(ctx, opts))(t)
+	t.Logf("%d user and %d system ranges have a lease at home after %v", l.Formed().User, l.Formed().System, round(time.Since(began)))
+	return l
+}
+
+// hold lets the cluster run as it is.
+func (c cluster) hold(t *testing.T, d time.Duration) {
+	select {
+	case <-c.ctx.Done():
+		t.Fatal(context.Cause(c.ctx))
+	case <-time.After(d):
+	}
+}
+
+func (c cluster) ledger(t *testing.T) *ledger.Ledger {
+	kv := must(client.Dial(c.ctx, c.Addrs(), client.Options{}))(t)
+	t.Cleanup(func() { check(t, kv.Close()) })
+	return ledger.New(kv)
+}
+
+// load starts checked traffic, which abandon ends without its final checks.
+func (c cluster) load(t *testing.T, profile workload.Profile, acknowledged io.Writer) (run *workload.Run, abandon func()) {
+	books := c.ledger(t)
+	ctx, abandon := context.WithCancel(c.ctx)
+	t.Cleanup(abandon)
+	cfg := workload.Config{Merchants: c.Merchants, Rate: *rate, Profile: profile, Seed: rand.Uint64(), Acknowledged: acknowledged}
+	t.Logf("profile %s at %.0f requests/s, seed %d", profile.Name, cfg.Rate, cfg.Seed)
+	return must(workload.Start(ctx, books, cfg))(t), abandon
+}
+
+func round(d time.Duration) time.Duration { return d.Round(10 * time.Millisecond) }
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func must[T any](value T, err error) func(*testing.T) T {
+	return func(t *testing.T) T {
+		t.Helper()
+		check(t, err)
+		return value
+	}
+}
