@@ -57,7 +57,7 @@ type Engine struct {
 	// request IDs are deleted: the snapshot's mark may still need them.
 	installing sync.RWMutex
 
-	// commits counts finished commits. flushed holds how many of them are durable,
+	// commits counts finished commits and ingests. flushed holds how many of them are durable,
 	// and is empty while a flush runs.
 	commits atomic.Uint64
 	flushed chan uint64

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -26,7 +27,7 @@ func (in *Incoming) Install(old *ranges.Descriptor) error {
 	spans := []keys.Span{desc.Span}
 	if old != nil {
 		// A split keeps the left half, and ranges never merge.
-		if old.ID != desc.ID || old.Space != desc.Space || !old.Span.Covers(desc.Span) || !desc.Span.Contains(old.Span.Start) {
+		if old.ID != desc.ID || old.Space != desc.Space || !bytes.Equal(old.Span.Start, desc.Span.Start) {
 			return fmt.Errorf("a snapshot of range %d %v cannot replace range %d %v", desc.ID, desc.Span, old.ID, old.Span)
 		}
 		if !desc.Span.Covers(old.Span) {
@@ -87,6 +88,7 @@ func (in *Incoming) installTables(spans []keys.Span) error {
 	}
 	e.installing.RLock()
 	defer e.installing.RUnlock()
+	defer e.commits.Add(1)
 	_, err = e.db.IngestAndExcise(context.Background(), in.tables.paths, nil, nil, pebble.KeyRange{Start: excised.lo, End: excised.hi})
 	return err
 }

@@ -20,8 +20,9 @@ import (
 type Writer struct {
 	engine *Engine
 	batch  *pebble.Batch
-	// view's iterator is opened on demand, and closed by Commit.
+	// view's iterator is opened on demand, and shows the first seen commits.
 	view      view
+	seen      uint64
 	evaluator batch.Evaluator
 	// err is the first disk failure. After one, nothing is ever committed.
 	err error
@@ -43,8 +44,13 @@ func (w *Writer) fail(err error) bool {
 	return w.err != nil
 }
 
-// look makes w.view show every change so far.
+// look makes w.view show every change and commit so far.
 func (w *Writer) look() (err error) {
+	if commits := w.engine.commits.Load(); commits != w.seen {
+		// Such as a snapshot of the range that is about to be written.
+		w.closeView()
+		w.seen = commits
+	}
 	if w.view.it == nil {
 		w.view.it, err = w.batch.NewIter(&iterOptions)
 	} else {
@@ -52,6 +58,13 @@ func (w *Writer) look() (err error) {
 	}
 	w.view.bounded = false
 	return err
+}
+
+func (w *Writer) closeView() {
+	if w.view.it != nil {
+		w.fail(w.view.it.Close())
+		w.view.it = nil
+	}
 }
 
 // Apply runs an encoded api.Request as the entry at.Applied of its range, unless
@@ -174,10 +187,7 @@ func (w *Writer) clear(space api.Space, span keys.Span) {
 // Commit makes the changes visible, all at once. They are durable after the next
 // Flush. The Writer can then be used again.
 func (w *Writer) Commit() error {
-	if w.view.it != nil {
-		w.fail(w.view.it.Close())
-		w.view.it = nil
-	}
+	w.closeView()
 	if w.err == nil {
 		w.fail(w.engine.commit(w.batch))
 	}
