@@ -28,6 +28,10 @@ const (
 	NodeMark_NODE_MARK_NONE            NodeMark = 0
 	NodeMark_NODE_MARK_DRAINING        NodeMark = 1
 	NodeMark_NODE_MARK_DECOMMISSIONING NodeMark = 2
+	// These two are only reported. No range needs the node any more.
+	NodeMark_NODE_MARK_DECOMMISSIONED NodeMark = 3
+	// The node lost its disk, and some range still names it.
+	NodeMark_NODE_MARK_REPLACED NodeMark = 4
 )
 
 // Enum value maps for NodeMark.
@@ -36,11 +40,15 @@ var (
 		0: "NODE_MARK_NONE",
 		1: "NODE_MARK_DRAINING",
 		2: "NODE_MARK_DECOMMISSIONING",
+		3: "NODE_MARK_DECOMMISSIONED",
+		4: "NODE_MARK_REPLACED",
 	}
 	NodeMark_value = map[string]int32{
 		"NODE_MARK_NONE":            0,
 		"NODE_MARK_DRAINING":        1,
 		"NODE_MARK_DECOMMISSIONING": 2,
+		"NODE_MARK_DECOMMISSIONED":  3,
+		"NODE_MARK_REPLACED":        4,
 	}
 )
 
@@ -126,7 +134,7 @@ func (RangeFilter) EnumDescriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{1}
 }
 
-// SurveyQuestion is asked of each range that the node serves.
+// SurveyQuestion is asked of each selected range that the node serves.
 type SurveyQuestion int32
 
 const (
@@ -782,7 +790,9 @@ type RangesRequest struct {
 	// If set, only ranges with a replica on this node.
 	ReplicaOn uint32 `protobuf:"varint,6,opt,name=replica_on,json=replicaOn,proto3" json:"replica_on,omitempty"`
 	// If set, only ranges that this node serves.
-	HeldBy        uint32 `protobuf:"varint,7,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	HeldBy uint32 `protobuf:"varint,7,opt,name=held_by,json=heldBy,proto3" json:"held_by,omitempty"`
+	// The resume of the page before, if any.
+	Resume        []byte `protobuf:"bytes,8,opt,name=resume,proto3" json:"resume,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,11 +876,18 @@ func (x *RangesRequest) GetHeldBy() uint32 {
 	return 0
 }
 
+func (x *RangesRequest) GetResume() []byte {
+	if x != nil {
+		return x.Resume
+	}
+	return nil
+}
+
 type RangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For each range, its holder's view, or else the best informed replica's.
 	Ranges []*ReplicaView `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// The start of the next page. Empty on the last.
+	// Asks for the next page. Empty on the last.
 	Resume []byte `protobuf:"bytes,2,opt,name=resume,proto3" json:"resume,omitempty"`
 	// What these nodes serve is unknown.
 	Silent        []*SilentNode `protobuf:"bytes,3,rep,name=silent,proto3" json:"silent,omitempty"`
@@ -1717,7 +1734,9 @@ func (x *MarkNodeRequest) GetUndo() bool {
 type MarkNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mark that the node now has.
-	Mark          NodeMark `protobuf:"varint,1,opt,name=mark,proto3,enum=leasekeeper.v1.NodeMark" json:"mark,omitempty"`
+	Mark NodeMark `protobuf:"varint,1,opt,name=mark,proto3,enum=leasekeeper.v1.NodeMark" json:"mark,omitempty"`
+	// What the cluster will lose by it, if anything.
+	Warning       string `protobuf:"bytes,2,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,6 +1776,13 @@ func (x *MarkNodeResponse) GetMark() NodeMark {
 		return x.Mark
 	}
 	return NodeMark_NODE_MARK_NONE
+}
+
+func (x *MarkNodeResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
 }
 
 // RangeGroup counts the ranges of which one thing is true.
@@ -1831,8 +1857,8 @@ type RemainingResponse struct {
 	// Ranges that still have a replica on the node, as their holders see them.
 	Replicas       uint64        `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	ReplicaReasons []*RangeGroup `protobuf:"bytes,6,rep,name=replica_reasons,json=replicaReasons,proto3" json:"replica_reasons,omitempty"`
-	// Ranges that may have one, and whose holder gave no report.
-	Unknown       uint64 `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Some range may have one, and its holder gave no report.
+	Unknown       bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1909,11 +1935,11 @@ func (x *RemainingResponse) GetReplicaReasons() []*RangeGroup {
 	return nil
 }
 
-func (x *RemainingResponse) GetUnknown() uint64 {
+func (x *RemainingResponse) GetUnknown() bool {
 	if x != nil {
 		return x.Unknown
 	}
-	return 0
+	return false
 }
 
 type SafeToStopResponse struct {
@@ -2247,13 +2273,13 @@ func (x *PlacementProgressResponse) GetWaiting() []*RangeGroup {
 // SurveyRequest asks a node to sum up its replicas.
 type SurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node that the caller means. Another may have taken over its address.
-	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// If set, only ranges with a replica on this node.
-	About uint32 `protobuf:"varint,2,opt,name=about,proto3" json:"about,omitempty"`
-	// If set, only user ranges that overlap the prefix.
-	Prefix        []byte         `protobuf:"bytes,3,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
-	Question      SurveyQuestion `protobuf:"varint,4,opt,name=question,proto3,enum=leasekeeper.v1.SurveyQuestion" json:"question,omitempty"`
+	// If set, select only ranges with a replica on this node.
+	About uint32 `protobuf:"varint,1,opt,name=about,proto3" json:"about,omitempty"`
+	// If set, select only user ranges that overlap the prefix.
+	Prefix   []byte         `protobuf:"bytes,2,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
+	Question SurveyQuestion `protobuf:"varint,3,opt,name=question,proto3,enum=leasekeeper.v1.SurveyQuestion" json:"question,omitempty"`
+	// The version of the placement rules that the question is about.
+	RulesVersion  uint64 `protobuf:"varint,4,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2288,13 +2314,6 @@ func (*SurveyRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *SurveyRequest) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
 func (x *SurveyRequest) GetAbout() uint32 {
 	if x != nil {
 		return x.About
@@ -2316,15 +2335,24 @@ func (x *SurveyRequest) GetQuestion() SurveyQuestion {
 	return SurveyQuestion_SURVEY_QUESTION_NONE
 }
 
+func (x *SurveyRequest) GetRulesVersion() uint64 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
 type SurveyResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vitals *NodeVitals            `protobuf:"bytes,1,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	User   *SpaceSurvey           `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	System *SpaceSurvey           `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
-	// The served ranges that the question found something to say about.
+	// What the question found.
 	Findings []*RangeGroup `protobuf:"bytes,4,rep,name=findings,proto3" json:"findings,omitempty"`
-	// With SURVEY_QUESTION_LEAVE on the node itself, why it keeps its leases.
-	LeaseReasons  []*RangeGroup `protobuf:"bytes,5,rep,name=lease_reasons,json=leaseReasons,proto3" json:"lease_reasons,omitempty"`
+	// With SURVEY_QUESTION_LEAVE about the node itself, why it keeps its leases.
+	LeaseReasons []*RangeGroup `protobuf:"bytes,5,rep,name=lease_reasons,json=leaseReasons,proto3" json:"lease_reasons,omitempty"`
+	// Every node that has a replica of a range that this one serves.
+	Members       []uint32 `protobuf:"varint,6,rep,packed,name=members,proto3" json:"members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2394,20 +2422,27 @@ func (x *SurveyResponse) GetLeaseReasons() []*RangeGroup {
 	return nil
 }
 
+func (x *SurveyResponse) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+// SpaceSurvey takes about 30 bytes for each lease, replicas included.
 type SpaceSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The selected ranges that the node serves.
+	// Three lists of one length, for every range that the node serves.
 	Served []uint64 `protobuf:"varint,1,rep,packed,name=served,proto3" json:"served,omitempty"`
+	// Bits: 1 selected, 2 away, 4 under-replicated, 8 at risk.
+	Flags []byte `protobuf:"bytes,2,opt,name=flags,proto3" json:"flags,omitempty"`
+	// A hash of the start key XOR one of the end key. Those of ranges that cover
+	// a whole space cancel out.
+	Edges []uint64 `protobuf:"fixed64,3,rep,packed,name=edges,proto3" json:"edges,omitempty"`
 	// The selected ranges that it keeps and does not serve.
-	Kept []uint64 `protobuf:"varint,2,rep,packed,name=kept,proto3" json:"kept,omitempty"`
-	// The ranges that it serves and that are not selected. They overrule a
-	// stale replica elsewhere.
-	PassedOver      []uint64 `protobuf:"varint,3,rep,packed,name=passed_over,json=passedOver,proto3" json:"passed_over,omitempty"`
-	AtHome          uint64   `protobuf:"varint,4,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
-	UnderReplicated uint64   `protobuf:"varint,5,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	AtRisk          uint64   `protobuf:"varint,6,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Kept          []uint64 `protobuf:"varint,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpaceSurvey) Reset() {
@@ -2447,6 +2482,20 @@ func (x *SpaceSurvey) GetServed() []uint64 {
 	return nil
 }
 
+func (x *SpaceSurvey) GetFlags() []byte {
+	if x != nil {
+		return x.Flags
+	}
+	return nil
+}
+
+func (x *SpaceSurvey) GetEdges() []uint64 {
+	if x != nil {
+		return x.Edges
+	}
+	return nil
+}
+
 func (x *SpaceSurvey) GetKept() []uint64 {
 	if x != nil {
 		return x.Kept
@@ -2454,43 +2503,14 @@ func (x *SpaceSurvey) GetKept() []uint64 {
 	return nil
 }
 
-func (x *SpaceSurvey) GetPassedOver() []uint64 {
-	if x != nil {
-		return x.PassedOver
-	}
-	return nil
-}
-
-func (x *SpaceSurvey) GetAtHome() uint64 {
-	if x != nil {
-		return x.AtHome
-	}
-	return 0
-}
-
-func (x *SpaceSurvey) GetUnderReplicated() uint64 {
-	if x != nil {
-		return x.UnderReplicated
-	}
-	return 0
-}
-
-func (x *SpaceSurvey) GetAtRisk() uint64 {
-	if x != nil {
-		return x.AtRisk
-	}
-	return 0
-}
-
 type ReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// As in SurveyRequest.
-	NodeId uint32 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Exactly one of page and one is set. One is answered in full detail.
-	Page *RangesRequest `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
-	One  *RangeRef      `protobuf:"bytes,3,opt,name=one,proto3" json:"one,omitempty"`
-	// If not empty, the page has only these ranges.
-	Only          []uint64 `protobuf:"varint,4,rep,packed,name=only,proto3" json:"only,omitempty"`
+	// Exactly one of page and one is set. Of page, only the space, keys and limit
+	// count. One is answered in full detail.
+	Page *RangesRequest `protobuf:"bytes,1,opt,name=page,proto3" json:"page,omitempty"`
+	One  *RangeRef      `protobuf:"bytes,2,opt,name=one,proto3" json:"one,omitempty"`
+	// If not empty, the page has only these ranges. Sorted.
+	Only          []uint64 `protobuf:"varint,3,rep,packed,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2523,13 +2543,6 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *ReplicasRequest) GetNodeId() uint32 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -2768,7 +2781,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x06leased\x18\x02 \x01(\x04R\x06leased\x12\x17\n" +
 	"\aat_home\x18\x03 \x01(\x04R\x06atHome\x12)\n" +
 	"\x10under_replicated\x18\x04 \x01(\x04R\x0funderReplicated\x12\x17\n" +
-	"\aat_risk\x18\x05 \x01(\x04R\x06atRisk\"\xe7\x01\n" +
+	"\aat_risk\x18\x05 \x01(\x04R\x06atRisk\"\xff\x01\n" +
 	"\rRangesRequest\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2777,7 +2790,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x06filter\x18\x05 \x01(\x0e2\x1b.leasekeeper.v1.RangeFilterR\x06filter\x12\x1d\n" +
 	"\n" +
 	"replica_on\x18\x06 \x01(\rR\treplicaOn\x12\x17\n" +
-	"\aheld_by\x18\a \x01(\rR\x06heldBy\"\x91\x01\n" +
+	"\aheld_by\x18\a \x01(\rR\x06heldBy\x12\x16\n" +
+	"\x06resume\x18\b \x01(\fR\x06resume\"\x91\x01\n" +
 	"\x0eRangesResponse\x123\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1b.leasekeeper.v1.ReplicaViewR\x06ranges\x12\x16\n" +
 	"\x06resume\x18\x02 \x01(\fR\x06resume\x122\n" +
@@ -2838,9 +2852,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x0fMarkNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"@\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\"Z\n" +
 	"\x10MarkNodeResponse\x12,\n" +
-	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\"V\n" +
+	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x18\n" +
+	"\awarning\x18\x02 \x01(\tR\awarning\"V\n" +
 	"\n" +
 	"RangeGroup\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
@@ -2853,7 +2868,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rlease_reasons\x18\x04 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12C\n" +
 	"\x0freplica_reasons\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\x0ereplicaReasons\x12\x18\n" +
-	"\aunknown\x18\a \x01(\x04R\aunknown\"z\n" +
+	"\aunknown\x18\a \x01(\bR\aunknown\"z\n" +
 	"\x12SafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
 	"\x06ranges\x18\x02 \x01(\x04R\x06ranges\x128\n" +
@@ -2869,32 +2884,29 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x19PlacementProgressResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x01(\x04R\x06ranges\x12\x19\n" +
 	"\bin_place\x18\x02 \x01(\x04R\ainPlace\x124\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\xa2\x01\n" +
-	"\rSurveyRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05about\x18\x02 \x01(\rR\x05about\x12\x1b\n" +
-	"\x06prefix\x18\x03 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
-	"\bquestion\x18\x04 \x01(\x0e2\x1e.leasekeeper.v1.SurveyQuestionR\bquestionB\t\n" +
-	"\a_prefix\"\xa3\x02\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\xae\x01\n" +
+	"\rSurveyRequest\x12\x14\n" +
+	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
+	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
+	"\bquestion\x18\x03 \x01(\x0e2\x1e.leasekeeper.v1.SurveyQuestionR\bquestion\x12#\n" +
+	"\rrules_version\x18\x04 \x01(\x04R\frulesVersionB\t\n" +
+	"\a_prefix\"\xbd\x02\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
 	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x06system\x126\n" +
 	"\bfindings\x18\x04 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\x12?\n" +
-	"\rlease_reasons\x18\x05 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\"\xb7\x01\n" +
+	"\rlease_reasons\x18\x05 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x18\n" +
+	"\amembers\x18\x06 \x03(\rR\amembers\"e\n" +
 	"\vSpaceSurvey\x12\x16\n" +
-	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x12\n" +
-	"\x04kept\x18\x02 \x03(\x04R\x04kept\x12\x1f\n" +
-	"\vpassed_over\x18\x03 \x03(\x04R\n" +
-	"passedOver\x12\x17\n" +
-	"\aat_home\x18\x04 \x01(\x04R\x06atHome\x12)\n" +
-	"\x10under_replicated\x18\x05 \x01(\x04R\x0funderReplicated\x12\x17\n" +
-	"\aat_risk\x18\x06 \x01(\x04R\x06atRisk\"\x9d\x01\n" +
-	"\x0fReplicasRequest\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x121\n" +
-	"\x04page\x18\x02 \x01(\v2\x1d.leasekeeper.v1.RangesRequestR\x04page\x12*\n" +
-	"\x03one\x18\x03 \x01(\v2\x18.leasekeeper.v1.RangeRefR\x03one\x12\x12\n" +
-	"\x04only\x18\x04 \x03(\x04R\x04only\"_\n" +
+	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
+	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
+	"\x05edges\x18\x03 \x03(\x06R\x05edges\x12\x12\n" +
+	"\x04kept\x18\x04 \x03(\x04R\x04kept\"\x84\x01\n" +
+	"\x0fReplicasRequest\x121\n" +
+	"\x04page\x18\x01 \x01(\v2\x1d.leasekeeper.v1.RangesRequestR\x04page\x12*\n" +
+	"\x03one\x18\x02 \x01(\v2\x18.leasekeeper.v1.RangeRefR\x03one\x12\x12\n" +
+	"\x04only\x18\x03 \x03(\x04R\x04only\"_\n" +
 	"\x10ReplicasResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.leasekeeper.v1.ReplicaViewR\breplicas\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\"Z\n" +
@@ -2904,11 +2916,13 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\bright_id\x18\x03 \x01(\x04R\arightId\"@\n" +
 	"\x13TransferHeldRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to*U\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to*\x8b\x01\n" +
 	"\bNodeMark\x12\x12\n" +
 	"\x0eNODE_MARK_NONE\x10\x00\x12\x16\n" +
 	"\x12NODE_MARK_DRAINING\x10\x01\x12\x1d\n" +
-	"\x19NODE_MARK_DECOMMISSIONING\x10\x02*\x92\x01\n" +
+	"\x19NODE_MARK_DECOMMISSIONING\x10\x02\x12\x1c\n" +
+	"\x18NODE_MARK_DECOMMISSIONED\x10\x03\x12\x16\n" +
+	"\x12NODE_MARK_REPLACED\x10\x04*\x92\x01\n" +
 	"\vRangeFilter\x12\x14\n" +
 	"\x10RANGE_FILTER_ALL\x10\x00\x12\x19\n" +
 	"\x15RANGE_FILTER_NO_LEASE\x10\x01\x12\x15\n" +

@@ -24,7 +24,10 @@ func newNodeCommand() *cobra.Command {
 	)
 }
 
-const stateNotReady = "not ready"
+const (
+	stateNotReady      = "not ready"
+	markDecommissioned = "decommissioned"
+)
 
 type nodeRow struct {
 	ID     uint32 `json:"id"`
@@ -48,6 +51,8 @@ type nodeVitals struct {
 var markNames = map[api.NodeMark]string{
 	api.NodeMark_NODE_MARK_DRAINING:        "draining",
 	api.NodeMark_NODE_MARK_DECOMMISSIONING: "decommissioning",
+	api.NodeMark_NODE_MARK_DECOMMISSIONED:  markDecommissioned,
+	api.NodeMark_NODE_MARK_REPLACED:        "replaced",
 }
 
 func newNodeRows(resp *api.StatusResponse) []nodeRow {
@@ -147,6 +152,9 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 		if err != nil {
 			return err
 		}
+		if marked.GetWarning() != "" {
+			cmd.PrintErrln("warning:", safeLines(marked.GetWarning()))
+		}
 		outcome := "is " + markNames[marked.GetMark()]
 		if *wait {
 			outcome = done
@@ -199,8 +207,11 @@ calls it off.`,
 }
 
 func remainingReplicas(left *api.RemainingResponse) string {
-	if n := left.GetReplicas() + left.GetUnknown(); n > 0 {
-		return count(n, "replica") + " still to move" + describeGroups(left.GetReplicaReasons())
+	switch {
+	case left.GetReplicas() > 0:
+		return count(left.GetReplicas(), "replica") + " still to move" + describeGroups(left.GetReplicaReasons())
+	case left.GetUnknown():
+		return "some ranges have no holder that answers, and may still need the node" + describeGroups(left.GetReplicaReasons())
 	}
 	return ""
 }

@@ -63,7 +63,7 @@ func policyCommand(cmd *cobra.Command) *cobra.Command {
 		if err == nil && *wait {
 			err = await(cmd, *maxWait, func() (string, error) {
 				p, err := ask(cmd, cluster, api.AdminClient.PlacementProgress, &api.PlacementProgressRequest{Prefix: prefix})
-				if p.GetInPlace() == p.GetRanges() {
+				if len(p.GetWaiting()) == 0 {
 					return "", err
 				}
 				return fmt.Sprintf("%d of %s in place%s", p.GetInPlace(), count(p.GetRanges(), "range"), describeGroups(p.GetWaiting())), nil

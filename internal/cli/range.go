@@ -163,7 +163,7 @@ func (l rangeListing[Row]) print(cmd *cobra.Command, node api.AdminClient, req *
 			rows.end()
 			return table.Flush()
 		}
-		if req.Start = page.GetResume(); req.Limit > 0 {
+		if req.Resume = page.GetResume(); req.Limit > 0 {
 			req.Limit -= got
 		}
 		if err := table.Flush(); err != nil {

@@ -84,6 +84,9 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	}
 	var silent, notReady int
 	for _, node := range s.Nodes {
+		if node.Mark == markDecommissioned {
+			continue
+		}
 		i, found := slices.BinarySearchFunc(s.Regions, node.Region, func(r regionStatus, name string) int { return cmp.Compare(r.Region, name) })
 		if !found {
 			s.Regions = slices.Insert(s.Regions, i, regionStatus{Region: node.Region})

@@ -63,6 +63,10 @@ func newRangeGroups(groups []*api.RangeGroup) []rangeGroup {
 func describeGroups(groups []*api.RangeGroup) string {
 	var text strings.Builder
 	for _, g := range groups {
+		if g.GetCount() == 0 {
+			text.WriteString("\n  " + g.GetReason())
+			continue
+		}
 		examples := join(g.GetExamples(), ", ", func(id uint64) string { return strconv.FormatUint(id, 10) })
 		if g.GetCount() > uint64(len(g.GetExamples())) {
 			examples += ", ..."

@@ -1,0 +1,187 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// flags is what a holder says of its range, as in api.SpaceSurvey.
+type flags = byte
+
+const (
+	selected flags = 1 << iota
+	away
+	underReplicated
+	atRisk
+)
+
+// edges lets a census prove that no range is missing without listing any keys:
+// where one range ends the next starts, and the last ends where the first starts.
+func edges(span keys.Span) uint64 {
+	start, end := sha256.Sum256(span.Start), sha256.Sum256(span.End)
+	return binary.LittleEndian.Uint64(start[:]) ^ binary.LittleEndian.Uint64(end[:])
+}
+
+// tally is one space's ranges, each counted once however many nodes report it.
+type tally struct {
+	served map[uint64]servedRange
+	// unserved are selected by some replica, and no holder has reported them.
+	unserved map[uint64]bool
+}
+
+type servedRange struct {
+	edges  uint64
+	holder ranges.NodeID
+	flags  flags
+}
+
+func (t *tally) addServed(holder ranges.NodeID, survey *api.SpaceSurvey) {
+	for i, id := range survey.GetServed() {
+		t.served[id] = servedRange{survey.GetEdges()[i], holder, survey.GetFlags()[i]}
+		delete(t.unserved, id)
+	}
+}
+
+func (t *tally) addKept(survey *api.SpaceSurvey) {
+	for _, id := range survey.GetKept() {
+		if _, served := t.served[id]; !served {
+			t.unserved[id] = true
+		}
+	}
+}
+
+// whole reports whether every key of the space is in a range that is served.
+func (t *tally) whole() bool {
+	var sum uint64
+	for _, r := range t.served {
+		sum ^= r.edges
+	}
+	return sum == 0 && len(t.served) > 0
+}
+
+// count returns how many served ranges have the flag.
+func (t *tally) count(flag flags) (n uint64) {
+	for _, r := range t.served {
+		if r.flags&flag != 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// census is every node's survey, put together.
+type census struct {
+	answers      []answer[api.SurveyResponse]
+	user, system tally
+	findings     groups
+}
+
+func (s *Service) census(ctx context.Context, req *api.SurveyRequest) *census {
+	c := &census{
+		user:   tally{map[uint64]servedRange{}, map[uint64]bool{}},
+		system: tally{map[uint64]servedRange{}, map[uint64]bool{}},
+	}
+	c.add(askAll(ctx, s, api.AdminLocalServer.Survey, req))
+	return c
+}
+
+// moveTime is about how long a lease is on its way from one node to another.
+const moveTime = 400 * time.Millisecond
+
+// settledCensus takes a second look if some range had no holder. In a large
+// cluster a lease is nearly always on the move, but seldom the same one twice.
+func (s *Service) settledCensus(ctx context.Context, req *api.SurveyRequest) *census {
+	c := s.census(ctx, req)
+	if !c.whole() {
+		pause(ctx, moveTime)
+		c.add(askAll(ctx, s, api.AdminLocalServer.Survey, req))
+	}
+	return c
+}
+
+func (c *census) add(answers []answer[api.SurveyResponse]) {
+	c.answers = answers
+	findings := groups{}
+	for _, a := range answers {
+		c.user.addServed(a.node.ID, a.report.GetUser())
+		c.system.addServed(a.node.ID, a.report.GetSystem())
+		findings.merge(a.report.GetFindings())
+	}
+	for _, a := range answers {
+		c.user.addKept(a.report.GetUser())
+		c.system.addKept(a.report.GetSystem())
+	}
+	// A range that was found wanting at the first look may be on the move at the second.
+	if len(findings) > 0 || len(c.findings) == 0 {
+		c.findings = findings
+	}
+}
+
+func (c *census) whole() bool { return c.user.whole() && c.system.whole() }
+
+func (c *census) selected() uint64 { return c.user.count(selected) + c.system.count(selected) }
+
+func (c *census) unserved() uint64 { return uint64(len(c.user.unserved) + len(c.system.unserved)) }
+
+// report returns the node's own survey, or nil.
+func (c *census) report(id ranges.NodeID) *api.SurveyResponse {
+	for _, a := range c.answers {
+		if a.node.ID == id {
+			return a.report
+		}
+	}
+	return nil
+}
+
+// noteUnserved adds the ranges that no holder has spoken for to the findings.
+func (c *census) noteUnserved() {
+	for _, t := range []tally{c.system, c.user} {
+		for _, id := range slices.Sorted(maps.Keys(t.unserved)) {
+			c.findings.add("no node that answered holds the lease", id)
+		}
+	}
+}
+
+// groups counts ranges by what is true of them.
+type groups map[string]*api.RangeGroup
+
+const maxExamples = 3
+
+func (g groups) add(reason string, id uint64) {
+	g.merge([]*api.RangeGroup{{Reason: reason, Count: 1, Examples: []uint64{id}}})
+}
+
+func (g groups) merge(others []*api.RangeGroup) {
+	for _, other := range others {
+		group := g[other.GetReason()]
+		if group == nil {
+			group = &api.RangeGroup{Reason: other.GetReason()}
+			g[group.Reason] = group
+		}
+		group.Count += other.GetCount()
+		group.Examples = append(group.Examples, other.GetExamples()[:min(len(other.GetExamples()), maxExamples-len(group.Examples))]...)
+	}
+}
+
+// sorted puts the largest first.
+func (g groups) sorted() []*api.RangeGroup {
+	return slices.SortedFunc(maps.Values(g), func(a, b *api.RangeGroup) int {
+		return cmp.Or(cmp.Compare(b.GetCount(), a.GetCount()), cmp.Compare(a.GetReason(), b.GetReason()))
+	})
+}
+
+func total(groups []*api.RangeGroup) (n uint64) {
+	for _, group := range groups {
+		n += group.GetCount()
+	}
+	return n
+}

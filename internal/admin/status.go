@@ -1,0 +1,41 @@
+package admin
+
+import (
+	"context"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// Status sums up the nodes and ranges.
+func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	c := s.census(ctx, &api.SurveyRequest{})
+	named := map[uint32]bool{}
+	for _, a := range c.answers {
+		for _, member := range a.report.GetMembers() {
+			named[member] = true
+		}
+	}
+	resp, whole := &api.StatusResponse{User: c.user.counts(), System: c.system.counts()}, c.whole()
+	for _, a := range c.answers {
+		id, mark := uint32(a.node.ID), markOf(a.node)
+		switch {
+		case mark == api.NodeMark_NODE_MARK_REPLACED && !named[id]:
+			continue
+		case mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && !named[id] && whole:
+			mark = api.NodeMark_NODE_MARK_DECOMMISSIONED
+		}
+		resp.Nodes = append(resp.Nodes, &api.NodeSummary{
+			Node: &api.NodeAddress{Id: id, Addr: a.node.Addr, Region: a.node.Region},
+			Mark: mark, Vitals: a.report.GetVitals(), Error: a.silence,
+		})
+	}
+	return resp, nil
+}
+
+func (t *tally) counts() *api.RangeCounts {
+	leased := uint64(len(t.served))
+	return &api.RangeCounts{
+		Total: leased + uint64(len(t.unserved)), Leased: leased, AtHome: leased - t.count(away),
+		UnderReplicated: t.count(underReplicated), AtRisk: t.count(atRisk),
+	}
+}
