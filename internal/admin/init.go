@@ -15,8 +15,8 @@ import (
 const (
 	// initChunkBytes keeps each message well under gRPC's limit.
 	initChunkBytes = 1 << 20
-	// maxInitBytes has room for 1.3 million split keys of 200 bytes.
-	maxInitBytes = 256 << 20
+	// MaxInitBytes has room for 1.3 million split keys of 200 bytes.
+	MaxInitBytes = 256 << 20
 )
 
 // SendInit calls Init with a request of any size.
@@ -48,7 +48,7 @@ func SendInit(ctx context.Context, to api.AdminClient, req *api.InitRequest) (*a
 // ReceiveInit reads a whole request that SendInit sent.
 func ReceiveInit(stream api.Admin_InitServer) (*api.InitRequest, error) {
 	req := &api.InitRequest{}
-	for size := 0; size <= maxInitBytes; {
+	for size := 0; size <= MaxInitBytes; {
 		chunk, err := stream.Recv()
 		if errors.Is(err, io.EOF) {
 			return req, nil
@@ -59,5 +59,5 @@ func ReceiveInit(stream api.Admin_InitServer) (*api.InitRequest, error) {
 		size += chunk.SizeVT()
 		proto.Merge(req, chunk)
 	}
-	return nil, status.Errorf(codes.InvalidArgument, "the split keys and policies exceed %d MiB: start with fewer, since ranges split as they grow", maxInitBytes>>20)
+	return nil, status.Errorf(codes.InvalidArgument, "the split keys and policies exceed %d MiB: start with fewer, since ranges split as they grow", MaxInitBytes>>20)
 }

@@ -58,6 +58,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 func newRoot() *cobra.Command {
 	root := group("leasekeeper", "A replicated key-value store whose ranges always have a ready leaseholder",
 		newStartCommand(),
+		newInitCommand(),
 		newStatusCommand(),
 		newGetCommand(),
 		newPutCommand(),
