@@ -233,11 +233,12 @@ func (c *caller) resolve(ctx context.Context, a *account, n uint32) error {
 
 // audit checks, once every post is settled, that the merchant reconciles and
 // that the run's entries are exactly its acknowledged posts.
-func (c *caller) audit(ctx context.Context, a *account) error {
+func (c *caller) audit(ctx context.Context, a *account, progressed func()) error {
 	var stored tally
 	var altered error
 	err := a.read(func() (int64, error) {
 		statement, err := c.ledger.Audit(ctx, a.merchant, func(e ledger.Entry) {
+			progressed()
 			if c.id.made(e.ID) {
 				stored.add(e.ID, e.Seq, e.Balance)
 			}

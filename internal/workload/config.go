@@ -44,6 +44,12 @@ var (
 	Night = Profile{Name: "night", Balances: 0.25, Posts: 0.70, Skew: 0.1}
 )
 
+// merchantLimit returns the most requests that one merchant gets each second.
+func (p Profile) merchantLimit() float64 {
+	const requests, posts = 25_000, 5_000
+	return min(requests, posts/p.Posts)
+}
+
 // ProfileNamed returns Day or Night.
 func ProfileNamed(name string) (Profile, error) {
 	for _, p := range []Profile{Day, Night} {
@@ -128,7 +134,9 @@ func (c Config) withDefaults() Config {
 	return c
 }
 
-func (c Config) validate() error {
+// Validate returns the error that Start would.
+func (c Config) Validate() error {
+	c = c.withDefaults()
 	p := c.Profile
 	switch {
 	case c.Merchants < 1 || c.Merchants > ledger.MaxMerchant+1:
@@ -146,8 +154,12 @@ func (c Config) validate() error {
 	case min(c.Warmup, c.Duration, c.Timeout) < 0 || min(c.MaxInFlight, c.Preload) < 0:
 		return errors.New("times and counts cannot be negative")
 	}
-	if _, count := c.population(); count < c.Shard.Count {
+	_, count := c.population()
+	if count < c.Shard.Count {
 		return fmt.Errorf("%d merchants are too few for %d shards", count, c.Shard.Count)
+	}
+	if most := p.merchantLimit() * float64(count); c.Rate*(1-c.Hot) > most {
+		return fmt.Errorf("%d merchants may take %.0f requests a second in profile %s: add merchants or lower the rate", count, most, p.Name)
 	}
 	return nil
 }

@@ -76,41 +76,45 @@ func (l *problemLog) snapshot() Problems {
 	return p
 }
 
-const (
-	// checksAtOnce gives about 10,000 calls a second from the furthest region.
-	checksAtOnce = 1024
-	// auditTimeout allows for a merchant with several GB of entries.
-	auditTimeout = 10 * time.Minute
-)
+// checksAtOnce gives about 10,000 calls a second from the furthest region.
+const checksAtOnce = 1024
 
 // checks runs the calls that are made outside the timed traffic. It logs a wrong
 // answer and goes on. It stops at the first call that fails, because on a dead
 // cluster each of the rest would wait out its timeout too.
 type checks struct {
-	ctx   context.Context
-	group *errgroup.Group
-	log   *problemLog
+	ctx     context.Context
+	group   *errgroup.Group
+	log     *problemLog
+	timeout time.Duration
 }
 
-func newChecks(ctx context.Context, log *problemLog) checks {
+func newChecks(ctx context.Context, log *problemLog, timeout time.Duration) checks {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checksAtOnce)
-	return checks{ctx: ctx, group: group, log: log}
+	// A short timeout is a test of the traffic, and must not cut the checks short.
+	return checks{ctx: ctx, group: group, log: log, timeout: max(timeout, DefaultTimeout)}
 }
 
-// start runs check when there is room, and reports whether to start more.
-func (c checks) start(m ledger.Merchant, timeout time.Duration, check func(context.Context) error) bool {
+// start runs check when there is room, and reports whether to start more. A
+// merchant may have any number of entries, so the timeout starts afresh each
+// time that check calls progressed.
+func (c checks) start(m ledger.Merchant, check func(ctx context.Context, progressed func()) error) bool {
 	more := c.ctx.Err() == nil
 	c.group.Go(func() error {
-		ctx, cancel := context.WithTimeout(c.ctx, timeout)
+		ctx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
+		watchdog := time.AfterFunc(c.timeout, cancel)
 		err := ctx.Err()
 		if err == nil {
-			err = check(ctx)
+			err = check(ctx, func() { watchdog.Reset(c.timeout) })
 		}
-		if isWrong(err) {
+		switch inTime := watchdog.Stop(); {
+		case isWrong(err):
 			c.log.add(m, "check", err)
-		} else if err != nil {
+		case err != nil && !inTime:
+			return fmt.Errorf("%v: no answer within %v: %w", m, c.timeout, err)
+		case err != nil:
 			return fmt.Errorf("%v: %w", m, err)
 		}
 		return nil

@@ -3,7 +3,6 @@ package workload
 import (
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -178,8 +177,8 @@ func (r Report) Progress() string {
 		r.Phase, r.Seconds, r.Rate, r.InFlight, r.All.P99, r.WorstWait, r.Failed, r.Wrong)
 }
 
-// WriteText prints the report for a person.
-func (r Report) WriteText(w io.Writer) error {
+// String returns the report for a person to read.
+func (r Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "profile %s, seed %d: %d requests answered in %.1f s, %.0f a second\n\n", r.Profile, r.Seed, r.Answered, r.Seconds, r.Rate)
 	table := tabwriter.NewWriter(&b, 0, 0, 2, ' ', tabwriter.AlignRight)
@@ -204,8 +203,7 @@ func (r Report) WriteText(w io.Writer) error {
 	fmt.Fprintf(&b, "\nchecked: %d wrong answers, %d failed requests, %d unknown outcomes resolved, %d of %d merchants reconciled\n",
 		r.Wrong, r.Failed, r.Resolved, r.Reconciled, r.Touched)
 	b.WriteString(r.Examples())
-	_, err := io.WriteString(w, b.String())
-	return err
+	return b.String()
 }
 
 // Examples returns a line for each problem that was described.

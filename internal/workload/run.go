@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -29,15 +28,11 @@ type Run struct {
 // abandons it, and its verdict is then a failure. Stop ends it in good order.
 func Start(ctx context.Context, l Ledger, cfg Config) (*Run, error) {
 	cfg = cfg.withDefaults()
-	if err := cfg.validate(); err != nil {
-		return nil, err
-	}
-	schedule, err := newSchedule(cfg)
-	if err != nil {
+	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
 	r := &Run{
-		cfg: cfg, caller: caller{ledger: l, id: newRunID()}, schedule: schedule,
+		cfg: cfg, caller: caller{ledger: l, id: newRunID()}, schedule: newSchedule(cfg),
 		accounts: map[int]*account{}, done: make(chan struct{}),
 	}
 	if cfg.Acknowledged != nil {
@@ -114,15 +109,14 @@ func (r *Run) preload(ctx context.Context) error {
 		return nil
 	}
 	id := newRunID() // these posts are history, like an earlier run's
-	checks := newChecks(ctx, &r.problems)
+	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
 	first, count := r.cfg.population()
 	for number := first; number < first+count; number++ {
 		if !r.cfg.owns(number) {
 			continue
 		}
 		m := r.cfg.merchant(number)
-		timeout := r.cfg.Timeout + time.Duration(r.cfg.Preload)*time.Second
-		if !checks.start(m, timeout, func(ctx context.Context) error { return r.fill(ctx, id, m) }) {
+		if !checks.start(m, func(ctx context.Context, progressed func()) error { return r.fill(ctx, id, m, progressed) }) {
 			break
 		}
 	}
@@ -130,7 +124,7 @@ func (r *Run) preload(ctx context.Context) error {
 }
 
 // fill posts to m until it has the entries that Config.Preload asks for.
-func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant) error {
+func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant, progressed func()) error {
 	entries, err := r.caller.ledger.List(ctx, m, 1)
 	if err != nil {
 		return err
@@ -148,15 +142,16 @@ func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant) error {
 		r.caller.saved.add(m, p.ID, got)
 		r.meter.update(func(report *Report) { report.Preloaded++ })
 		last = got
+		progressed()
 	}
 	return nil
 }
 
 func (r *Run) resolve(ctx context.Context) error {
-	checks := newChecks(ctx, &r.problems)
+	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
 	for _, a := range r.accounts {
 		for _, n := range a.unknown {
-			more := checks.start(a.merchant, max(r.cfg.Timeout, DefaultTimeout), func(ctx context.Context) error {
+			more := checks.start(a.merchant, func(ctx context.Context, _ func()) error {
 				err := r.caller.resolve(ctx, a, n)
 				if err == nil {
 					r.meter.update(func(report *Report) { report.Resolved++ })
@@ -172,10 +167,10 @@ func (r *Run) resolve(ctx context.Context) error {
 }
 
 func (r *Run) audit(ctx context.Context) error {
-	checks := newChecks(ctx, &r.problems)
+	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
 	for _, a := range r.accounts {
-		more := checks.start(a.merchant, auditTimeout, func(ctx context.Context) error {
-			err := r.caller.audit(ctx, a)
+		more := checks.start(a.merchant, func(ctx context.Context, progressed func()) error {
+			err := r.caller.audit(ctx, a, progressed)
 			if err == nil {
 				r.meter.update(func(report *Report) { report.Reconciled++ })
 			}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -49,7 +50,7 @@ func (s *savedPosts) flush() error {
 // Finder is what Verify reads. *ledger.Ledger implements it.
 type Finder interface {
 	Lookup(ctx context.Context, m ledger.Merchant, id string) (ledger.Entry, error)
-	Reconcile(ctx context.Context, m ledger.Merchant) (ledger.Statement, error)
+	Audit(ctx context.Context, m ledger.Merchant, visit func(ledger.Entry)) (ledger.Statement, error)
 }
 
 // Verification is the result of Verify.
@@ -61,23 +62,26 @@ type Verification struct {
 
 // Verify checks that each post which a run wrote to Config.Acknowledged is
 // stored as its receipt said, and that its merchant reconciles. It only reads.
+// timeout bounds the look-up of one post, and progress is told of each.
+//
 // It returns an error if it could not finish; the verdict is the result's Err.
-func Verify(ctx context.Context, l Finder, acknowledged io.Reader) (Verification, error) {
+func Verify(ctx context.Context, l Finder, acknowledged io.Reader, timeout time.Duration, progress func(posts int64)) (Verification, error) {
 	var v Verification
 	var found problemLog
-	checks := newChecks(ctx, &found)
+	checks := newChecks(ctx, &found, timeout)
 	reconciled := map[ledger.Merchant]bool{}
 	err := readSaved(acknowledged, func(p savedPost) bool {
 		m := ledger.Merchant{Region: p.Region, Number: p.Merchant}
 		v.Posts++
+		progress(v.Posts)
 		if !reconciled[m] {
 			reconciled[m] = true
-			checks.start(m, auditTimeout, func(ctx context.Context) error {
-				_, err := l.Reconcile(ctx, m)
+			checks.start(m, func(ctx context.Context, progressed func()) error {
+				_, err := l.Audit(ctx, m, func(ledger.Entry) { progressed() })
 				return err
 			})
 		}
-		return checks.start(m, DefaultTimeout, func(ctx context.Context) error {
+		return checks.start(m, func(ctx context.Context, _ func()) error {
 			e, err := l.Lookup(ctx, m, p.ID)
 			switch {
 			case errors.Is(err, ledger.ErrNotFound):

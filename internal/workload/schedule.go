@@ -1,17 +1,10 @@
 package workload
 
 import (
-	"fmt"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"time"
-)
-
-// What one merchant may take, each second.
-const (
-	merchantRequestLimit = 25_000
-	merchantPostLimit    = 5_000
 )
 
 // Shares of posts that are not plain new ones.
@@ -55,7 +48,7 @@ type schedule struct {
 	seconds                      float64
 }
 
-func newSchedule(cfg Config) (*schedule, error) {
+func newSchedule(cfg Config) *schedule {
 	s := &schedule{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
 	s.first, s.count = cfg.population()
 	s.offset = s.rand.IntN(s.count)
@@ -65,14 +58,9 @@ func newSchedule(cfg Config) (*schedule, error) {
 		s.stride++
 	}
 
-	limit := min(merchantRequestLimit, merchantPostLimit/cfg.Profile.Posts)
-	spread := cfg.Rate * (1 - cfg.Hot)
-	if spread > limit*float64(s.count) {
-		return nil, fmt.Errorf("%d merchants may take %.0f requests a second in profile %s: add merchants or lower the rate",
-			s.count, limit*float64(s.count), cfg.Profile.Name)
-	}
-	s.ranks = newZipf(s.count, cfg.Profile.Skew, min(1, limit/spread))
-	return s, nil
+	maxShare := cfg.Profile.merchantLimit() / (cfg.Rate * (1 - cfg.Hot))
+	s.ranks = newZipf(s.count, cfg.Profile.Skew, min(1, maxShare))
+	return s
 }
 
 func (s *schedule) merchantAt(rank int) int { return s.first + (s.offset+rank*s.stride)%s.count }

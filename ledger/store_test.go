@@ -1,0 +1,112 @@
+package ledger
+
+import (
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/server"
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+// oneRange is the real client, server and state engine, without replication.
+type oneRange struct {
+	kv     *client.Client
+	engine *state.Engine
+	desc   *ranges.Descriptor
+	// intercept sees each write first, and may refuse it.
+	intercept atomic.Pointer[func(*api.Request) (refuse bool)]
+
+	mu     sync.Mutex
+	writer *state.Writer
+	state  replica.State
+}
+
+func newOneRange(t *testing.T) *oneRange {
+	t.Helper()
+	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
+	check(t, err)
+	desc := &ranges.Descriptor{ID: 1, Generation: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1, Region: "east"}}, NextReplica: 2}
+	s := &oneRange{engine: engine, desc: desc, writer: engine.NewWriter(), state: replica.State{Desc: desc, Applied: replica.Origin}}
+
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	node := rpc.NewServer(nil)
+	api.RegisterKVServer(node, server.New(server.Config{Store: s, Locate: func(context.Context, *api.LocateRequest) (*api.LocateResponse, error) {
+		return &api.LocateResponse{
+			Ranges: []*api.LocatedRange{{Range: desc.Proto(), Holder: 1}},
+			Nodes:  []*api.NodeAddress{{Id: 1, Addr: listener.Addr().String(), Region: "east"}},
+		}, nil
+	}}))
+	go func() { _ = node.Serve(listener) }()
+	s.kv, err = client.Dial(t.Context(), []string{listener.Addr().String()}, client.Options{})
+	check(t, err)
+	t.Cleanup(func() {
+		check(t, s.kv.Close())
+		node.Stop()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.writer = nil
+		check(t, engine.Close())
+	})
+	return s
+}
+
+func (s *oneRange) Working() bool   { return true }
+func (s *oneRange) Now() clock.Wall { return clock.System{}.Now().Wall }
+
+func (s *oneRange) Submit(req *api.Request, done func(*api.Response)) {
+	go func() {
+		resp, err := s.run(req)
+		if err != nil {
+			resp = &api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}}
+		}
+		done(resp)
+	}()
+}
+
+func (s *oneRange) run(req *api.Request) (*api.Response, error) {
+	shape, err := batch.Check(req)
+	if err != nil {
+		return nil, err
+	}
+	if refuse := s.intercept.Load(); shape.Writes && refuse != nil && (*refuse)(req) {
+		return &api.Response{Error: &api.Error{Code: api.Code_CODE_DISK_FULL}}, nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.writer == nil {
+		return nil, net.ErrClosed
+	}
+	if !shape.Writes {
+		return s.engine.Read(req, s.desc)
+	}
+	data, err := req.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	s.state.Applied.Index++
+	resp, err := s.writer.Apply(data, &s.state, true)
+	if err != nil {
+		return nil, err
+	}
+	return resp, s.writer.Commit()
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
