@@ -5,7 +5,6 @@ package test
 import (
 	"context"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -66,9 +65,7 @@ func TestFailoverUnderLoad(t *testing.T) {
 		t.Logf("worst wait, %s: %v, and %v at the return", d.name,
 			round(report.WorstBetween(d.failed, d.restored)), round(report.WorstBetween(d.restored, d.ended)))
 	}
-	var text strings.Builder
-	check(t, report.WriteText(&text))
-	t.Log(text.String())
+	t.Log(report)
 	check(t, report.Err())
 }
 
