@@ -30,7 +30,7 @@ func TestEveryAcknowledgedPostSurvivesKillingAllNodes(t *testing.T) {
 		}
 
 		c.up(t, lab.Options{Dir: c.Dir()})
-		found := must(workload.Verify(c.ctx, c.ledger(t), bytes.NewReader(acknowledged.Bytes())))(t)
+		found := must(workload.Verify(c.ctx, c.ledger(t), bytes.NewReader(acknowledged.Bytes()), workload.DefaultTimeout, func(int64) {}))(t)
 		check(t, found.Err())
 		t.Logf("all %d acknowledged posts are there, and their %d merchants reconcile", found.Posts, found.Merchants)
 	}

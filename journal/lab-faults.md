@@ -1,0 +1,48 @@
+# How the lab delays links and sets faults
+
+## The problem
+
+Idle CPU, requests per core and latency are all measured through the lab's links, so
+the delay has to be accurate and cheap. A fault has to hold from the first instant of
+a node's start, be settable on a dead or paused node, and be liftable while the disk is
+stalled.
+
+## Links
+
+Only the chosen design was built and measured. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| `tc netem` | Needs root, and the demo must run with only Go installed |
+| A proxy process for each pair | Two more system calls and a wake-up for each frame, on the same cores, and more ports than a node may have |
+| A goroutine and a channel for each connection | Wakes twice for each frame: once to take it and once to send it |
+
+Chosen: `Write` appends to a buffer, and one timer for each connection sends all that
+has come due. With no delay and no fault, `Write` goes straight through.
+
+A 512-byte echo on loopback, three runs each (`BenchmarkRoundTrip`, 32-core AMD EPYC,
+shared with other work):
+
+| Link | Round trip |
+|---|---|
+| Bare connection | 16.4 to 17.0 µs |
+| Wrapped, no delay | 16.0 to 16.6 µs |
+| Wrapped, 15 ms each way | 30.87 to 30.92 ms |
+
+A link is a byte stream, so a cut cannot drop bytes from its middle. It holds them until
+the heal, as TCP would. That is also the harsher choice, since peers then get old frames.
+A close waits behind the cut too: otherwise an isolated node's keepalive would tell its
+peers that it had gone.
+
+## Faults
+
+All faults are in `cluster.json`. A node reads the file before it touches its disk, and
+again whenever its control port is dialled. The connection is the whole request, so a
+paused node finds it in its accept queue, and there is no second copy of the faults to
+fall out of step.
+
+## Finding a process
+
+A recorded pid can be reused, and a killed node that nobody reaps stays visible as a
+zombie. Each node holds an `fcntl` lock instead, and `F_GETLK` gives the holder's pid, or
+none.
