@@ -1,0 +1,47 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+)
+
+func TestEveryCommandHasAnExample(t *testing.T) {
+	var check func(*cobra.Command)
+	check = func(cmd *cobra.Command) {
+		if cmd.Short == "" || !strings.Contains(cmd.Example, cmd.CommandPath()) {
+			t.Errorf("%q lacks a summary, or an example of itself: %q", cmd.CommandPath(), cmd.Example)
+		}
+		for _, sub := range cmd.Commands() {
+			check(sub)
+		}
+	}
+	check(newRoot())
+}
+
+func TestAMistypedCommandLineFails(t *testing.T) {
+	serveKeys(t, 0)
+	runSteps(t,
+		step{args: "node dran 4", code: exitUsage, err: "did you mean drain?"},
+		step{args: "statos --json", code: exitUsage, err: "did you mean status?"},
+		step{args: "get", code: exitUsage, err: "too few arguments"},
+		step{args: "put k two words", code: exitUsage, err: `unexpected argument "words"`},
+		step{args: "get k --addr localhost", code: exitUsage, err: "is not HOST:PORT"},
+		step{args: "node drain four", code: exitUsage, err: "not a node's ID"},
+		step{args: "range show east/", code: exitUsage, err: "write --key 'east/'"},
+		step{args: "range list --only broken", code: exitUsage, err: "at-risk, away, no-lease, under-replicated"},
+		step{args: "placement set east/ ,", code: exitUsage, err: "at least one region"},
+	)
+}
+
+func TestAFlagBeatsItsVariable(t *testing.T) {
+	serveKeys(t, 0)
+	t.Setenv("LEASEKEEPER_JSON", "true")
+	runSteps(t,
+		step{args: "delete k", out: `{"deleted":0}` + "\n"},
+		step{args: "delete k --json=false", out: "deleted 0 keys\n"},
+	)
+	t.Setenv("LEASEKEEPER_TIMEOUT", "soon")
+	runSteps(t, step{args: "get k", code: exitUsage, err: "LEASEKEEPER_TIMEOUT"})
+}
