@@ -1,0 +1,186 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/batch"
+)
+
+func start(t *testing.T) (*cluster, *client.Client) {
+	t.Parallel()
+	c := newCluster()
+	t.Cleanup(c.close)
+	kv := c.dial()
+	t.Cleanup(func() { _ = kv.Close() })
+	return c, kv
+}
+
+func want[T comparable](t *testing.T, what string, got, want T) {
+	t.Helper()
+	if got != want {
+		t.Fatalf("%s: got %v, want %v", what, got, want)
+	}
+}
+
+func wantError(t *testing.T, err error, targets ...error) {
+	t.Helper()
+	for _, target := range targets {
+		if !errors.Is(err, target) {
+			t.Fatalf("got error %v, want %v", err, target)
+		}
+	}
+}
+
+func TestPutGetDelete(t *testing.T) {
+	_, kv := start(t)
+	ctx := t.Context()
+	wantError(t, kv.Put(ctx, "k", []byte("v")), nil)
+	want(t, "value", string(must(kv.Get(ctx, "k")).Value), "v")
+	want(t, "existed", must(kv.Delete(ctx, "k")), true)
+	want(t, "existed again", must(kv.Delete(ctx, "k")), false)
+	_, err := kv.Get(ctx, "k")
+	wantError(t, err, client.ErrNotFound)
+}
+
+func TestBatchErrors(t *testing.T) {
+	_, kv := start(t)
+	wantError(t, kv.Put(t.Context(), "{g}text", []byte("x")), nil)
+	for name, tc := range map[string]struct {
+		second client.Op
+		err    error
+		op     int
+	}{
+		"above the ceiling": {client.Add("{g}n", 5, client.AtMost(4)), client.ErrOutOfBounds, 1},
+		"not an integer":    {client.Add("{g}text", 1), client.ErrNotInteger, 1},
+		"two groups":        {client.Get("{h}"), client.ErrInvalid, 0},
+		"zero Op":           {client.Op{}, client.ErrInvalid, 0},
+		"negative splice":   {client.Put("{g}", nil, client.InKey(-1, 3, 0)), client.ErrInvalid, 0},
+		"huge value":        {client.Put("{g}", make([]byte, batch.MaxValueBytes+1)), client.ErrInvalid, 0},
+	} {
+		_, err := kv.Do(t.Context(), client.Batch{Then: []client.Op{client.Put("{g}first", nil), tc.second}})
+		wantError(t, err, tc.err)
+		failure, _ := errors.AsType[*client.Error](err)
+		want(t, name, failure.Op, tc.op)
+	}
+	_, err := kv.Get(t.Context(), "{g}first")
+	wantError(t, err, client.ErrNotFound)
+}
+
+func keysOf(kvs []*client.KeyValue) string {
+	var text strings.Builder
+	for _, kv := range kvs {
+		text.Write(kv.Key)
+	}
+	return text.String()
+}
+
+// The client learns these splits only from redirects.
+func TestScanAndDeleteAcrossRanges(t *testing.T) {
+	c, kv := start(t)
+	ctx := t.Context()
+	for _, key := range "abcdefg" {
+		wantError(t, kv.Put(ctx, string(key), []byte("v")), nil)
+	}
+	c.split("c", 2)
+	c.split("e", 3)
+	c.split("e0", 4) // empty
+	c.split("f", 5)
+	for _, tc := range []struct {
+		span       client.Span
+		opts       client.ScanOptions
+		pages, all string
+	}{
+		{client.Span{}, client.ScanOptions{Reverse: true}, "gfedcba|", "gfedcba"},
+		{client.Span{}, client.ScanOptions{}, "abcdefg|", "abcdefg"},
+		{client.Span{}, client.ScanOptions{MaxKeys: 3}, "abc|def|g|", "abc"},
+		{client.Span{}, client.ScanOptions{MaxKeys: 2, Reverse: true}, "gf|ed|cb|a|", "gf"},
+		{client.Span{}, client.ScanOptions{MaxBytes: 10}, "abcde|fg|", "abcde"},
+		{client.Span{Start: "b", End: "f"}, client.ScanOptions{Reverse: true}, "edcb|", "edcb"},
+		{client.Prefix("c"), client.ScanOptions{}, "c|", "c"},
+	} {
+		pages := ""
+		for rest := &tc.span; rest != nil; {
+			page := must(kv.Scan(ctx, *rest, tc.opts))
+			pages, rest = pages+keysOf(page.KeyValues)+"|", page.Rest
+		}
+		want(t, fmt.Sprint("pages of ", tc), pages, tc.pages)
+		var all []*client.KeyValue
+		for found, err := range kv.All(ctx, tc.span, tc.opts) {
+			all = append(all, must(found, err))
+		}
+		want(t, fmt.Sprint("all of ", tc), keysOf(all), tc.all)
+	}
+	want(t, "deleted", must(kv.DeleteRange(ctx, client.Span{Start: "b", End: "g"})), 5)
+	want(t, "left", keysOf(must(kv.Scan(ctx, client.Span{}, client.ScanOptions{})).KeyValues), "ag")
+}
+
+func TestDialNeedsOneLiveAddress(t *testing.T) {
+	c, _ := start(t)
+	c.nodes[5].server.Stop()
+	_, err := client.Dial(t.Context(), []string{c.nodes[5].addr}, client.Options{})
+	wantError(t, err, client.ErrUnavailable)
+	kv := must(client.Dial(t.Context(), []string{c.nodes[5].addr, c.nodes[4].addr}, client.Options{}))
+	wantError(t, kv.Close(), nil)
+	wantError(t, kv.Put(t.Context(), "k", nil), client.ErrClosed, client.ErrUnavailable)
+}
+
+func manyRanges(c *cluster, n int) (key func(int) string) {
+	key = func(i int) string { return fmt.Sprintf("%05d", i) }
+	for i := n - 1; i > 0; i-- {
+		c.split(key(i), 2)
+	}
+	c.publish()
+	return key
+}
+
+func TestMissesShareALookup(t *testing.T) {
+	c, _ := start(t)
+	key := manyRanges(c, 1000)
+	kv := c.dial()
+	defer kv.Close()
+	c.change(func() { c.locates = 0 })
+	var wg sync.WaitGroup
+	for i := 512; i < 1000; i++ {
+		wg.Add(1)
+		kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get(key(i))}}, func(_ client.Result, err error) {
+			defer wg.Done()
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	c.change(func() { want(t, "lookups", c.locates, 1) })
+}
+
+func TestPreloadOutlastsTheDirectory(t *testing.T) {
+	c, _ := start(t)
+	key := manyRanges(c, 1100)
+	kv := c.dial()
+	defer kv.Close()
+	wantError(t, kv.Preload(context.Background(), client.Span{}), nil)
+	c.change(func() { c.directory = nil })
+	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
+}
+
+func TestDoRoutesForPlainGRPCClients(t *testing.T) {
+	c, _ := start(t)
+	c.moveReplicas("", 1, 2, 3)
+	c.publish()
+	add := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Add{Add: &api.Add{Key: []byte("n"), Delta: 1}}}}}
+	var sum int64
+	for _, n := range c.nodes { // the holder, other replicas, and nodes with none
+		resp := must(api.NewKVClient(must(c.conns.Conn(n.addr))).Do(t.Context(), &api.Request{Tag: 7, Batch: add}))
+		sum++
+		want(t, "error", resp.Error, nil)
+		want(t, "sum", resp.Result.Results[0].Number, sum)
+		want(t, "tag", resp.Tag, 7)
+	}
+}

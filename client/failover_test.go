@@ -1,0 +1,265 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+var increment = client.Batch{Then: []client.Op{client.Add("n", 1)}}
+
+// incrementVia checks that one increment gives sum, and comes from holder.
+func incrementVia(t *testing.T, kv *client.Client, holder uint32, sum int64) {
+	t.Helper()
+	result, err := kv.Do(t.Context(), increment)
+	wantError(t, err, nil)
+	want(t, "node", result.Node, holder)
+	want(t, "sum", result.Ops[0].Number, sum)
+}
+
+// electOnArrival gives the lease to successor once via has been asked that often.
+func electOnArrival(c *cluster, via, successor ranges.NodeID, asked int32) {
+	var arrivals atomic.Int32
+	c.nodes[via].set(false, func(_ *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		serve(done)
+		if arrivals.Add(1) == asked {
+			c.setHolder("n", successor)
+		}
+	})
+}
+
+func TestRedirectIsRemembered(t *testing.T) {
+	c, kv := start(t)
+	c.setHolder("n", 2)
+	incrementVia(t, kv, 2, 1)
+	c.nodes[1].requests()
+	incrementVia(t, kv, 2, 2)
+	want(t, "requests to the old holder", len(c.nodes[1].requests()), 0)
+}
+
+// Node 4 shares the holder's region. It goes on naming the silent node for a
+// while, as a real store does, and the write that was applied applies once.
+func TestSilentHolderIsLeftAndRemembered(t *testing.T) {
+	c, kv := start(t)
+	c.split("x", 1)
+	c.nodes[1].set(true, loseReply)
+	electOnArrival(c, 4, 2, 3)
+	incrementVia(t, kv, 2, 1)
+
+	c.nodes[1].requests()
+	c.setHolder("x", 4)
+	wantError(t, kv.Put(t.Context(), "x", nil), nil)
+	want(t, "requests to the suspect", len(c.nodes[1].requests()), 0)
+}
+
+func TestRequestWaitsAtAReplicaForTheNextHolder(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].server.Stop()
+	c.setHolder("n", 0)
+	electOnArrival(c, 4, 5, 1)
+	incrementVia(t, kv, 5, 1)
+}
+
+func TestWholeRegionSilent(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(true, swallow)
+	c.nodes[4].set(true, swallow)
+	c.setHolder("n", 5)
+	incrementVia(t, kv, 5, 1)
+}
+
+// A node that is cut off may keep sending refusals, which are no sign of life.
+func TestStalledNodeThatKeepsAnsweringIsLeft(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(true, refuse(api.Code_CODE_OVERLOADED))
+	c.setHolder("n", 4)
+	incrementVia(t, kv, 4, 1)
+}
+
+func TestStuckRequestAtAWorkingNodeIsLeft(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(false, loseReply)
+	electOnArrival(c, 4, 4, 1)
+	incrementVia(t, kv, 4, 1)
+}
+
+func TestLateAnswerCounts(t *testing.T) {
+	c, kv := start(t)
+	left := make(chan struct{})
+	c.nodes[1].set(true, func(_ *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		<-left
+		serve(done)
+	})
+	signal := sync.OnceFunc(func() { close(left) })
+	for id := ranges.NodeID(2); id <= 5; id++ {
+		c.nodes[id].set(false, func(*api.Request, func(*api.Response), func(func(*api.Response))) { signal() })
+	}
+	incrementVia(t, kv, 1, 1)
+	want(t, "requests to the slow holder", len(c.nodes[1].requests()), 1)
+}
+
+func TestReturnAtANewAddressIsNoticed(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].server.Stop()
+	c.setHolder("n", 4)
+	incrementVia(t, kv, 4, 1)
+	c.nodes[1].listen()
+	c.setHolder("n", 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for detours := 1; detours > 0; {
+		want(t, "node", must(kv.Do(ctx, increment)).Node, 1)
+		detours = 0
+		for id := ranges.NodeID(2); id <= 5; id++ {
+			detours += len(c.nodes[id].requests())
+		}
+	}
+}
+
+func TestSplitsAndMovesWhileTheDirectoryIsDown(t *testing.T) {
+	c, kv := start(t)
+	c.change(func() { c.directory = nil })
+	c.split("m", 2)
+	c.moveReplicas("n", 5, 4, 3)
+	incrementVia(t, kv, 5, 1)
+	wantError(t, kv.Put(t.Context(), "a", nil), nil)
+}
+
+func TestRangeThatLeftAllItsNodesIsLocatedAgain(t *testing.T) {
+	c, kv := start(t)
+	c.moveReplicas("n", 1, 2)
+	c.setHolder("n", 2)
+	incrementVia(t, kv, 2, 1)
+	c.moveReplicas("n", 4, 5)
+	c.publish()
+	incrementVia(t, kv, 4, 2)
+}
+
+func TestOverloadIsRetriedWithTheSameID(t *testing.T) {
+	c, kv := start(t)
+	var attempts atomic.Int32
+	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		if attempts.Add(1) <= 3 {
+			refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
+			return
+		}
+		serve(done)
+	})
+	incrementVia(t, kv, 1, 1)
+	seen := c.nodes[1].requests()
+	for _, req := range seen {
+		want(t, "same ID", req.Id.String(), seen[0].Id.String())
+	}
+}
+
+// Unchecked, backoff alone would send each of these requests five times.
+func TestOverloadStartsNoRetryStorm(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
+	const requests = 10_000
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	var wg sync.WaitGroup
+	wg.Add(requests)
+	for range requests {
+		kv.Start(ctx, increment, func(client.Result, error) { wg.Done() })
+	}
+	wg.Wait()
+	if sent := len(c.nodes[1].requests()); sent > 2*requests {
+		t.Fatalf("%d requests were sent %d times", requests, sent)
+	}
+}
+
+func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
+	const (
+		unknown = api.Code_CODE_OUTCOME_UNKNOWN
+		full    = api.Code_CODE_DISK_FULL
+		silent  = api.Code_CODE_UNSPECIFIED // no answer, and the caller gives up
+	)
+	read := client.Batch{Then: []client.Op{client.Get("n")}}
+	for name, tc := range map[string]struct {
+		batch   client.Batch
+		answers []api.Code
+		want    error
+	}{
+		"refused":                    {increment, []api.Code{api.Code_CODE_UNAVAILABLE, full}, client.ErrDiskFull},
+		"refused after unknown":      {increment, []api.Code{unknown, full}, client.ErrOutcomeUnknown},
+		"undone after unknown":       {increment, []api.Code{unknown, api.Code_CODE_OUT_OF_BOUNDS}, client.ErrOutOfBounds},
+		"ID too old":                 {increment, []api.Code{api.Code_CODE_ID_TOO_OLD}, client.ErrOutcomeUnknown},
+		"code from a newer version":  {increment, []api.Code{99}, client.ErrOutcomeUnknown},
+		"write with no answer":       {increment, []api.Code{silent}, client.ErrOutcomeUnknown},
+		"read with no answer":        {read, []api.Code{silent}, client.ErrUnavailable},
+		"read refused after unknown": {read, []api.Code{unknown, silent}, client.ErrUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, kv := start(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var attempts atomic.Int32
+			for _, n := range c.nodes {
+				n.set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+					if code := tc.answers[min(int(attempts.Add(1)), len(tc.answers))-1]; code != silent {
+						refuse(code)(req, done, serve)
+						return
+					}
+					cancel()
+				})
+			}
+			_, err := kv.Do(ctx, tc.batch)
+			wantError(t, err, tc.want)
+			want(t, "may have happened", errors.Is(err, client.ErrOutcomeUnknown), errors.Is(tc.want, client.ErrOutcomeUnknown))
+		})
+	}
+}
+
+func TestWriteThatReachedNoNodeDidNotHappen(t *testing.T) {
+	c, kv := start(t)
+	for _, n := range c.nodes {
+		n.server.Stop()
+	}
+	// Node 3's connection is open, and may take a write before it is seen to be
+	// dead. A read finds that out first.
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err := kv.Get(ctx, "n")
+	wantError(t, err, client.ErrUnavailable)
+	ctx, cancel = context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	_, err = kv.Do(ctx, increment)
+	wantError(t, err, client.ErrUnavailable, context.DeadlineExceeded)
+}
+
+// Holders fall silent after applying, one after another, under steady writes.
+func TestEveryIncrementAppliesOnceThroughFailovers(t *testing.T) {
+	c, kv := start(t)
+	const writers, each = 20, 60
+	var acknowledged atomic.Int64
+	var wg sync.WaitGroup
+	for range writers {
+		wg.Go(func() {
+			for range each {
+				if _, err := kv.Do(t.Context(), increment); err != nil {
+					t.Error(err)
+					return
+				}
+				if n := acknowledged.Add(1); n%300 == 0 {
+					failed := ranges.NodeID(n / 300)
+					c.nodes[failed].set(true, loseReply)
+					time.AfterFunc(400*time.Millisecond, func() {
+						c.setHolder("n", failed+1)
+						c.nodes[failed].set(false, nil)
+					})
+				}
+			}
+		})
+	}
+	wg.Wait()
+	want(t, "sum", string(must(kv.Get(t.Context(), "n")).Value), "1200")
+}
