@@ -50,7 +50,7 @@ var (
 // The next Run overwrites resp.Result, unless Keep is called first.
 func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int64, resp *api.Response) error {
 	e.data.reset(view)
-	e.results.reuse()
+	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
 
 	result, err := e.decide(b)
@@ -71,7 +71,7 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 
 // Keep gives the caller the last result for good. It shares no memory with the
 // batch or the view.
-func (e *Evaluator) Keep() { e.results = results{} }
+func (e *Evaluator) Keep() { e.results.release(true) }
 
 // Writes yields, in key order, the last batch's final record for each key that it
 // changed: the zero Record for a deletion. The memory lasts until the next Run.

@@ -30,8 +30,8 @@ type entry struct {
 func (o *overlay) reset(view View) {
 	o.view, o.entries = view, o.entries[:0]
 	o.examinedKeys, o.examinedBytes = 0, 0
-	o.entrySlab.reuse()
-	o.scratch.reuse()
+	o.entrySlab.release(false)
+	o.scratch.release(false)
 }
 
 func (o *overlay) search(key []byte) (int, bool) {
@@ -55,12 +55,12 @@ func (o *overlay) exhausted() bool {
 }
 
 // load returns the entry for key, which it keeps.
-func (o *overlay) load(key []byte) (*entry, error) {
+func (o *overlay) load(key []byte, likely bool) (*entry, error) {
 	i, found := o.search(key)
 	if found {
 		return o.entries[i], nil
 	}
-	r, err := o.view.Get(key)
+	r, err := o.view.Get(key, likely)
 	if err != nil {
 		return nil, err
 	}

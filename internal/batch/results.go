@@ -19,14 +19,21 @@ type results struct {
 	bytes   slab[byte]
 }
 
-func (r *results) reuse() {
+// maxSharingBytes is the largest kept result that shares chunks with later ones.
+// Whoever keeps one of them keeps its neighbours alive too.
+const maxSharingBytes = 128 << 10
+
+func (r *results) release(kept bool) {
+	if kept && r.size > maxSharingBytes {
+		*r = results{}
+	}
 	r.size = 0
-	r.batches.reuse()
-	r.ops.reuse()
-	r.opLists.reuse()
-	r.kvs.reuse()
-	r.kvLists.reuse()
-	r.bytes.reuse()
+	r.batches.release(kept)
+	r.ops.release(kept)
+	r.opLists.release(kept)
+	r.kvs.release(kept)
+	r.kvLists.release(kept)
+	r.bytes.release(kept)
 }
 
 func (r *results) forOps(n int) []*api.OpResult {

@@ -2,32 +2,39 @@ package batch
 
 import "tallybrook.example/leasekeeper/api"
 
-// slab hands out zeroed values from chunks, so that a result of a hundred keys
-// costs a few allocations, and none when the last one's memory can be reused.
+const (
+	chunkBytes  = 32 << 10
+	chunkValues = 64
+)
+
+// slab hands out zeroed values from chunks, so that most batches allocate nothing.
 type slab[T byte | entry | api.OpResult | *api.OpResult | api.KeyValue | *api.KeyValue | api.BatchResult] struct {
 	chunk []T
 }
 
-// take returns n values. A new chunk is twice the last, up to maxChunk values.
-func (s *slab[T]) take(n, maxChunk int) []T {
+// take returns n values, from a new chunk of the given size if need be.
+func (s *slab[T]) take(n, chunkSize int) []T {
+	if n > chunkSize/2 {
+		return make([]T, n)
+	}
 	used := len(s.chunk)
 	if used+n > cap(s.chunk) {
-		s.chunk, used = make([]T, 0, max(n, min(2*cap(s.chunk), maxChunk))), 0
+		s.chunk, used = make([]T, 0, chunkSize), 0
 	}
 	s.chunk = s.chunk[:used+n]
 	return s.chunk[used : used+n : used+n]
 }
 
-// reuse takes back the latest chunk.
-func (s *slab[T]) reuse() {
+// release lets go of the values taken so far. Unless they are kept by someone else,
+// it takes back those of the latest chunk.
+func (s *slab[T]) release(kept bool) {
+	if kept {
+		s.chunk = s.chunk[len(s.chunk):]
+		return
+	}
 	clear(s.chunk)
 	s.chunk = s.chunk[:0]
 }
-
-const (
-	chunkBytes  = 32 << 10
-	chunkValues = 128
-)
 
 func clone(s *slab[byte], data []byte) []byte {
 	if len(data) == 0 {

@@ -24,6 +24,7 @@ func (e *Evaluator) clip(span keys.Span, reverse bool) (inside keys.Span, edge [
 // so within one range a resume key always means that there is more.
 func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
 	span, edge := e.clip(keys.Span{Start: scan.Start, End: scan.End}, scan.Reverse)
+	out.Kvs = e.results.kvLists.take(int(min(scan.MaxKeys, 2*chunkValues)), chunkValues)[:0]
 	var size int
 	var stopped bool
 	err := e.data.scan(span, scan.Reverse, func(key []byte, r Record) bool {

@@ -40,7 +40,7 @@ func openLedger(b *testing.B) *ledger {
 	}
 	l := &ledger{node: open(b, Options{FS: vfs.Default, Dir: dir}), rand: rand.New(rand.NewPCG(rand.Uint64(), 0))}
 	random := make([]byte, 1<<20)
-	rand.NewChaCha8([32]byte{}).Read(random)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
 	l.text = hex.AppendEncode(nil, random)
 	states, _, err := l.Load()
 	must(b, err)
@@ -129,6 +129,10 @@ func measure(b *testing.B, run func()) {
 
 func BenchmarkLedger(b *testing.B) {
 	l := openLedger(b)
+	// Fill the cache first: touching its memory for the first time is slow.
+	for range 100_000 {
+		l.value(l.state, merchant(l.flat())+"/balance")
+	}
 	reads := func(pick func() int, op func(m int) *api.Op) func(*testing.B) {
 		return func(b *testing.B) {
 			reqs := make([]*api.Request, b.N)

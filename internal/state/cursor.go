@@ -13,6 +13,24 @@ type cursor struct {
 	bounded bool
 }
 
+// refresh opens the cursor on b, or makes it show what b has gained since.
+func (c *cursor) refresh(b *pebble.Batch) (err error) {
+	if c.bounded = false; c.it == nil {
+		c.it, err = b.NewIter(&iterOptions)
+	} else {
+		c.it.SetOptions(&iterOptions)
+	}
+	return err
+}
+
+func (c *cursor) close() error {
+	it := c.it
+	if c.it = nil; it == nil {
+		return nil
+	}
+	return it.Close()
+}
+
 func (c *cursor) get(key []byte) (value []byte, found bool, err error) {
 	c.bound(extent{})
 	// The whole key is its prefix, so this consults the filters and finds no other.

@@ -40,7 +40,7 @@ func open(t testing.TB, opts Options) *node {
 	must(t, err)
 	n := &node{Engine: e, t: t, w: e.NewWriter()}
 	t.Cleanup(func() {
-		n.w.closeView()
+		n.w.closeCursors()
 		must(t, e.Close())
 	})
 	return n

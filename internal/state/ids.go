@@ -28,7 +28,7 @@ func (w *Writer) recall(id *api.RequestID, mark clock.Wall, resp *api.Response) 
 			formatMilli(id.UnixMilli), formatMilli(mark.UnixMilli()))}
 		return true, nil
 	}
-	first, found, err := w.view.get(w.id)
+	first, found, err := w.ids.get(w.id)
 	switch {
 	case err != nil:
 		return false, err

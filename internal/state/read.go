@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 
@@ -29,39 +28,45 @@ func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response,
 	if shape.Writes {
 		panic(fmt.Sprintf("range %d: a write to %q bypassed the log", desc.ID, shape.Key))
 	}
-	it, err := e.db.NewIter(&iterOptions)
-	if err != nil {
-		return nil, err
-	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.view.cursor, r.view.space = cursor{it: it}, desc.Space
-	resp, err := r.read(req, desc)
-	if err = cmp.Or(it.Close(), err); err != nil {
+	resp := new(api.Response)
+	var err error
+	if b := req.Batch; len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil && !req.WantRevision {
+		// One lookup is one instant by itself.
+		r.view.cursor, r.view.latest = cursor{}, e.db
+		err = r.read(req, desc, resp)
+	} else {
+		err = withCursor(e.db, func(c *cursor) error {
+			r.view.cursor, r.view.latest = *c, nil
+			return r.read(req, desc, resp)
+		})
+	}
+	if err != nil {
 		return nil, fmt.Errorf("reading range %d: %w", desc.ID, err)
 	}
 	return resp, nil
 }
 
-func (r *reader) read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
-	resp := new(api.Response)
+func (r *reader) read(req *api.Request, desc *ranges.Descriptor, resp *api.Response) error {
+	r.view.space = desc.Space
 	if req.WantRevision {
 		data, found, err := r.view.get(rangeKey(nil, desc.ID, progressSuffix))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if !found {
 			resp.Error = &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: fmt.Sprintf("range %d is not stored on this node: retry", desc.ID)}
-			return resp, nil
+			return nil
 		}
 		var st replica.State
 		if err := st.DecodeProgress(data); err != nil {
-			return nil, fmt.Errorf("%w: its progress: %w", ErrCorrupt, err)
+			return fmt.Errorf("%w: its progress: %w", ErrCorrupt, err)
 		}
 		resp.Revision = int64(st.Applied.Index)
 	}
 	defer r.evaluator.Keep()
-	return resp, r.evaluator.Run(req.Batch, &r.view, desc.Span, 0, resp)
+	return r.evaluator.Run(req.Batch, &r.view, desc.Span, 0, resp)
 }
 
 // admit returns req's shape, or why the range cannot run it.

@@ -36,7 +36,7 @@ func bothSizes(t *testing.T, test func(t *testing.T, size int)) {
 func (n *node) fill(st *replica.State, prefix string, size int) {
 	value := make([]byte, size/20)
 	for i := range 20 {
-		rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
 		n.write(st, request(id(now.Add(time.Duration(i%4)*3*time.Minute), i), put(fmt.Sprint(prefix, i), string(value))))
 	}
 }

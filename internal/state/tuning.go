@@ -40,6 +40,8 @@ func pebbleOptions(opts Options) *pebble.Options {
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.FileCacheShards = 2
+	// Large enough for one index block a table, which saves a lookup in each level.
+	o.Levels[0].IndexBlockSize = 256 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()

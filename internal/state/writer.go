@@ -20,8 +20,10 @@ import (
 type Writer struct {
 	engine *Engine
 	batch  *pebble.Batch
-	// view's iterator is opened on demand, and shows the first seen commits.
+	// The cursors are opened on demand, and show the first seen commits. IDs have
+	// their own, or each request would close and open a table in every level twice.
 	view      view
+	ids       cursor
 	seen      uint64
 	evaluator batch.Evaluator
 	// err is the first disk failure. After one, nothing is ever committed.
@@ -36,7 +38,10 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer with no changes.
-func (e *Engine) NewWriter() *Writer { return &Writer{engine: e, batch: e.db.NewIndexedBatch()} }
+func (e *Engine) NewWriter() *Writer {
+	b := e.db.NewIndexedBatch()
+	return &Writer{engine: e, batch: b, view: view{latest: b}}
+}
 
 // fail records err, if it is the first, and reports whether there has been any.
 func (w *Writer) fail(err error) bool {
@@ -44,28 +49,17 @@ func (w *Writer) fail(err error) bool {
 	return w.err != nil
 }
 
-// look makes w.view show every change and commit so far.
-func (w *Writer) look() (err error) {
+// look makes the cursors show every change and commit so far.
+func (w *Writer) look() error {
 	if commits := w.engine.commits.Load(); commits != w.seen {
 		// Such as a snapshot of the range that is about to be written.
-		w.closeView()
+		w.closeCursors()
 		w.seen = commits
 	}
-	if w.view.it == nil {
-		w.view.it, err = w.batch.NewIter(&iterOptions)
-	} else {
-		w.view.it.SetOptions(&iterOptions)
-	}
-	w.view.bounded = false
-	return err
+	return cmp.Or(w.view.refresh(w.batch), w.ids.refresh(w.batch))
 }
 
-func (w *Writer) closeView() {
-	if w.view.it != nil {
-		w.fail(w.view.it.Close())
-		w.view.it = nil
-	}
-}
+func (w *Writer) closeCursors() { w.fail(cmp.Or(w.view.close(), w.ids.close())) }
 
 // Apply runs an encoded api.Request as the entry at.Applied of its range, unless
 // its ID shows that it has already run. The response is nil unless wanted, and
@@ -187,7 +181,7 @@ func (w *Writer) clear(space api.Space, span keys.Span) {
 // Commit makes the changes visible, all at once. They are durable after the next
 // Flush. The Writer can then be used again.
 func (w *Writer) Commit() error {
-	w.closeView()
+	w.closeCursors()
 	if w.err == nil {
 		w.fail(w.engine.commit(w.batch))
 	}
