@@ -19,6 +19,15 @@ import (
 // The starting place is narrowed down from the answers, because reading it
 // first would take a request for each merchant and warm every cache.
 type history struct {
+	bounds
+	// recent is sorted, and has the points that an open request may still show.
+	recent []point
+	// The open requests, linked in the order in which they began.
+	oldest, newest *request
+}
+
+// bounds is all that a history must keep while no request is open.
+type bounds struct {
 	sent, acked int64 // new posts
 
 	// latest is the furthest point seen, once seen is set.
@@ -26,11 +35,13 @@ type history struct {
 	latest point
 	// The run began at a place from minStart to maxStart.
 	minStart, maxStart int64
+}
 
-	// recent is sorted, and has the points that an open request may still show.
-	recent []point
-	// The open requests, linked in the order in which they began.
-	oldest, newest *request
+func resumeHistory(b bounds) history {
+	if !b.seen {
+		return history{bounds: b}
+	}
+	return history{bounds: b, recent: []point{b.latest}}
 }
 
 type point struct {

@@ -1,6 +1,9 @@
 package workload
 
-import "testing"
+import (
+	"testing"
+	"unsafe"
+)
 
 func TestHistory(t *testing.T) {
 	const start, a, b = 500, 7<<countBits + 1, -9<<countBits + 1
@@ -72,5 +75,11 @@ func TestHistory(t *testing.T) {
 	}
 	if len(h.recent) != 1 {
 		t.Errorf("%d points are kept with no request open", len(h.recent))
+	}
+}
+
+func TestARestingAccountFitsInPlaceInAMap(t *testing.T) {
+	if size := unsafe.Sizeof(resting{}); size > 128 {
+		t.Errorf("it has %d bytes", size)
 	}
 }

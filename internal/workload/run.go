@@ -17,8 +17,7 @@ type Run struct {
 	meter    meter
 	problems problemLog
 	senders  senders
-	// accounts belongs to the goroutine that runs the phases.
-	accounts map[int]*account
+	accounts accounts
 
 	stop context.CancelFunc
 	done chan struct{}
@@ -33,7 +32,7 @@ func Start(ctx context.Context, l Ledger, cfg Config) (*Run, error) {
 	}
 	r := &Run{
 		cfg: cfg, caller: caller{ledger: l, id: newRunID()}, schedule: newSchedule(cfg),
-		accounts: map[int]*account{}, done: make(chan struct{}),
+		done: make(chan struct{}),
 	}
 	if cfg.Acknowledged != nil {
 		r.caller.saved = &savedPosts{out: bufio.NewWriterSize(cfg.Acknowledged, 64<<10)}
@@ -149,7 +148,7 @@ func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant, progressed 
 
 func (r *Run) resolve(ctx context.Context) error {
 	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
-	for _, a := range r.accounts {
+	for _, a := range r.accounts.unsettled() {
 		for _, n := range a.unknown {
 			more := checks.start(a.merchant, func(ctx context.Context, _ func()) error {
 				err := r.caller.resolve(ctx, a, n)
@@ -168,9 +167,10 @@ func (r *Run) resolve(ctx context.Context) error {
 
 func (r *Run) audit(ctx context.Context) error {
 	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
-	for _, a := range r.accounts {
-		more := checks.start(a.merchant, func(ctx context.Context, progressed func()) error {
-			err := r.caller.audit(ctx, a, progressed)
+	for number := range r.accounts.numbers() {
+		m := r.cfg.merchant(int(number))
+		more := checks.start(m, func(ctx context.Context, progressed func()) error {
+			err := r.accounts.use(m, func(a *account) error { return r.caller.audit(ctx, a, progressed) })
 			if err == nil {
 				r.meter.update(func(report *Report) { report.Reconciled++ })
 			}

@@ -21,7 +21,6 @@ var errNotSent = errors.New("not sent before its timeout: too many requests were
 
 type job struct {
 	arrival
-	account *account
 	release *release
 }
 
@@ -92,7 +91,7 @@ func (r *Run) sendTraffic(ctx, sending context.Context) {
 	defer func() {
 		close(s.jobs)
 		s.running.Wait()
-		r.meter.update(func(report *Report) { report.Touched = int64(len(r.accounts)) })
+		r.meter.update(func(report *Report) { report.Touched = r.accounts.count() })
 		r.meter.end()
 	}()
 
@@ -128,27 +127,23 @@ func (r *Run) releaseFrom(ctx context.Context, origin time.Time, next arrival, u
 		if !r.cfg.owns(next.merchant) {
 			continue
 		}
-		a := r.accounts[next.merchant]
-		if a == nil {
-			a = &account{merchant: r.cfg.merchant(next.merchant)}
-			r.accounts[next.merchant] = a
-		}
 		release.users.Add(1)
-		r.senders.submit(job{arrival: next, account: a, release: release})
+		r.senders.submit(job{arrival: next, release: release})
 	}
 	return next
 }
 
 func (r *Run) send(origin time.Time, j job) {
 	defer j.release.leave()
+	m := r.cfg.merchant(j.merchant)
 	lag := time.Since(origin) - j.at
 	err := errNotSent
 	if lag < r.cfg.Timeout {
-		err = r.caller.call(j.release.ctx, j.account, j.action, j.limit)
+		err = r.accounts.use(m, func(a *account) error { return r.caller.call(j.release.ctx, a, j.action, j.limit) })
 	}
 	wait := time.Since(origin) - j.at
 	if err != nil {
-		r.problems.add(j.account.merchant, j.action.String(), err)
+		r.problems.add(m, j.action.String(), err)
 	}
 	if j.at >= r.cfg.Warmup {
 		r.meter.record(j.action, j.at-r.cfg.Warmup, lag, wait, err == nil || isWrong(err))
