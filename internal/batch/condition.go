@@ -51,7 +51,7 @@ func (e *Evaluator) test(cond *api.Condition) (bool, error) {
 	if len(cond.End) > 0 {
 		return e.testSpan(cond)
 	}
-	found, err := e.data.load(cond.Key, !satisfies(Record{}, cond))
+	found, err := e.data.load(cond.Key)
 	return err == nil && satisfies(found.now, cond), err
 }
 

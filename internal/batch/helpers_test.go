@@ -22,7 +22,7 @@ func (v *mapView) lend(key string) ([]byte, Record) {
 	return v.lent[:len(key):len(key)], r
 }
 
-func (v *mapView) Get(key []byte, _ bool) (Record, error) {
+func (v *mapView) Get(key []byte) (Record, error) {
 	_, r := v.lend(string(key))
 	return r, nil
 }

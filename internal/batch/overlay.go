@@ -55,12 +55,12 @@ func (o *overlay) exhausted() bool {
 }
 
 // load returns the entry for key, which it keeps.
-func (o *overlay) load(key []byte, likely bool) (*entry, error) {
+func (o *overlay) load(key []byte) (*entry, error) {
 	i, found := o.search(key)
 	if found {
 		return o.entries[i], nil
 	}
-	r, err := o.view.Get(key, likely)
+	r, err := o.view.Get(key)
 	if err != nil {
 		return nil, err
 	}

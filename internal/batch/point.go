@@ -11,7 +11,7 @@ import (
 const maxDigits = 19
 
 func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult) error {
-	found, err := e.data.load(e.splice(get.Key, get.KeySplices, earlier), true)
+	found, err := e.data.load(e.splice(get.Key, get.KeySplices, earlier))
 	if err != nil {
 		return err
 	}
@@ -19,7 +19,7 @@ func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult
 }
 
 func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult) error {
-	found, err := e.data.load(e.splice(put.Key, put.KeySplices, earlier), len(put.KeySplices) == 0)
+	found, err := e.data.load(e.splice(put.Key, put.KeySplices, earlier))
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (e *Evaluator) set(found *entry, value []byte) {
 }
 
 func (e *Evaluator) delete(del *api.Delete, out *api.OpResult) error {
-	found, err := e.data.load(del.Key, true)
+	found, err := e.data.load(del.Key)
 	if err != nil || !found.now.Exists() {
 		return err
 	}
@@ -59,7 +59,7 @@ func (e *Evaluator) delete(del *api.Delete, out *api.OpResult) error {
 }
 
 func (e *Evaluator) add(add *api.Add, out *api.OpResult) error {
-	found, err := e.data.load(add.Key, true)
+	found, err := e.data.load(add.Key)
 	if err != nil {
 		return err
 	}

@@ -15,8 +15,7 @@ func (r Record) Exists() bool { return r.Version != 0 }
 // View is one key space at one instant. The memory that it hands out need only
 // last until its next call, or the end of the visit.
 type View interface {
-	// Get may use likely, a guess at whether the key exists, to find it faster.
-	Get(key []byte, likely bool) (Record, error)
+	Get(key []byte) (Record, error)
 	// Scan visits the keys of a non-empty span in order, until visit returns false.
 	Scan(span keys.Span, reverse bool, visit func(key []byte, r Record) bool) error
 }

@@ -37,7 +37,7 @@ type Options struct {
 	Dir string
 	// CacheBytes is the block cache, 256 MiB if zero.
 	CacheBytes int64
-	// MemTableBytes is the size of one write buffer, 16 MiB if zero. Two are
+	// MemTableBytes is the size of one write buffer, 32 MiB if zero. Two are
 	// usually in use, on top of the cache.
 	MemTableBytes int64
 	// Logger may be nil.
@@ -66,7 +66,7 @@ type Engine struct {
 // Open opens the store in opts.Dir, or creates it.
 func Open(opts Options) (*Engine, error) {
 	opts.CacheBytes = cmp.Or(opts.CacheBytes, 256<<20)
-	opts.MemTableBytes = cmp.Or(opts.MemTableBytes, 16<<20)
+	opts.MemTableBytes = cmp.Or(opts.MemTableBytes, 32<<20)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	e := &Engine{
 		options: pebbleOptions(opts), fs: opts.FS,

@@ -30,7 +30,10 @@ func pebbleOptions(opts Options) *pebble.Options {
 		// A write stall silences the node, so prefer slower reads to one.
 		L0StopWritesThreshold:      100,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
-		Logger:                     log,
+		// Posts land all over the key space, so each compaction out of level 0 rewrites
+		// the whole base level. A larger one means fewer levels to search and rewrite.
+		LBaseMaxBytes: 256 << 20,
+		Logger:        log,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { log.Errorf("%v", err) },
 			// The default ends the process. The read that found it fails instead.
@@ -40,6 +43,7 @@ func pebbleOptions(opts Options) *pebble.Options {
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.FileCacheShards = 2
+	o.TargetFileSizes[0] = 8 << 20
 	// Large enough for one index block a table, which saves a lookup in each level.
 	o.Levels[0].IndexBlockSize = 256 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -13,10 +13,9 @@ import (
 // view is one key space as a batch.View.
 type view struct {
 	cursor
-	// latest, if set, must show the same keys as the cursor. Its Get stops at the
-	// newest level that has the key, where an iterator reads a block from each. But it
-	// ignores the last level's filters, so it is the slower way to find nothing.
-	latest pebble.Reader
+	// latest, if set, serves Get in place of the cursor, and so not at one instant.
+	// For a single key it is the cheaper: it stops at the newest level that has it.
+	latest *pebble.DB
 	space  api.Space
 
 	// Spare memory.
@@ -24,7 +23,10 @@ type view struct {
 	value []byte
 }
 
-func (v *view) getLatest(key []byte) (value []byte, found bool, err error) {
+func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
+	if v.latest == nil {
+		return v.get(key)
+	}
 	value, closer, err := v.latest.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
@@ -35,13 +37,9 @@ func (v *view) getLatest(key []byte) (value []byte, found bool, err error) {
 	return v.value, true, closer.Close()
 }
 
-func (v *view) Get(key []byte, likely bool) (batch.Record, error) {
+func (v *view) Get(key []byte) (batch.Record, error) {
 	v.buf.lo = dataKey(v.buf.lo[:0], v.space, key)
-	get := v.get
-	if likely && v.latest != nil {
-		get = v.getLatest
-	}
-	data, found, err := get(v.buf.lo)
+	data, found, err := v.lookUp(v.buf.lo)
 	if !found || err != nil {
 		return batch.Record{}, err
 	}

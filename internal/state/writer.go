@@ -38,10 +38,7 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer with no changes.
-func (e *Engine) NewWriter() *Writer {
-	b := e.db.NewIndexedBatch()
-	return &Writer{engine: e, batch: b, view: view{latest: b}}
-}
+func (e *Engine) NewWriter() *Writer { return &Writer{engine: e, batch: e.db.NewIndexedBatch()} }
 
 // fail records err, if it is the first, and reports whether there has been any.
 func (w *Writer) fail(err error) bool {
