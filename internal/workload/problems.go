@@ -92,8 +92,7 @@ type checks struct {
 func newChecks(ctx context.Context, log *problemLog, timeout time.Duration) checks {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(checksAtOnce)
-	// A short timeout is a test of the traffic, and must not cut the checks short.
-	return checks{ctx: ctx, group: group, log: log, timeout: max(timeout, DefaultTimeout)}
+	return checks{ctx: ctx, group: group, log: log, timeout: timeout}
 }
 
 // start runs check when there is room, and reports whether to start more. A
