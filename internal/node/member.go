@@ -1,0 +1,167 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/datadir"
+	"tallybrook.example/leasekeeper/internal/directory"
+	"tallybrook.example/leasekeeper/internal/membership"
+	"tallybrook.example/leasekeeper/internal/peerpb"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/server"
+	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/transport"
+)
+
+// callGrace is how long a stopping node lets calls in progress finish. Streams
+// use all of it, and meanwhile redirect their clients to the new holders.
+const callGrace = 300 * time.Millisecond
+
+// member is a process with a node ID: the store, and all that is wired to it.
+type member struct {
+	*process
+	id    datadir.Identity
+	lobby *lobby
+
+	engine    *state.Engine
+	transport *transport.Transport
+	store     *store.Store
+	router    *router.Router
+	tracker   *membership.Tracker
+	book      *addressBook
+	directory *directory.Directory
+	probe     *health.Server
+
+	// fail ends run with its first non-nil argument.
+	fail context.CancelCauseFunc
+}
+
+// network narrows the transport's snapshots to the store's.
+type network struct{ *transport.Transport }
+
+func (n network) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
+	n.Transport.SendSnapshot(to, snap, done)
+}
+
+func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error) {
+	m := &member{process: p, id: p.dir.Identity(), lobby: lobby, probe: health.NewServer()}
+	var err error
+	if m.engine, err = p.openEngine(); err != nil {
+		return nil, err
+	}
+	// The router, the tracker and the directory each call the others, but not yet.
+	do := func(ctx context.Context, req *api.Request) (*api.Response, error) { return m.router.Do(ctx, req) }
+	m.tracker = membership.NewTracker(view, do)
+	m.book = &addressBook{view: m.tracker.View, moved: map[ranges.NodeID]move{}}
+	m.transport = transport.New(p.endpoint, transport.Config{
+		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard,
+		SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
+	})
+	m.store, err = store.New(store.Config{
+		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied,
+		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
+		Clock: p.cfg.Clock, Network: network{m.transport}, Logger: p.log,
+	})
+	if err != nil {
+		return nil, errors.Join(err, m.transport.Close(), m.engine.Close())
+	}
+	m.directory = directory.New(directory.Config{
+		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Clock: p.cfg.Clock, Logger: p.log,
+	})
+	m.router = router.New(router.Config{
+		Locate: m.directory.Locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.store,
+	})
+	return m, nil
+}
+
+func (m *member) askToLocate(ctx context.Context, node ranges.NodeID, req *api.LocateRequest) (*api.LocateResponse, error) {
+	conn, err := m.transport.Conn(node)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewKVClient(conn).Locate(ctx, req)
+}
+
+func (m *member) openStream(ctx context.Context, node ranges.NodeID, _ string) (router.Stream, error) {
+	conn, err := m.transport.Conn(node)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewKVClient(conn).Stream(ctx)
+}
+
+// registerPublic adds all that clients and operators may call.
+func registerPublic(s *grpc.Server, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
+	api.RegisterKVServer(s, kv)
+	api.RegisterAdminServer(s, admin)
+	grpc_health_v1.RegisterHealthServer(s, probe)
+	reflection.Register(s)
+}
+
+func (m *member) newServers() *transport.Servers {
+	s := m.transport.NewServers(m.store)
+	forUsers := server.New(server.Config{Store: m.store, Router: m.router, Locate: m.directory.Locate})
+	forNodes := server.New(server.Config{Store: m.store, Router: m.router, Locate: m.directory.Known, System: true})
+	local := admin.NewLocal(m.id.Node, m.store, m.tracker.View)
+	operators := admin.New(admin.Config{
+		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,
+	})
+	registerPublic(s.Clients, forUsers, operators, m.probe)
+	api.RegisterKVServer(s.Nodes, forNodes)
+	api.RegisterAdminLocalServer(s.Nodes, local)
+	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
+	return s
+}
+
+// run serves until stop ends or something fails, and closes everything.
+func (m *member) run(stop context.Context) error {
+	// Work goes on after stop, while the leases are handed over.
+	ctx, fail := context.WithCancelCause(context.Background())
+	m.fail = fail
+	var work sync.WaitGroup
+	work.Go(func() { fail(m.store.Run(ctx)) })
+	for _, duty := range []func(context.Context){
+		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
+		func(ctx context.Context) { m.obeyView(ctx, stop) },
+		m.directory.Run, m.announce, m.beat, m.saveViews, m.tendDisk, m.reportHealth,
+	} {
+		work.Go(func() { duty(ctx) })
+	}
+	servers := m.newServers()
+	servers.Start()
+	m.lobby.leave()
+	m.web.Serving(m.store)
+	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
+	if m.id.Copied {
+		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: if it was only moved, start with --moved")
+	}
+
+	select {
+	case <-ctx.Done():
+	case <-stop.Done():
+		m.awaitDrain(ctx)
+	}
+	m.enter("stopping")
+	servers.Stop(callGrace)
+	fail(nil)
+	m.router.Close()
+	closeErr := m.transport.Close()
+	work.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
+		return errors.Join(err, closeErr, m.engine.Close())
+	}
+	// The flush spares the next start from applying the log again.
+	return errors.Join(closeErr, m.engine.Flush(), m.engine.Close())
+}
