@@ -1249,11 +1249,15 @@ func (x *FollowerView) GetCaughtUp() bool {
 }
 
 type LeaseChange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixMilli     int64                  `protobuf:"varint,1,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Holder        uint32                 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
-	Cause         string                 `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	UnixMilli int64                  `protobuf:"varint,1,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	Sequence  uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Holder    uint32                 `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// Known only to the node that made the change.
+	Cause string `protobuf:"bytes,4,opt,name=cause,proto3" json:"cause,omitempty"`
+	// The holder gave the lease up, for the node target. Otherwise it acquired it.
+	Released      bool   `protobuf:"varint,5,opt,name=released,proto3" json:"released,omitempty"`
+	Target        uint32 `protobuf:"varint,6,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1314,6 +1318,20 @@ func (x *LeaseChange) GetCause() string {
 		return x.Cause
 	}
 	return ""
+}
+
+func (x *LeaseChange) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
+}
+
+func (x *LeaseChange) GetTarget() uint32 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
 }
 
 // RangeRef names a range by its ID, or if that is 0 by a user key in it.
@@ -2823,13 +2841,15 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x03lag\x18\x02 \x01(\x04R\x03lag\x12\x18\n" +
 	"\ahealthy\x18\x03 \x01(\bR\ahealthy\x12%\n" +
 	"\x0eneeds_snapshot\x18\x04 \x01(\bR\rneedsSnapshot\x12\x1b\n" +
-	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"v\n" +
+	"\tcaught_up\x18\x05 \x01(\bR\bcaughtUp\"\xaa\x01\n" +
 	"\vLeaseChange\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x16\n" +
 	"\x06holder\x18\x03 \x01(\rR\x06holder\x12\x14\n" +
-	"\x05cause\x18\x04 \x01(\tR\x05cause\",\n" +
+	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x1a\n" +
+	"\breleased\x18\x05 \x01(\bR\breleased\x12\x16\n" +
+	"\x06target\x18\x06 \x01(\rR\x06target\",\n" +
 	"\bRangeRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"~\n" +

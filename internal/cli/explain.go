@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -41,22 +42,40 @@ type leaseChange struct {
 	Time     time.Time `json:"time"`
 	Sequence uint64    `json:"seq"`
 	Holder   uint32    `json:"holder"`
-	Cause    string    `json:"cause"`
+	// Event is "acquired" or "released". A release names its Target.
+	Event  string `json:"event"`
+	Target uint32 `json:"target,omitempty"`
+	// Cause is empty if the node that made the change is silent or has restarted.
+	Cause string `json:"cause"`
 }
 
 func newExplanation(resp *api.ExplainResponse) explanation {
 	best := resp.GetReplicas()[0]
-	e := explanation{rangeRow: newRangeRow(best)}
+	e := explanation{rangeRow: newRangeRow(best), History: mergeHistories(resp.GetReplicas())}
 	if expires := best.GetLeaseExpiresUnixMilli(); expires != 0 {
 		e.Expires = time.UnixMilli(expires).UTC()
-	}
-	for _, c := range best.GetHistory() {
-		e.History = append(e.History, leaseChange{time.UnixMilli(c.GetUnixMilli()).UTC(), c.GetSequence(), c.GetHolder(), c.GetCause()})
 	}
 	for _, replica := range e.rangeRow.Replicas {
 		e.Replicas = append(e.Replicas, newReplicaDetail(replica, resp))
 	}
 	return e
+}
+
+// mergeHistories gives each change in the words of the replica that made it.
+func mergeHistories(views []*api.ReplicaView) (all []leaseChange) {
+	for _, v := range views {
+		for _, c := range v.GetHistory() {
+			event := "acquired"
+			if c.GetReleased() {
+				event = "released"
+			}
+			all = append(all, leaseChange{time.UnixMilli(c.GetUnixMilli()).UTC(), c.GetSequence(), c.GetHolder(), event, c.GetTarget(), c.GetCause()})
+		}
+	}
+	slices.SortFunc(all, func(a, b leaseChange) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Event, b.Event), cmp.Compare(b.Cause, a.Cause), a.Time.Compare(b.Time))
+	})
+	return slices.CompactFunc(all, func(a, b leaseChange) bool { return a.Sequence == b.Sequence && a.Event == b.Event })
 }
 
 func newReplicaDetail(replica replicaRow, resp *api.ExplainResponse) replicaDetail {
@@ -142,9 +161,12 @@ func (e explanation) printLease(w io.Writer) {
 		fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\t%s\n", d.Node, d.Region, d.Role, view, d.lag(), safeLines(state))
 	}
 	if len(e.History) > 0 {
-		fmt.Fprintln(w, "\nCHANGED\tSEQ\tHOLDER\tCAUSE")
+		fmt.Fprintln(w, "\nCHANGED\tSEQ\tNODE\tEVENT\tCAUSE")
 	}
 	for _, c := range e.History {
-		fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", c.Time.Format(layout), c.Sequence, nodeName(c.Holder), safeLines(c.Cause))
+		if c.Target != 0 {
+			c.Event += " to " + nodeName(c.Target)
+		}
+		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", c.Time.Format(layout), c.Sequence, nodeName(c.Holder), c.Event, safeLines(cmp.Or(c.Cause, "?")))
 	}
 }

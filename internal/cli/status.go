@@ -109,7 +109,7 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 		s.problemf("%s did not answer, so what is there is unknown: see 'leasekeeper node list'", count(silent, "node"))
 	}
 	if notReady > 0 {
-		s.problemf("%s cannot serve: see 'leasekeeper node list'", count(notReady, "node"))
+		s.problemf("%s not ready: see 'leasekeeper node list'", count(notReady, "node"))
 	}
 	s.addRangeProblems(s.System, "system range", " --system")
 	s.addRangeProblems(s.User, "user range", "")

@@ -1,0 +1,206 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/membership"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// Store is the node's *store.Store.
+type Store interface {
+	Status() store.Status
+	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
+	Reports(done func([]store.Report))
+	Report(id ranges.ID, done func(store.Report, bool))
+	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
+	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
+}
+
+// Local is the AdminLocal service: what one node knows and holds. It never
+// touches the disk to report.
+type Local struct {
+	api.UnimplementedAdminLocalServer
+	node  ranges.NodeID
+	store Store
+	view  func() *membership.View
+	// reporting admits one call to Reports at a time. Each takes the store's loop
+	// past every replica, and curious operators must not crowd out renewals.
+	reporting chan struct{}
+}
+
+// NewLocal returns the service of the given node.
+func NewLocal(node ranges.NodeID, s Store, view func() *membership.View) *Local {
+	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1)}
+}
+
+// await returns what start hands to its callback, unless ctx ends first.
+func await[T any](ctx context.Context, start func(done func(T))) (result T, err error) {
+	results := make(chan T, 1)
+	start(func(result T) { results <- result })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+func (l *Local) reports(ctx context.Context) ([]store.Report, error) {
+	select {
+	case l.reporting <- struct{}{}:
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	reports, err := await(ctx, func(done func([]store.Report)) {
+		l.store.Reports(func(reports []store.Report) {
+			<-l.reporting
+			done(reports)
+		})
+	})
+	if err == nil && reports == nil {
+		err = store.ErrStopped
+	}
+	return reports, err
+}
+
+// Survey sums up the node's replicas.
+func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.SurveyResponse, error) {
+	reports, err := l.reports(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now, about := l.store.Status(), ranges.NodeID(req.GetAbout())
+	resp := &api.SurveyResponse{User: &api.SpaceSurvey{}, System: &api.SpaceSurvey{}}
+	judge, findings, leaseReasons, members := newJudge(l.node, l.view()), groups{}, groups{}, map[uint32]bool{}
+	for i := range reports {
+		r, space := &reports[i], resp.User
+		if r.Desc.System() {
+			space = resp.System
+		}
+		id, chosen := uint64(r.Desc.ID), selects(req, r.Desc)
+		// A leader without the lease is about to take it, or to take it back.
+		if about == l.node && (r.Serving || r.Leader == l.node) {
+			leaseReasons.add(string(r.Reason), id)
+		}
+		if !r.Serving {
+			if chosen {
+				space.Kept = append(space.Kept, id)
+			}
+			continue
+		}
+		flags := judge.flags(r)
+		if chosen {
+			flags |= selected
+			if finding := judge.answer(req, r); finding != "" {
+				findings.add(finding, id)
+			}
+		}
+		space.Served, space.Flags, space.Edges = append(space.Served, id), append(space.Flags, flags), append(space.Edges, edges(r.Desc.Span))
+		for _, member := range r.Desc.Replicas {
+			members[uint32(member.Node)] = true
+		}
+	}
+	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
+	resp.Vitals = &api.NodeVitals{
+		NotReady: now.NotReady, CaughtUp: now.CaughtUp, Load: float64(now.Load), Version: Version(),
+		Replicas: uint64(len(reports)), Leases: uint64(len(resp.User.Served) + len(resp.System.Served)),
+	}
+	return resp, nil
+}
+
+func selects(req *api.SurveyRequest, desc *ranges.Descriptor) bool {
+	_, member := desc.On(ranges.NodeID(req.GetAbout()))
+	return (member || req.GetAbout() == 0) && (req.Prefix == nil || !desc.System() && desc.Span.Overlaps(keys.Prefix(req.Prefix)))
+}
+
+// Replicas returns a page of the node's replicas, or one in full.
+func (l *Local) Replicas(ctx context.Context, req *api.ReplicasRequest) (*api.ReplicasResponse, error) {
+	if req.GetOne() != nil {
+		return l.one(ctx, req.GetOne())
+	}
+	reports, err := l.reports(ctx)
+	if err != nil {
+		return nil, err
+	}
+	page := req.GetPage()
+	var chosen []*store.Report
+	for i, r := range reports {
+		_, listed := slices.BinarySearch(req.GetOnly(), uint64(r.Desc.ID))
+		if (listed || len(req.GetOnly()) == 0) && r.Desc.Space == page.GetSpace() &&
+			r.Desc.Span.Overlaps(keys.Span{Start: page.GetStart(), End: page.GetEnd()}) && bytes.Compare(r.Desc.Span.Start, page.GetResume()) >= 0 {
+			chosen = append(chosen, &reports[i])
+		}
+	}
+	limit := min(len(chosen), max(1, int(page.GetLimit())), maxNodePage)
+	resp, judge := &api.ReplicasResponse{More: len(chosen) > limit}, newJudge(l.node, l.view())
+	for _, r := range chosen[:limit] {
+		resp.Replicas = append(resp.Replicas, judge.brief(r))
+	}
+	return resp, nil
+}
+
+func (l *Local) one(ctx context.Context, ref *api.RangeRef) (*api.ReplicasResponse, error) {
+	id := ranges.ID(ref.GetId())
+	if id == 0 {
+		desc, _ := l.store.Lookup(api.Space_SPACE_USER, ref.GetKey(), false)
+		if desc == nil {
+			return &api.ReplicasResponse{}, nil
+		}
+		id = desc.ID
+	}
+	r, err := l.report(ctx, id)
+	if r == nil {
+		return &api.ReplicasResponse{}, err
+	}
+	return &api.ReplicasResponse{Replicas: []*api.ReplicaView{newJudge(l.node, l.view()).detailed(r)}}, nil
+}
+
+// report returns nil if the node has no such replica.
+func (l *Local) report(ctx context.Context, id ranges.ID) (*store.Report, error) {
+	return await(ctx, func(done func(*store.Report)) {
+		l.store.Report(id, func(r store.Report, found bool) {
+			if found {
+				done(&r)
+			} else {
+				done(nil)
+			}
+		})
+	})
+}
+
+// SplitHeld splits a range that the node holds.
+func (l *Local) SplitHeld(ctx context.Context, req *api.SplitHeldRequest) (*api.SplitResponse, error) {
+	return &api.SplitResponse{RangeId: req.GetRightId()}, change(ctx, func(done func(error)) {
+		l.store.Split(ranges.ID(req.GetRangeId()), req.GetKey(), ranges.ID(req.GetRightId()), done)
+	})
+}
+
+// TransferHeld gives away a lease that the node holds.
+func (l *Local) TransferHeld(ctx context.Context, req *api.TransferHeldRequest) (*api.TransferResponse, error) {
+	return &api.TransferResponse{RangeId: req.GetRangeId(), From: uint32(l.node)}, change(ctx, func(done func(error)) {
+		l.store.Transfer(ranges.ID(req.GetRangeId()), ranges.NodeID(req.GetTo()), done)
+	})
+}
+
+// change gives the store's answer the code that atHolder acts on.
+func change(ctx context.Context, start func(done func(error))) error {
+	switch refusal, err := await(ctx, start); {
+	case refusal == nil:
+		return err
+	case errors.Is(refusal, store.ErrNotHolder):
+		return status.Error(codes.Aborted, refusal.Error())
+	default:
+		return refusef("%v", refusal)
+	}
+}
