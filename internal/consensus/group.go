@@ -1,0 +1,301 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+// ErrLostEntries means that a leader remembers an acknowledgement which this
+// node's log does not bear out: the disk is not the one that gave it.
+var ErrLostEntries = errors.New("the log lacks entries that this replica acknowledged")
+
+// Owner is the replica that a group works for.
+type Owner interface {
+	// Send passes m on, and reports false if it had to drop it. It does not keep m.
+	Send(m *Message) bool
+	// Apply is given each committed entry once, in order, and only after it is
+	// on the local disk.
+	Apply(Entry)
+	// LeaderChanged is called when the term or the leader changes, before any
+	// message shows it.
+	LeaderChanged(was Standing)
+}
+
+// Entry is one entry of a group's log.
+type Entry struct {
+	replica.Position
+	Data []byte
+	// Appended is when this process put it in its log, or opened the group.
+	Appended clock.Mono
+}
+
+// Standing is who leads, as far as one replica knows.
+type Standing struct {
+	Term uint64
+	// Leader is zero when none is known.
+	Leader ranges.ReplicaID
+}
+
+// Group is one replica's part in its range's Raft group.
+type Group struct {
+	host    *Host
+	owner   Owner
+	key     raftlog.Key
+	class   uint8
+	node    *raft.RawNode // nil once closed
+	storage storage
+
+	standing Standing
+	// last is the index of the latest entry or proposal, kept only while leading.
+	last uint64
+	// proposals are stepped together, so that they share their messages.
+	proposals []pb.Entry
+	// announce is the latest entry whose commit followers must hear of at once.
+	announce uint64
+	// transferring means that Raft would drop proposals.
+	transferring bool
+
+	// The rest describe what has been stepped since the group was last processed.
+	queued, urgent bool
+	// repairing means that an empty append may be a probe, and must be sent.
+	repairing bool
+}
+
+// Open starts the group of the replica self, whose state machine is at state.
+//
+// Whatever its log holds must be durable. The state may be ahead of it,
+// or on another branch of it, after a snapshot or a split.
+// Such a log is discarded: all of it is either covered by
+// the state or can never commit. Its term and vote are kept.
+func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*Group, error) {
+	g := &Group{host: h, owner: owner, key: raftlog.Key{Range: state.Desc.ID, Replica: self}}
+	if !state.Desc.System() {
+		g.class = 1
+	}
+	log, applied := h.log.Group(g.key), state.Applied
+	if base := log.Base(); base.Index > applied.Index {
+		return nil, fmt.Errorf("%w: range %d has state through entry %d and a log from entry %d", raftlog.ErrCorrupt, g.key.Range, applied.Index, base.Index+1)
+	}
+	if term, ok := log.Term(applied.Index); !ok || term != applied.Term {
+		log.Reset(applied)
+	}
+	log.Release(applied.Index)
+	hard := log.HardState()
+	if hard.Term < applied.Term {
+		hard = raftlog.HardState{Term: applied.Term}
+	}
+	hard.Commit = max(hard.Commit, applied.Index)
+	g.storage = storage{group: g, log: log, hard: hard, desc: state.Desc, applied: applied.Index, opened: h.now}
+	g.standing.Term = hard.Term
+
+	var err error
+	g.node, err = raft.NewRawNode(&raft.Config{
+		ID:      uint64(self),
+		Storage: &g.storage,
+		Applied: applied.Index,
+		// Only a leader is ever ticked, and each tick is one ping.
+		HeartbeatTick: 1,
+		ElectionTick:  math.MaxInt32,
+		// CheckQuorum is off because its guard against needless elections never
+		// lifts without ticks. The owner filters pre-votes instead.
+		PreVote:                   true,
+		AsyncStorageWrites:        true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  math.MaxInt32,
+		// 5,000 posts a second to one range, for a round trip of 200 ms.
+		MaxInflightMsgs:  1024,
+		MaxInflightBytes: 4 << 20,
+		Logger:           quiet{},
+	})
+	g.touch(false)
+	return g, err
+}
+
+const maxMessageBytes = 256 << 10
+
+// Close stops the group. Its log stays, for the next Open or until it is dropped.
+func (g *Group) Close() { g.node = nil }
+
+// Key names the group's log.
+func (g *Group) Key() raftlog.Key { return g.key }
+
+// Standing returns the term and the leader.
+func (g *Group) Standing() Standing { return g.standing }
+
+// Leading reports whether this replica believes that it leads. That is never a
+// right to serve: a leader that is cut off goes on believing it.
+func (g *Group) Leading() bool { return g.standing.Leader == g.key.Replica }
+
+// Receive steps a peer's message.
+func (g *Group) Receive(m *Message) error {
+	switch {
+	case m.Kind == Resign:
+		if g.standing == (Standing{m.Term, m.From}) {
+			g.ForgetLeader()
+		}
+	case m.Kind == Ping && m.commit > g.storage.log.Last():
+		// Raft would panic, and take every other replica with it.
+		return fmt.Errorf("%w: range %d ends at entry %d, and its leader saw entry %d", ErrLostEntries, g.key.Range, g.storage.log.Last(), m.commit)
+	case m.Kind <= TakeOver:
+		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
+		g.step(m.toRaft(), m.Urgent)
+	}
+	return nil
+}
+
+// Campaign starts an election, with a pre-vote.
+func (g *Group) Campaign() { g.local(pb.MsgHup) }
+
+// ForgetLeader makes a follower stop naming a leader that has gone.
+func (g *Group) ForgetLeader() { g.local(pb.MsgForgetLeader) }
+
+// StepDown makes a leader a follower, in the same term.
+func (g *Group) StepDown() {
+	// The first check marks every follower inactive, and the second finds them so.
+	g.local(pb.MsgCheckQuorum)
+	g.local(pb.MsgCheckQuorum)
+}
+
+func (g *Group) local(kind pb.MessageType) {
+	g.step(pb.Message{Type: kind, From: raft.LocalAppendThread}, true)
+}
+
+func (g *Group) step(m pb.Message, urgent bool) {
+	g.flushProposals()
+	// The only errors are for replies from replicas that have left the range.
+	_ = g.node.Step(m)
+	g.touch(urgent)
+	if m.Term != g.standing.Term || m.Type != pb.MsgAppResp && m.Type != pb.MsgStorageAppendResp {
+		g.observe()
+	}
+}
+
+// observe tells the owner of a new term or leader.
+func (g *Group) observe() {
+	status := g.node.BasicStatus()
+	now, was := Standing{status.Term, ranges.ReplicaID(status.Lead)}, g.standing
+	if now == was {
+		return
+	}
+	g.standing, g.transferring = now, false
+	if g.Leading() {
+		g.node.WithProgress(g.noteFirstEntry)
+	}
+	g.owner.LeaderChanged(was)
+}
+
+func (g *Group) touch(urgent bool) {
+	g.urgent = g.urgent || urgent
+	if !g.queued {
+		g.queued = true
+		g.host.ready[g.class] = append(g.host.ready[g.class], g)
+	}
+}
+
+func (g *Group) process() {
+	for g.node != nil {
+		if g.flushProposals(); !g.node.HasReady() {
+			break
+		}
+		urgent, repairing, committed := g.urgent, g.repairing, g.storage.hard.Commit
+		g.repairing = false
+		messages := g.node.Ready().Messages
+		for i := 0; i < len(messages) && g.node != nil; i++ {
+			switch m := &messages[i]; {
+			case m.Type == pb.MsgStorageAppend:
+				g.storage.append(m)
+				if len(m.Responses) > 0 {
+					g.host.hold(g, m.Responses, urgent)
+				}
+			case m.Type == pb.MsgStorageApply:
+				g.apply(m)
+			case m.Type == pb.MsgVote:
+				// Raft offers this at once. Sent before the term is durable, it lets
+				// a node crash, forget the term, and win it a second time.
+				g.host.hold(g, messages[i:i+1], true)
+			case m.Type == pb.MsgApp && len(m.Entries) == 0 && !repairing && !g.announces(m.Commit, committed):
+				// Half of all messages only tell followers of a commit. The next
+				// entry tells them as well.
+			default:
+				g.send(m, urgent)
+			}
+		}
+	}
+	g.queued, g.urgent, g.repairing = false, false, false
+}
+
+// announces reports whether a commit index is news that cannot wait, given the
+// one before it.
+func (g *Group) announces(commit, before uint64) bool {
+	return commit == g.announce || before < g.announce && g.announce < commit
+}
+
+func (g *Group) send(m *pb.Message, urgent bool) {
+	out := &g.host.outgoing
+	*out = fromRaft(g.key.Range, m, urgent)
+	if !g.owner.Send(out) && m.Type == pb.MsgApp {
+		// Raft then stops streaming entries to it, until it answers a ping.
+		g.step(pb.Message{Type: pb.MsgUnreachable, From: m.To}, false)
+	}
+}
+
+func (g *Group) synced(messages []pb.Message, urgent bool) {
+	for i := 0; i < len(messages) && g.node != nil; i++ {
+		if m := &messages[i]; m.To == uint64(g.key.Replica) {
+			g.step(*m, urgent)
+		} else {
+			g.send(m, urgent)
+		}
+	}
+}
+
+func (g *Group) apply(m *pb.Message) {
+	for i := range m.Entries {
+		e := &m.Entries[i]
+		g.owner.Apply(g.storage.entry(e))
+		if g.node == nil {
+			return // The entry removed this replica.
+		}
+	}
+	g.storage.release(m.Entries[len(m.Entries)-1].Index)
+	g.flushProposals()
+	_ = g.node.Step(m.Responses[0]) // A local message cannot be refused.
+}
+
+// Unapplied calls visit for each entry in the log that has not been applied,
+// committed or not, until it returns false.
+func (g *Group) Unapplied(visit func(Entry) bool) {
+	for index := g.storage.applied + 1; index <= g.storage.log.Last(); index++ {
+		if e, _ := g.storage.cached(index); !visit(g.storage.entry(&e)) {
+			return
+		}
+	}
+}
+
+// quiet drops Raft's chatter, which would be said once for each range, and keeps
+// its panics.
+type quiet struct{}
+
+func (quiet) Debug(...any)                   {}
+func (quiet) Debugf(string, ...any)          {}
+func (quiet) Info(...any)                    {}
+func (quiet) Infof(string, ...any)           {}
+func (quiet) Warning(...any)                 {}
+func (quiet) Warningf(string, ...any)        {}
+func (quiet) Error(...any)                   {}
+func (quiet) Errorf(string, ...any)          {}
+func (quiet) Fatal(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Fatalf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }
+func (quiet) Panic(v ...any)                 { panic(fmt.Sprint(v...)) }
+func (quiet) Panicf(format string, v ...any) { panic(fmt.Sprintf(format, v...)) }

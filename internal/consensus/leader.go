@@ -1,0 +1,124 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+// Haste says who waits for a proposal.
+type Haste uint8
+
+const (
+	// Lazy entries ride in the frames and syncs that heartbeats need anyway.
+	Lazy Haste = iota
+	// Urgent entries go out at once. Followers learn of their commit with the
+	// next entry.
+	Urgent
+	// Announced entries go out at once, and so does the news of their commit.
+	Announced
+)
+
+// Propose appends data to the log, and returns where. It committed if an entry
+// with that position is applied, and never will once another takes its index.
+// The group must be leading, with no transfer under way.
+func (g *Group) Propose(data []byte, haste Haste) replica.Position {
+	return g.propose(pb.Entry{Data: data}, haste)
+}
+
+func (g *Group) propose(e pb.Entry, haste Haste) replica.Position {
+	if !g.Leading() || g.transferring {
+		panic(fmt.Sprintf("range %d: replica %d proposed with %+v, transferring %t", g.key.Range, g.key.Replica, g.standing, g.transferring))
+	}
+	g.proposals = append(g.proposals, e)
+	g.last++
+	if haste == Announced {
+		g.announce = g.last
+	}
+	g.touch(haste != Lazy)
+	return replica.Position{Index: g.last, Term: g.standing.Term}
+}
+
+// flushProposals runs before anything else is stepped, so Raft is still as
+// propose found it.
+func (g *Group) flushProposals() {
+	if len(g.proposals) == 0 {
+		return
+	}
+	entries := g.proposals
+	g.proposals = nil
+	if err := g.node.Step(pb.Message{Type: pb.MsgProp, From: uint64(g.key.Replica), Entries: entries}); err != nil {
+		panic(fmt.Sprintf("range %d: leader dropped its own proposal: %v", g.key.Range, err))
+	}
+}
+
+// noteFirstEntry finds the empty entry that a new leader has just appended.
+func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progress) {
+	if id == uint64(g.key.Replica) {
+		g.last = p.Match + 1
+	}
+}
+
+// Ping asks every follower where it stands, and repairs those that are behind.
+// Without ticks nothing else retries a lost append.
+func (g *Group) Ping() {
+	g.flushProposals()
+	g.node.Tick()
+	g.touch(true)
+}
+
+// Transfer hands leadership to target once it has the whole log. Until that
+// happens, or Transfer names this replica, nothing may be proposed.
+func (g *Group) Transfer(target ranges.ReplicaID) {
+	g.repairing = true
+	g.step(pb.Message{Type: pb.MsgTransferLeader, From: uint64(target)}, true)
+	g.transferring = target != g.key.Replica
+}
+
+// Installed tells a leader that follower has durably installed a snapshot taken
+// at index. That entry is committed, so it is in the log of every leader.
+func (g *Group) Installed(follower ranges.ReplicaID, index uint64) {
+	g.hearsay(pb.MsgAppResp, follower, index)
+	g.hearsay(pb.MsgHeartbeatResp, follower, 0)
+}
+
+// hearsay steps a reply that the follower would give if it were asked.
+func (g *Group) hearsay(kind pb.MessageType, follower ranges.ReplicaID, index uint64) {
+	g.repairing = true
+	g.step(pb.Message{Type: kind, From: uint64(follower), To: uint64(g.key.Replica), Term: g.standing.Term, Index: index}, true)
+}
+
+// Follower is what a leader knows of another replica's log.
+type Follower struct {
+	Replica ranges.ReplicaID
+	// Match is the last entry that it is known to have synced.
+	Match uint64
+	// Replicating means that entries stream to it as they are appended.
+	Replicating bool
+	// NeedsSnapshot means that the entries it lacks have been truncated here.
+	NeedsSnapshot bool
+
+	next uint64
+}
+
+// Last returns the index of a leader's latest entry.
+func (g *Group) Last() uint64 { return g.last }
+
+// Followers appends a leader's view of each other replica to buf.
+func (g *Group) Followers(buf []Follower) []Follower {
+	base := g.storage.log.Base().Index
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id != uint64(g.key.Replica) {
+			buf = append(buf, Follower{
+				Replica: ranges.ReplicaID(id), Match: p.Match, next: p.Next,
+				Replicating: p.State == tracker.StateReplicate, NeedsSnapshot: p.Next <= base,
+			})
+		}
+	})
+	return buf
+}

@@ -1,0 +1,169 @@
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/wire"
+)
+
+// Kind says what a message asks or answers. The numbers are the wire format.
+type Kind uint8
+
+const (
+	Append Kind = iota + 1
+	AppendReply
+	Ping
+	PingReply
+	PreVote
+	PreVoteReply
+	Vote
+	VoteReply
+	// TakeOver tells the target of a leadership transfer to campaign.
+	TakeOver
+
+	// The rest are notices between hosts, which Raft never sees.
+
+	// Resign says that the sender no longer leads in Term.
+	Resign
+	// Absent says that the sender's node has no such replica.
+	Absent
+	// Removed says that the receiver has left the range for good.
+	Removed
+)
+
+// raftTypes lists all that a peer may make a group do. The library would also
+// take its own local messages from anyone.
+var raftTypes = [...]pb.MessageType{
+	Append: pb.MsgApp, AppendReply: pb.MsgAppResp,
+	Ping: pb.MsgHeartbeat, PingReply: pb.MsgHeartbeatResp,
+	PreVote: pb.MsgPreVote, PreVoteReply: pb.MsgPreVoteResp,
+	Vote: pb.MsgVote, VoteReply: pb.MsgVoteResp,
+	TakeOver: pb.MsgTimeoutNow,
+}
+
+var kinds = func() (byType [pb.MsgForgetLeader + 1]Kind) {
+	for k := Append; k <= TakeOver; k++ {
+		byType[raftTypes[k]] = k
+	}
+	return byType
+}()
+
+// Message goes from one replica of a range to another.
+type Message struct {
+	Range    ranges.ID
+	Kind     Kind
+	From, To ranges.ReplicaID
+	Term     uint64
+	// Urgent means that somebody waits for the outcome. Other messages, and the
+	// syncs and replies that they cause, wait for the node's next beat.
+	Urgent bool
+
+	reject                       bool
+	index, logTerm, commit, hint uint64
+	entries                      []pb.Entry
+}
+
+// LeftTermsBelow returns a term below which the sender will never lead again, or
+// zero if m does not show one.
+func (m *Message) LeftTermsBelow() uint64 {
+	switch m.Kind {
+	case Resign:
+		return m.Term + 1
+	case PreVote, PreVoteReply, Absent, Removed:
+		return 0 // A pre-vote names a term that nobody need have reached.
+	default:
+		return m.Term
+	}
+}
+
+// Backs reports whether m grants a vote or a pre-vote.
+func (m *Message) Backs() bool { return (m.Kind == PreVoteReply || m.Kind == VoteReply) && !m.reject }
+
+// Notice returns the answer to m of the given kind.
+func (m *Message) Notice(kind Kind) Message {
+	return Message{Range: m.Range, Kind: kind, From: m.To, To: m.From, Term: m.Term}
+}
+
+func fromRaft(id ranges.ID, m *pb.Message, urgent bool) Message {
+	return Message{
+		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Urgent: urgent,
+		reject: m.Reject, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.RejectHint, entries: m.Entries,
+	}
+}
+
+func (m *Message) toRaft() pb.Message {
+	return pb.Message{
+		Type: raftTypes[m.Kind], From: uint64(m.From), To: uint64(m.To), Term: m.Term,
+		Reject: m.reject, Index: m.index, LogTerm: m.logTerm, Commit: m.commit, RejectHint: m.hint, Entries: m.entries,
+	}
+}
+
+const (
+	kindMask   = 0x1f
+	urgentFlag = 0x20
+	rejectFlag = 0x40
+)
+
+// Encode appends m to buf.
+func (m *Message) Encode(buf []byte) []byte {
+	head := byte(m.Kind)
+	if m.Urgent {
+		head |= urgentFlag
+	}
+	if m.reject {
+		head |= rejectFlag
+	}
+	buf = wire.Append(append(buf, head), m.Range)
+	buf = wire.Append(wire.Append(wire.Append(buf, m.From), m.To), m.Term)
+	buf = wire.Append(wire.Append(wire.Append(buf, m.index), m.logTerm), m.commit)
+	if m.reject {
+		buf = wire.Append(buf, m.hint)
+	}
+	if m.Kind != Append {
+		return buf
+	}
+	buf = wire.Append(buf, len(m.entries))
+	for i := range m.entries {
+		e := &m.entries[i]
+		termAndConf := e.Term << 1
+		if e.Type == pb.EntryConfChangeV2 {
+			termAndConf |= 1
+		}
+		buf = wire.AppendBytes(wire.Append(buf, termAndConf), e.Data)
+	}
+	return buf
+}
+
+// Decode reads the next message from r into m, which then shares r's memory.
+func (m *Message) Decode(r *wire.Reader) error {
+	var head uint8
+	wire.Read(r, &head)
+	*m = Message{Kind: Kind(head & kindMask), Urgent: head&urgentFlag != 0, reject: head&rejectFlag != 0}
+	wire.Read(r, &m.Range)
+	wire.Read(r, &m.From)
+	wire.Read(r, &m.To)
+	wire.Read(r, &m.Term)
+	wire.Read(r, &m.index)
+	wire.Read(r, &m.logTerm)
+	wire.Read(r, &m.commit)
+	if m.reject {
+		wire.Read(r, &m.hint)
+	}
+	if m.Kind == Append {
+		m.entries = make([]pb.Entry, r.Count())
+	}
+	for i := range m.entries {
+		var termAndConf uint64
+		wire.Read(r, &termAndConf)
+		m.entries[i] = pb.Entry{Index: m.index + 1 + uint64(i), Term: termAndConf >> 1, Data: r.Bytes()}
+		if termAndConf&1 != 0 {
+			m.entries[i].Type = pb.EntryConfChangeV2
+		}
+	}
+	// Raft skips its term checks for term 0.
+	if m.Kind < Append || m.Kind > Removed || m.From == 0 || m.From == m.To || m.Term == 0 {
+		r.Fail()
+	}
+	return r.Err()
+}

@@ -1,0 +1,148 @@
+// Package health answers three questions from frames and times that it is given:
+// is my disk working, is my clock sane, and which peers do I hear. It does no I/O
+// and reads no clock, so nothing on the way to falling silent can wait on a disk.
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+const (
+	// Beat is how often a node syncs its log and sends each peer a frame, at least.
+	Beat = 100 * time.Millisecond
+	// Silence is how long a node may go without a heartbeat before its ranges
+	// elect others. It outlasts a hiccup of 500 ms, with a beat on either side.
+	Silence = 750 * time.Millisecond
+
+	// slowRoundTrip is twice the longest that regions may be apart. A slower peer
+	// gets no new leases, and its clock cannot be judged.
+	slowRoundTrip = 300 * time.Millisecond
+	// staleEcho is the oldest echo that still counts. Frames that all arrive
+	// seconds late keep coming in order, and prove nothing about the present.
+	staleEcho = Silence + slowRoundTrip
+
+	// A peer gets leases again after minProbation of heartbeats. The wait doubles
+	// each time it falls silent within flapWindow of the time before.
+	minProbation = 2 * time.Second
+	maxProbation = 8 * time.Second
+	flapWindow   = 20 * time.Second
+)
+
+// Peer is what this node knows of another's health.
+//
+// A heartbeat proves that a node can work, which takes two things: that it hears
+// us, shown by echoing a newer frame of ours, and that its disk makes progress.
+// A node that only sends frames could otherwise go on leading ranges that it can
+// no longer serve.
+type Peer struct {
+	// Latest is the newest header, and LatestAt when it arrived.
+	Latest   Header
+	LatestAt clock.Mono
+	// RoundTrip is the latest measured.
+	RoundTrip time.Duration
+
+	// echoedAt and progressedAt are when each half of a heartbeat last arrived.
+	echoedAt, progressedAt clock.Mono
+	// wallAhead is the peer's wall clock less our monotonic one, so that a step of
+	// our own wall clock does not move it. It is zero until measured.
+	wallAhead time.Duration
+
+	condition Condition
+	// steadyFrom is when the present run of timely heartbeats will be long enough.
+	steadyFrom clock.Mono
+	silencedAt clock.Mono
+	probation  time.Duration
+}
+
+// Condition sums up a node for the keeper.
+type Condition uint8
+
+const (
+	// Silent nodes have sent no heartbeat for Silence.
+	Silent Condition = iota
+	// Healthy nodes keep the leases that they have.
+	Healthy
+	// Fit nodes may be given more.
+	Fit
+)
+
+// Hear takes in a header that arrived at the given time, for our process self. It
+// reports false for one that a newer header has overtaken, whose frame must be
+// dropped.
+func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
+	switch last := &p.Latest; {
+	case h.Process < last.Process, h.Process == last.Process && h.Sent.Mono < last.Sent.Mono:
+		return false
+	case h.Process > last.Process:
+		*last, p.echoedAt, p.progressedAt = Header{}, 0, 0
+	}
+	if h.Progress > p.Latest.Progress {
+		p.progressedAt = at
+	}
+	if h.EchoProcess == self && (p.Latest.EchoProcess != self || h.Echo > p.Latest.Echo) {
+		p.RoundTrip = at.Sub(h.Echo) - h.EchoHeld
+		if at.Sub(h.Echo) < staleEcho {
+			p.echoedAt = at
+		}
+		if p.RoundTrip < slowRoundTrip {
+			p.wallAhead = time.Duration(h.Sent.Wall) + p.RoundTrip/2 - time.Duration(at)
+		}
+	}
+	p.Latest, p.LatestAt = *h, at
+	return true
+}
+
+// Echo fills in the part of h that answers the peer's latest frame.
+func (p *Peer) Echo(h *Header) {
+	h.EchoProcess, h.Echo, h.EchoHeld = p.Latest.Process, p.Latest.Sent.Mono, h.Sent.Mono.Sub(p.LatestAt)
+}
+
+// Heard returns when the peer's last heartbeat was complete, or zero.
+func (p *Peer) Heard() clock.Mono { return min(p.echoedAt, p.progressedAt) }
+
+// Quiet returns how long ago the peer's last heartbeat was.
+func (p *Peer) Quiet(now clock.Mono) time.Duration { return since(p.Heard(), now) }
+
+// Condition returns what Judge last found.
+func (p *Peer) Condition() Condition { return p.condition }
+
+// Judge brings the peer's condition up to now, and returns what it was before.
+func (p *Peer) Judge(now clock.Mono) (was Condition) {
+	was = p.condition
+	switch {
+	case p.Quiet(now) >= Silence:
+		if was != Silent {
+			p.probation = min(2*max(p.probation, minProbation), maxProbation)
+			if since(p.silencedAt, now) > flapWindow {
+				p.probation = minProbation
+			}
+			p.silencedAt = now
+		}
+		p.condition = Silent
+	case was == Silent:
+		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
+	case p.RoundTrip >= slowRoundTrip:
+		p.condition, p.steadyFrom = Healthy, max(p.steadyFrom, now.Add(minProbation))
+	case now < p.steadyFrom || p.Latest.Flags&Willing == 0:
+		p.condition = Healthy
+	default:
+		p.condition = Fit
+	}
+	return was
+}
+
+// Wall returns what the peer's wall clock reads at now, if that is known.
+func (p *Peer) Wall(now clock.Mono) (clock.Wall, bool) {
+	return clock.Wall(now).Add(p.wallAhead), p.wallAhead != 0 && p.condition != Silent
+}
+
+// since is now less then, where a zero then is longer ago than anything.
+func since(then, now clock.Mono) time.Duration {
+	if then == 0 {
+		return time.Duration(clock.Never)
+	}
+	return now.Sub(then)
+}

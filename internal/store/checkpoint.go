@@ -1,0 +1,119 @@
+package store
+
+import (
+	"math"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+// Retention says how much of its log a node keeps.
+type Retention struct {
+	// Usual applies while every peer is keeping up. Extended applies otherwise, so
+	// that a node that was away for minutes needs entries and not snapshots.
+	Usual, Extended LogSize
+	// Growth is how much the log grows between checkpoints, and so about how much a
+	// restart has to apply again.
+	Growth  LogSize
+	Segment raftlog.Options
+}
+
+// LogSize is passed when either figure is. Entries cost memory, for their index.
+type LogSize struct {
+	Bytes   int64
+	Entries int
+}
+
+// An idle node logs 1,333 renewals a second, so Extended covers 25 minutes there.
+var defaultRetention = Retention{
+	Usual:    LogSize{Bytes: 32 << 20, Entries: 100_000},
+	Extended: LogSize{Bytes: 1 << 30, Entries: 2_000_000},
+	Growth:   LogSize{Bytes: 64 << 20, Entries: 200_000},
+}
+
+const (
+	// extendedFor is how long retention stays extended after its cause has gone.
+	extendedFor = 30 * time.Second
+	// tidyEvery is the least time between checkpoints that only free space.
+	tidyEvery = 10 * time.Second
+)
+
+// checkpoints flush the engine, which has no log of its own, and then truncate
+// the Raft log. Each node does so by itself, with no entry in any range's log.
+type checkpoints struct {
+	running bool
+	lastAt  clock.Mono
+	// least is the smallest that the log has been since the last one.
+	least         LogSize
+	extendedUntil clock.Mono
+	// buried lists destroyed replicas. Their logs go once the tombstones are durable.
+	buried []raftlog.Key
+}
+
+func (s *Store) keep() LogSize {
+	c, now := &s.checkpoints, s.now.Mono
+	needed := len(s.snapshots.wanted) > 0
+	for _, l := range s.links {
+		needed = needed || l.shared > 0 && (l.Condition() == health.Silent || l.behindAt != 0 && now.Sub(l.behindAt) < 2*followerCheck)
+	}
+	if needed {
+		c.extendedUntil = now.Add(extendedFor)
+	}
+	if now < c.extendedUntil {
+		return s.cfg.Retention.Extended
+	}
+	return s.cfg.Retention.Usual
+}
+
+func (s *Store) startCheckpoint() {
+	c, keep, growth := &s.checkpoints, s.keep(), s.cfg.Retention.Growth
+	bytes, entries := s.log.Size()
+	c.least = LogSize{min(c.least.Bytes, bytes), min(c.least.Entries, entries)}
+	grown := bytes-c.least.Bytes > growth.Bytes || entries-c.least.Entries > growth.Entries
+	untidy := len(c.buried) > 0 || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
+	if c.running || !grown && (!untidy || s.now.Mono.Sub(c.lastAt) < tidyEvery) {
+		return
+	}
+	c.running, c.lastAt, c.least = true, s.now.Mono, LogSize{bytes, entries}
+	buried, all := c.buried, s.index.all()
+	c.buried = nil
+
+	saved, mark := make([]uint64, len(all)), clock.Wall(math.MaxInt64)
+	for i, e := range all {
+		r := e.replica
+		if r.saved < r.state.Applied.Index {
+			r.enqueue(task{})
+		}
+		saved[i], mark = r.saved, min(mark, r.state.Mark)
+	}
+	// A snapshot may bring an older mark than any here.
+	if len(all) > 0 && len(s.snapshots.incoming) == 0 {
+		all[0].replica.enqueue(task{run: func(w *state.Writer) { w.ForgetIDs(mark) }})
+	}
+	s.applier.afterAll(func() {
+		s.work(ChoreLane, s.cfg.Engine.Flush, func() {
+			for i, e := range all {
+				e.replica.durable = saved[i]
+			}
+			s.finishCheckpoint(buried)
+		})
+	})
+}
+
+func (s *Store) finishCheckpoint(buried []raftlog.Key) {
+	for _, key := range buried {
+		s.log.Drop(key)
+	}
+	keep := s.keep()
+	s.log.Truncate(keep.Bytes, keep.Entries, func(key raftlog.Key) uint64 {
+		if r := s.replicas[key.Range]; r != nil && r.self == key.Replica {
+			return r.durable
+		}
+		return 0
+	})
+	s.checkpoints.running = false
+	s.counters.Checkpoints++
+}

@@ -1,0 +1,127 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+const (
+	// linkLinger is how long a node answers one with which it shares no range.
+	linkLinger = 2 * time.Second
+	// A lease that was sent to a peer shows in its count after giftCounted, and in
+	// its load after giftMeasured.
+	giftCounted  = 400 * time.Millisecond
+	giftMeasured = 2 * time.Second
+)
+
+// link is this node's dealings with one peer.
+type link struct {
+	health.Peer
+	node ranges.NodeID
+	out  outbox
+
+	// shared counts the local replicas whose range has a replica there.
+	shared int
+	// wantedAt is when the peer last asked for frames.
+	wantedAt clock.Mono
+	// behindAt is when it was last found lagging in a range that this node leads.
+	behindAt clock.Mono
+	// gifts are leases sent there too recently for its frames to show.
+	gifts []gift
+	given health.Work
+	// rolledBack is a process of the peer's that is known to have an old disk.
+	rolledBack ranges.ProcessID
+}
+
+type gift struct {
+	at   clock.Mono
+	load int
+}
+
+// give notes that a lease with the given load is on its way to node.
+func (s *Store) give(node ranges.NodeID, load int) {
+	l := s.links.find(node)
+	l.gifts = append(l.gifts, gift{s.now.Mono, load})
+	l.given.Leases++
+	l.given.Load += load
+	s.schedule.givenLoad += load
+}
+
+// ageGifts drops the gifts that both nodes' own figures now show, and sums the rest.
+func (l *link) ageGifts(now clock.Mono) {
+	l.gifts = slices.DeleteFunc(l.gifts, func(g gift) bool { return now.Sub(g.at) >= giftMeasured })
+	l.given = health.Work{}
+	for _, g := range l.gifts {
+		l.given.Load += g.load
+		if now.Sub(g.at) < giftCounted {
+			l.given.Leases++
+		}
+	}
+}
+
+// enqueue adds m to the next frame, and reports false if it had to drop it.
+func (l *link) enqueue(m *consensus.Message, system bool) bool {
+	// Entries would only pile up at a node that cannot write them. Everything else
+	// goes even to a silent one, which may still hear us.
+	if m.Kind == consensus.Append && l.Condition() == health.Silent {
+		return false
+	}
+	return l.out.add(m, system)
+}
+
+// answer replies to a message that no replica here can take.
+func (l *link) answer(m *consensus.Message, kind consensus.Kind) {
+	if m.Kind == consensus.Append || m.Kind == consensus.Ping || kind == consensus.Removed && m.Kind == consensus.PreVote {
+		notice := m.Notice(kind)
+		l.enqueue(&notice, false)
+	}
+}
+
+// links is sorted by node. There are only a few dozen.
+type links []*link
+
+func (ls links) search(node ranges.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(ls, node, func(l *link, node ranges.NodeID) int { return cmp.Compare(l.node, node) })
+}
+
+// find returns the link to node, or nil.
+func (ls links) find(node ranges.NodeID) *link {
+	if i, ok := ls.search(node); ok {
+		return ls[i]
+	}
+	return nil
+}
+
+func (ls *links) obtain(node ranges.NodeID) *link {
+	i, ok := ls.search(node)
+	if !ok {
+		*ls = slices.Insert(*ls, i, &link{node: node, out: outbox{window: startWindow}})
+	}
+	return (*ls)[i]
+}
+
+// share adds delta to the count of ranges shared with each of desc's other nodes.
+func (s *Store) share(desc *ranges.Descriptor, delta int) {
+	for _, member := range desc.Replicas {
+		if member.Node != s.cfg.Node {
+			l := s.links.obtain(member.Node)
+			l.shared, l.wantedAt = l.shared+delta, s.now.Mono
+		}
+	}
+}
+
+func (s *Store) pruneLinks() {
+	now := s.now.Mono
+	s.links = slices.DeleteFunc(s.links, func(l *link) bool { return l.shared == 0 && now.Sub(l.wantedAt) > linkLinger })
+	s.schedule.givenLoad = 0
+	for _, l := range s.links {
+		l.ageGifts(now)
+		s.schedule.givenLoad += l.given.Load
+	}
+}

@@ -1,0 +1,163 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
+)
+
+const (
+	// pace is the least time from one turn to the next. Waking costs more than the
+	// work of a request, so a busy node lets work gather.
+	pace = time.Millisecond
+	// beatSyncWait is how long a beat's frames wait for its sync, so that they can
+	// carry the acknowledgements that it releases.
+	beatSyncWait = 20 * time.Millisecond
+)
+
+// pulse times what a node does whether or not anybody asks: one sync, and then
+// one frame to each peer, on every beat.
+type pulse struct {
+	next clock.Mono
+	// syncOwed means that this beat's sync has not started.
+	syncOwed bool
+	// framesAt is when this beat's frames go out, or zero once they have.
+	framesAt clock.Mono
+}
+
+// Run turns the loop until ctx ends or the store fails, and then stops it. The
+// error may wrap ErrOldDisk.
+func (s *Store) Run(ctx context.Context) error {
+	if s.cfg.Workers == nil {
+		workers := startGoroutines()
+		s.cfg.Workers = workers
+		defer workers.stop()
+	}
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		began := time.Now()
+		idle, err := s.Turn()
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, s.Stop())
+		}
+		timer.Reset(idle)
+		select {
+		case <-s.inbox.wake:
+		case <-timer.C:
+		}
+		time.Sleep(pace - time.Since(began))
+	}
+}
+
+// Woken reports whether Turn should be called before the time that it asked for.
+// Only a caller that turns the loop itself, in place of Run, needs it.
+func (s *Store) Woken() bool { return len(s.inbox.wake) > 0 }
+
+// Turn does all that is due, and returns how long the loop may then be idle. It
+// is for callers that do not use Run. After an error they must call Stop.
+func (s *Store) Turn() (idle time.Duration, err error) {
+	mail := s.inbox.take()
+	s.now = s.cfg.Clock.Now()
+	s.host.SetTime(s.now.Mono)
+
+	for _, a := range mail.frames {
+		s.receive(a)
+	}
+	for _, c := range mail.calls {
+		c.run()
+	}
+	// The requests below may need a lease that this applies.
+	s.host.Process()
+	for _, q := range mail.requests {
+		s.route(q)
+	}
+	if s.failure != nil {
+		return 0, s.failure // An old disk must not send even this turn's messages.
+	}
+	if s.now.Mono >= s.pulse.next {
+		s.beat()
+	}
+	wake := s.judge()
+	s.review()
+
+	s.startReads()
+	s.startLoads()
+	s.startSnapshots()
+	s.startApply()
+	s.startSync()
+	s.sendFrames()
+	s.index.publish()
+
+	wake = min(wake, s.pulse.next, s.schedule.agenda.Next())
+	if s.pulse.framesAt != 0 {
+		wake = min(wake, s.pulse.framesAt)
+	}
+	return wake.Sub(s.now.Mono), s.failure
+}
+
+func (s *Store) beat() {
+	const beat = clock.Mono(health.Beat)
+	s.pulse.next = (s.now.Mono/beat + 1) * beat
+	s.pulse.framesAt = s.now.Mono.Add(beatSyncWait)
+
+	s.examineSelf()
+	s.pruneLinks()
+	s.publishStatus()
+	if !s.self.admitted {
+		// No write may move the log's position until peers have judged it.
+		return
+	}
+	s.pulse.syncOwed = true
+	s.schedule.budget.Refill(s.self.leases)
+	s.retryParked()
+	s.checkFollowers()
+	s.startCheckpoint()
+}
+
+func (s *Store) startSync() {
+	forBeat := s.pulse.syncOwed
+	if s.host.Writing() || !s.self.admitted || !forBeat && !s.host.SyncUrgent() {
+		return
+	}
+	s.pulse.syncOwed = false
+	write, started := s.host.StartSync(), s.now.Mono
+	s.work(LogLane, write.Run, func() {
+		s.host.FinishSync(write)
+		s.self.disk.Synced(started, s.now.Mono)
+		if forBeat {
+			s.pulse.framesAt = s.now.Mono
+		}
+	})
+}
+
+// Stop gives up every lease, answers every request and closes the log. It is for
+// callers that do not use Run.
+func (s *Store) Stop() error {
+	left := s.inbox.close()
+	for _, e := range s.index.all() {
+		s.close(e.replica)
+	}
+	s.index.publish()
+	s.self.stopped = true
+	s.publishStatus()
+
+	for _, r := range s.admission.waiting {
+		left.requests = append(left.requests, r.parked...)
+	}
+	for _, q := range append(left.requests, s.admission.reads...) {
+		q.done(refusal(api.Code_CODE_UNAVAILABLE, nil, ErrStopped.Error()))
+	}
+	for _, c := range left.calls {
+		if c.stopped != nil {
+			c.stopped()
+		}
+	}
+	s.applier.abandon()
+	s.snapshots.abandon()
+	return s.log.Close()
+}

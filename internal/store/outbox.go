@@ -1,0 +1,112 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+)
+
+const (
+	// A chunk is the most that is put in a frame at once, give or take a message.
+	chunkBytes = 64 << 10
+	// Past maxQueuedBytes appends are dropped, and past twice that everything is.
+	maxQueuedBytes = 8 << 20
+
+	// The window grows while the peer echoes frames within slowEcho, and shrinks
+	// when it does not. That is a beat and the longest round trip, with slack.
+	startWindow = 256 << 10
+	maxWindow   = 8 << 20
+	slowEcho    = 350 * time.Millisecond
+)
+
+// outbox gathers the messages for one peer.
+//
+// User ranges' messages wait here, not in the network, while too many are on
+// their way. A heartbeat or a system range's message then never queues behind
+// more than the link can carry in a fraction of a second.
+type outbox struct {
+	system []byte
+	// full holds whole chunks of user ranges' messages, which go before filling.
+	full    [][]byte
+	filling []byte
+	queued  int
+	// urgent means that something here should not wait for a beat.
+	urgent bool
+
+	window  int
+	flights []flight
+	flying  int
+}
+
+// flight is a frame that the peer has not echoed.
+type flight struct {
+	sent  clock.Mono
+	bytes int
+}
+
+func (o *outbox) add(m *consensus.Message, system bool) bool {
+	if system {
+		o.system = m.Encode(o.system)
+	} else {
+		if o.queued > 2*maxQueuedBytes || o.queued > maxQueuedBytes && m.Kind == consensus.Append {
+			return false
+		}
+		before := len(o.filling)
+		o.filling = m.Encode(o.filling)
+		if o.queued += len(o.filling) - before; len(o.filling) >= chunkBytes {
+			o.full, o.filling = append(o.full, o.filling), nil
+		}
+	}
+	o.urgent = o.urgent || m.Urgent
+	return true
+}
+
+// congested reports whether the peer gets messages later than they are sent.
+func (o *outbox) congested() bool { return o.queued > o.window }
+
+// due reports whether a frame should go now, without waiting for a beat.
+func (o *outbox) due() bool {
+	return o.urgent && len(o.system) > 0 || (o.urgent || len(o.full) > 0) && o.queued > 0 && o.flying < o.window
+}
+
+// frame returns header followed by as much as may go in one frame.
+func (o *outbox) frame(header []byte, now clock.Mono) []byte {
+	var user []byte
+	switch {
+	case o.flying >= o.window:
+	case len(o.full) > 0:
+		user, o.full[0], o.full = o.full[0], nil, o.full[1:]
+	default:
+		user, o.filling = o.filling, o.filling[:0]
+	}
+	frame := slices.Concat(header, o.system, user)
+	if len(user) > 0 {
+		o.flights = append(o.flights, flight{now, len(user)})
+		o.queued, o.flying = o.queued-len(user), o.flying+len(user)
+	}
+	o.system, o.urgent = o.system[:0], o.urgent && o.queued > 0
+	return frame
+}
+
+// echoed notes that the peer has had, or never will have, the frames sent up to then.
+func (o *outbox) echoed(sent, now clock.Mono) {
+	if len(o.flights) == 0 || o.flights[0].sent > sent {
+		return
+	}
+	late, limited, landed, n := now.Sub(o.flights[0].sent) > slowEcho, 2*o.flying >= o.window, 0, 0
+	for ; n < len(o.flights) && o.flights[n].sent <= sent; n++ {
+		landed += o.flights[n].bytes
+	}
+	o.flights, o.flying = slices.Delete(o.flights, 0, n), o.flying-landed
+	switch {
+	case late:
+		o.window = max(o.window-landed/2, chunkBytes)
+	case limited:
+		o.window = min(o.window+landed, maxWindow)
+	}
+}
+
+// reset forgets all that was queued for a peer that has fallen silent.
+func (o *outbox) reset() { *o = outbox{window: startWindow} }

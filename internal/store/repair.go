@@ -1,0 +1,159 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+const (
+	// followerCheck is how long followers get to acknowledge an entry before the
+	// leader pings them. A renewal takes up to three beats and a round trip.
+	followerCheck = 500 * time.Millisecond
+	// absentGrace lets a follower apply the split that makes its replica, before it
+	// is sent a snapshot for lack of one.
+	absentGrace = 300 * time.Millisecond
+	// maxTakeOverLag is what 5,000 posts a second put in flight in 200 ms.
+	maxTakeOverLag = 1000
+	maxLoads       = 8
+)
+
+// repairs finds followers that have fallen behind. Only a range with entries that
+// some healthy follower may lack is ever looked at.
+type repairs struct {
+	// watched is in order of time.
+	watched []watch
+	loads   int
+	scratch []consensus.Follower
+}
+
+// watch says that by the time due, followers should have the entries through index.
+type watch struct {
+	replica *localReplica
+	tenure  *tenure
+	index   uint64
+	due     clock.Mono
+}
+
+// followers is what a leader knows of them beyond what Raft does.
+type followers struct {
+	watched bool
+	// behind lists those that failed the last check.
+	behind []ranges.ReplicaID
+	// absent says when each was first reported to have no replica.
+	absent map[ranges.ReplicaID]clock.Mono
+}
+
+func (r *localReplica) watchFollowers() {
+	if f, s := &r.tenure.followers, r.store; !f.watched {
+		f.watched = true
+		s.repairs.watched = append(s.repairs.watched, watch{r, r.tenure, r.group.Last(), s.now.Mono.Add(followerCheck)})
+	}
+}
+
+// followerStates is good until the next call for any replica.
+func (r *localReplica) followerStates() []consensus.Follower {
+	scratch := &r.store.repairs.scratch
+	*scratch = r.group.Followers((*scratch)[:0])
+	return *scratch
+}
+
+func (s *Store) checkFollowers() {
+	for len(s.repairs.watched) > 0 && s.repairs.watched[0].due <= s.now.Mono {
+		w := s.repairs.watched[0]
+		s.repairs.watched = s.repairs.watched[1:]
+		r := w.replica
+		if r.tenure != w.tenure {
+			continue
+		}
+		r.tenure.followers.watched = false
+		behind, reachable := r.findBehind(w.index)
+		if reachable {
+			r.group.Ping()
+		}
+		if behind || r.group.Last() > w.index {
+			r.watchFollowers()
+		}
+	}
+}
+
+// findBehind notes the followers that lack the entry at index. It reports whether
+// any of those is on a healthy node, and whether a ping could help one.
+func (r *localReplica) findBehind(index uint64) (behind, reachable bool) {
+	s, f := r.store, &r.tenure.followers
+	f.behind = f.behind[:0]
+	for _, follower := range r.followerStates() {
+		if follower.Replicating && follower.Match >= index {
+			continue
+		}
+		f.behind = append(f.behind, follower.Replica)
+		l := s.links.find(r.member(follower.Replica).Node)
+		if l.Condition() == health.Silent {
+			continue // Its return is an event.
+		}
+		l.behindAt = s.now.Mono
+		behind, reachable = true, reachable || !l.out.congested()
+		if follower.NeedsSnapshot {
+			s.wantSnapshot(r, follower.Replica)
+		}
+	}
+	return behind, reachable
+}
+
+// repair brings back a follower whose node has returned.
+func (r *localReplica) repair() {
+	r.findBehind(r.state.Applied.Index)
+	r.group.Ping()
+	r.watchFollowers()
+}
+
+// noteAbsent follows a report that a follower's node has no such replica.
+func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
+	if r.tenure == nil {
+		return
+	}
+	f, now := &r.tenure.followers, r.store.now.Mono
+	switch first, noted := f.absent[id]; {
+	case !noted:
+		if f.absent == nil {
+			f.absent = make(map[ranges.ReplicaID]clock.Mono)
+		}
+		f.absent[id] = now
+	case now.Sub(first) >= absentGrace:
+		delete(f.absent, id)
+		r.store.wantSnapshot(r, id)
+	}
+	r.watchFollowers()
+}
+
+// caughtUp reports whether f has nearly all of a leader's log, and is keeping up.
+func (r *localReplica) caughtUp(f consensus.Follower) bool {
+	t := r.tenure
+	return f.Replicating && f.Match >= t.acquired && r.group.Last()-f.Match <= maxTakeOverLag &&
+		!slices.Contains(t.followers.behind, f.Replica) && r.store.node(r.member(f.Replica).Node).Condition != health.Silent
+}
+
+// mayTakeOver reports whether a lease sent to the follower would be served at once.
+func (r *localReplica) mayTakeOver(id ranges.ReplicaID) bool {
+	s := r.store
+	return s.now.Mono >= r.tenure.movesResumeAt && !s.links.find(r.member(id).Node).out.congested() &&
+		slices.ContainsFunc(r.followerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.caughtUp(f) })
+}
+
+func (s *Store) startLoads() {
+	for s.repairs.loads < maxLoads {
+		load := s.host.StartLoad()
+		if load == nil {
+			return
+		}
+		s.repairs.loads++
+		s.work(ChoreLane, load.Run, func() {
+			s.repairs.loads--
+			load.Finish()
+		})
+	}
+}

@@ -1,0 +1,244 @@
+package store
+
+import (
+	"fmt"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+// localReplica joins one range's Raft group to its state machine. The loop owns
+// all of it but the door.
+type localReplica struct {
+	door door
+
+	store  *Store
+	self   ranges.ReplicaID
+	group  *consensus.Group
+	closed bool
+	// stranger is the last replica to write that the descriptor does not list yet.
+	// It may be the leader that has to tell us of itself.
+	stranger ranges.Replica
+
+	// state is ahead of the engine by the tasks up to ticket.
+	state  replica.State
+	ticket ticket
+	// saved is the last entry that the applier has been told of, and durable the
+	// last that the engine has flushed.
+	saved, durable uint64
+
+	// leaseSeen is when this process appended the lease's latest entry, or opened
+	// the replica.
+	leaseSeen clock.Mono
+	// yielded means that the lease's holder has shown that it left the lease's term.
+	yielded bool
+	// since is when the leader or the term last changed.
+	since clock.Mono
+	// tenure is nil unless the replica leads.
+	tenure    *tenure
+	proposals []proposal
+	parked    []request
+
+	notes   notes
+	history history
+}
+
+// member returns the replica with the given ID, or the zero Replica.
+func (r *localReplica) member(id ranges.ReplicaID) ranges.Replica {
+	member, ok := r.state.Desc.Replica(id)
+	if !ok && id == r.stranger.ID {
+		return r.stranger
+	}
+	return member
+}
+
+func (r *localReplica) leader() ranges.Replica { return r.member(r.group.Standing().Leader) }
+
+// Send implements consensus.Owner.
+func (r *localReplica) Send(m *consensus.Message) bool {
+	if m.Backs() {
+		r.holdBack()
+	}
+	link := r.store.links.find(r.member(m.To).Node)
+	return link != nil && link.enqueue(m, r.state.Desc.System())
+}
+
+// notify sends a notice to another replica.
+func (r *localReplica) notify(to ranges.ReplicaID, kind consensus.Kind) {
+	r.Send(&consensus.Message{Range: r.state.Desc.ID, Kind: kind, From: r.self, To: to, Term: r.group.Standing().Term, Urgent: true})
+}
+
+// receive takes a message for this replica from the given node.
+func (r *localReplica) receive(m *consensus.Message, from *link) {
+	desc, s := r.state.Desc, r.store
+	switch sender, known := desc.Replica(m.From); {
+	case m.Kind == consensus.Removed:
+		s.destroy(r)
+		return
+	case desc.Removed(m.From):
+		from.answer(m, consensus.Removed)
+		return
+	case !known:
+		r.stranger = ranges.Replica{ID: m.From, Node: from.node}
+	case sender.Node != from.node:
+		return
+	}
+
+	// A holder stops serving before it sends anything from a later term, so any
+	// such message is its word that the lease is free.
+	if held := r.state.Lease; m.From == held.Holder.Replica && m.LeftTermsBelow() > held.Term && !r.yielded {
+		r.yielded = true
+		r.poke()
+	}
+	switch {
+	case m.Kind == consensus.Absent:
+		r.noteAbsent(m.From)
+	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
+		if r.tenure != nil {
+			r.group.Ping() // The candidate has only lost track of its leader.
+		}
+	default:
+		if err := r.group.Receive(m); err != nil {
+			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
+		}
+	}
+}
+
+// LeaderChanged implements consensus.Owner.
+func (r *localReplica) LeaderChanged(was consensus.Standing) {
+	r.endTenure()
+	r.since = r.store.now.Mono
+	r.door.leader.Store(uint32(r.leader().Node))
+	switch standing := r.group.Standing(); {
+	case standing.Leader != 0:
+		r.notes.campaigns = 0
+	case standing.Term > was.Term:
+		r.holdBack() // An election is under way.
+	}
+	if r.group.Leading() {
+		r.tenure = new(tenure)
+		r.watchFollowers()
+	}
+	r.poke()
+}
+
+// Apply implements consensus.Owner. It settles the entry's fate at once, and
+// leaves whatever needs the disk to the applier.
+func (r *localReplica) Apply(e consensus.Entry) {
+	command, err := replica.DecodeCommand(e.Data)
+	if err != nil {
+		panic(fmt.Sprintf("range %d: entry %d: %v", r.state.Desc.ID, e.Index, err))
+	}
+	before := r.state.Desc
+	outcome := r.state.Apply(e.Position, &command)
+	mine, proposed := r.takeProposal(e.Position)
+
+	if outcome.Prolonged {
+		r.leaseSeen = max(r.leaseSeen, e.Appended)
+	}
+	if outcome.Refused == nil {
+		switch command.Kind {
+		case replica.Write:
+			r.applyWrite(command.Data, mine.respond)
+			mine.respond = nil
+		case replica.Acquire, replica.Release:
+			r.leaseChanged()
+		case replica.Split:
+			r.applySplit(outcome.Right)
+		case replica.Reconfigure:
+			r.applyMembership(before)
+		case replica.Nothing, replica.Renew:
+		}
+	}
+	if t := r.tenure; t != nil && e.Term == r.group.Standing().Term {
+		if t.phase == keeper.Elected {
+			t.phase = keeper.Vacant
+			r.poke()
+		}
+		if proposed {
+			r.advanceTenure(&command, outcome, mine.at)
+		}
+	}
+	mine.finish(r, outcome.Refused)
+}
+
+func (r *localReplica) applyWrite(request []byte, respond respondFunc) {
+	r.notes.written += uint64(len(request))
+	if respond == nil {
+		r.door.requests.Add(1) // So that a follower knows which ranges are busy.
+	}
+	r.enqueue(task{request: request, respond: respond})
+}
+
+// enqueue has the applier do t and save the replica's progress, in one commit.
+func (r *localReplica) enqueue(t task) {
+	t.state, r.saved = r.state, r.state.Applied.Index
+	t.replica = r
+	r.ticket = r.store.applier.add(t)
+}
+
+func (r *localReplica) applySplit(right *replica.State) {
+	s, left := r.store, r.state.Desc
+	buried := r.self <= s.tombstones[right.Desc.ID]
+	r.enqueue(task{run: func(w *state.Writer) {
+		w.SaveDescriptor(left)
+		if !buried {
+			w.SaveDescriptor(right.Desc)
+			w.SaveProgress(right)
+		}
+	}})
+	r.descriptorChanged()
+	if buried {
+		// The right half has been here and gone. Only an old snapshot of its parent
+		// brings a node to its split again.
+		s.bury(right.Desc, r.self)
+		return
+	}
+	born, err := s.open(*right)
+	if err != nil {
+		s.fail(err)
+		return
+	}
+	// It must not serve before its parent's writes have reached the engine.
+	born.ticket = r.ticket
+	born.notes.cause = causeSplit
+}
+
+func (r *localReplica) applyMembership(before *ranges.Descriptor) {
+	s, desc := r.store, r.state.Desc
+	if desc.Removed(r.self) {
+		r.state.Desc = before
+		s.destroy(r)
+		return
+	}
+	r.group.SetMembership(desc)
+	s.share(desc, +1)
+	s.share(before, -1)
+	r.enqueue(task{run: func(w *state.Writer) { w.SaveDescriptor(desc) }})
+	r.descriptorChanged()
+	if r.tenure == nil {
+		return
+	}
+	for _, gone := range before.Replicas {
+		if desc.Removed(gone.ID) {
+			r.stranger = gone
+			r.notify(gone.ID, consensus.Removed)
+		}
+	}
+	if added, ok := desc.Replica(before.NextReplica); ok {
+		s.wantSnapshot(r, added.ID)
+	}
+}
+
+func (r *localReplica) descriptorChanged() {
+	r.store.index.update(r)
+	r.poke()
+	if r.tenure != nil {
+		r.store.index.publish()
+		signal(r.store.board.changed)
+	}
+}

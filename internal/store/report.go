@@ -1,0 +1,143 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/lease"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// reportsPerTurn keeps a turn to about a millisecond, however many replicas there are.
+const reportsPerTurn = 1024
+
+// Report is what one replica knows of its range. Taking it changes nothing.
+type Report struct {
+	Desc *ranges.Descriptor
+	// Lease is the last that the replica applied, which on a follower may be one
+	// renewal old. Holder is its node, or zero if it is released.
+	Lease  lease.Lease
+	Holder ranges.NodeID
+	// Leader is zero if none is known. LeaderFor is how long that has been so.
+	Leader    ranges.NodeID
+	LeaderFor time.Duration
+	Term      uint64
+	Applied   uint64
+	// Serving means that this node would answer at this instant, and Preferred
+	// that this node is in the range's first preferred region, or that it has none.
+	Serving, Preferred bool
+	// Reason explains the keeper's latest decision.
+	Reason keeper.Reason
+	// Load is in requests a second. A follower sees only writes.
+	Load int
+	// Written counts the bytes of the writes applied since the replica was opened.
+	Written uint64
+	// Followers is set on a leader.
+	Followers []FollowerReport
+	// History is set by Store.Report alone.
+	History []LeaseChange
+}
+
+// FollowerReport is a leader's view of another replica.
+type FollowerReport struct {
+	Replica ranges.Replica
+	// Lag is how many of the leader's entries it is not known to have.
+	Lag uint64
+	// Healthy means that its node's heartbeats are heard, and CaughtUp that it is
+	// also keeping up with the log.
+	Healthy, CaughtUp bool
+	// NeedsSnapshot includes one that is queued or on its way.
+	NeedsSnapshot bool
+}
+
+// Reports describes every local replica, in key order, over a few turns of the loop.
+func (s *Store) Reports(done func([]Report)) {
+	all := *s.index.published.Load()
+	reports := make([]Report, 0, len(all))
+	var next func()
+	stopped := func() { done(nil) }
+	next = func() {
+		page := all[:min(len(all), reportsPerTurn)]
+		for _, e := range page {
+			if !e.replica.closed {
+				reports = append(reports, e.replica.report())
+			}
+		}
+		if all = all[len(page):]; len(all) == 0 {
+			done(reports)
+			return
+		}
+		s.inbox.post(next, stopped)
+	}
+	s.inbox.post(next, stopped)
+}
+
+// Report describes the local replica of one range, if there is one.
+func (s *Store) Report(id ranges.ID, done func(Report, bool)) {
+	none := func() { done(Report{}, false) }
+	s.inbox.post(func() {
+		r := s.replicas[id]
+		if r == nil {
+			none()
+			return
+		}
+		report := r.report()
+		report.History = slices.Clone(r.history)
+		done(report, true)
+	}, none)
+}
+
+func (r *localReplica) report() Report {
+	s, desc := r.store, r.state.Desc
+	r.notes.load.read(r.door.requests.Load(), s.now.Mono)
+	report := Report{
+		Desc: desc, Lease: r.state.Lease, Leader: r.leader().Node, LeaderFor: s.now.Mono.Sub(r.since),
+		Term: r.group.Standing().Term, Applied: r.state.Applied.Index,
+		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
+		Reason: r.notes.reason, Load: r.notes.load.rate, Written: r.notes.written,
+	}
+	if r.state.Lease.Held() {
+		report.Holder = r.member(r.state.Lease.Holder.Replica).Node
+	}
+	if r.tenure == nil {
+		return report
+	}
+	report.Followers = make([]FollowerReport, 0, len(desc.Replicas)-1)
+	for _, f := range r.followerStates() {
+		member := r.member(f.Replica)
+		report.Followers = append(report.Followers, FollowerReport{
+			Replica: member, Lag: r.group.Last() - f.Match,
+			Healthy: s.node(member.Node).Condition != health.Silent, CaughtUp: r.caughtUp(f),
+			NeedsSnapshot: f.NeedsSnapshot || s.snapshots.wanted[raftlog.Key{Range: desc.ID, Replica: f.Replica}],
+		})
+	}
+	return report
+}
+
+// preferred may be called from any goroutine.
+func (s *Store) preferred(desc *ranges.Descriptor) bool {
+	self, _ := desc.On(s.cfg.Node)
+	return keeper.Preference(s.board.placement.Load().Preferred(desc), self.Region) == 0
+}
+
+// Held is a lease that this node serves.
+type Held struct {
+	Desc     *ranges.Descriptor
+	Sequence lease.Sequence
+	// Preferred is as in Report.
+	Preferred bool
+}
+
+// Leases returns the ranges that this node would serve at this instant, by the
+// same test as a read. It does not involve the loop or the disk.
+func (s *Store) Leases() (held []Held) {
+	for _, e := range *s.index.published.Load() {
+		if g := e.replica.door.grant.Load(); g != nil && g.valid(s.cfg.Clock.Now()) {
+			held = append(held, Held{Desc: g.desc, Sequence: g.sequence, Preferred: s.preferred(g.desc)})
+		}
+	}
+	return held
+}

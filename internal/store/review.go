@@ -1,0 +1,213 @@
+package store
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/lease"
+	"tallybrook.example/leasekeeper/internal/placement"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+const (
+	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
+	// that system ranges and heartbeats never wait long for the next.
+	electionsPerTurn = 128
+	// reviewRounds bounds how often one turn goes back for what it has just caused.
+	reviewRounds = 4
+)
+
+// schedule is the keeper's working state.
+type schedule struct {
+	agenda keeper.Agenda[*localReplica]
+	budget keeper.Budget
+	nodes  keeper.Nodes
+	// givenLoad has left this node too recently for its own load to show.
+	givenLoad int
+
+	// These are reused.
+	facts keeper.Range
+	due   []decided
+}
+
+type decided struct {
+	replica  *localReplica
+	decision keeper.Decision
+	urgency  keeper.Urgency
+}
+
+// notes are the small things that the loop remembers about a replica.
+type notes struct {
+	slot   keeper.Slot
+	reason keeper.Reason
+	// campaigns counts those since a leader was last known, and restraint is the
+	// earliest time for the next.
+	campaigns int
+	restraint clock.Mono
+	load      meter
+	// written counts the bytes of the writes that this process has applied.
+	written uint64
+	// cause explains the next change of lease, if this node is behind it.
+	cause    string
+	transfer transfer
+	// waiting means that the replica is in admission.waiting, and savedIn is the
+	// latest commit to save its progress.
+	waiting bool
+	savedIn uint64
+}
+
+// Slot implements keeper.Scheduled.
+func (r *localReplica) Slot() *keeper.Slot { return &r.notes.slot }
+
+// poke has the keeper look at the replica in this turn.
+func (r *localReplica) poke() {
+	if !r.closed {
+		r.store.schedule.agenda.Set(r, r.store.now.Mono)
+	}
+}
+
+func (s *Store) pokeAll() {
+	for _, e := range s.index.current {
+		e.replica.poke()
+	}
+}
+
+// holdBack gives an election that is under way time to finish.
+func (r *localReplica) holdBack() {
+	r.notes.restraint = max(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime))
+}
+
+// SetPlacement says where leases belong from now on.
+func (s *Store) SetPlacement(table *placement.Table) {
+	s.board.placement.Store(table)
+	s.inbox.post(func() {
+		if s.placement != table {
+			s.placement = table
+			s.pokeAll()
+		}
+	}, nil)
+}
+
+// review carries out the keeper's decisions for every replica that is due.
+func (s *Store) review() {
+	plan, now := &s.schedule, s.now.Mono
+	plan.budget.Elections = electionsPerTurn
+	for round := 0; ; round++ {
+		if s.host.Process(); plan.agenda.Next() > now || round == reviewRounds {
+			return
+		}
+		for plan.agenda.Next() <= now {
+			r := plan.agenda.Take()
+			facts := r.facts()
+			d := keeper.Decide(facts, plan.nodes, now)
+			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Load: facts.Load}
+			if d.Action == keeper.Renew {
+				urgency.Lapses = facts.Lapses
+			}
+			plan.due = append(plan.due, decided{r, d, urgency})
+		}
+		slices.SortStableFunc(plan.due, func(a, b decided) int { return a.urgency.Compare(b.urgency) })
+		for _, next := range plan.due {
+			next.replica.carryOut(next.decision)
+		}
+		clear(plan.due)
+		plan.due = plan.due[:0]
+	}
+}
+
+func (r *localReplica) carryOut(d keeper.Decision) {
+	s, now := r.store, r.store.now.Mono
+	if d.Action == keeper.Move {
+		// The moves before it have changed the nodes' shares.
+		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
+	}
+	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
+		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
+			d.Next = now.Add(pace)
+		}
+		d.Action = keeper.Wait
+	}
+	r.notes.reason = d.Reason
+	s.schedule.agenda.Set(r, min(d.Next, r.expireProposals(d.Reason)))
+
+	switch d.Action {
+	case keeper.Wait:
+	case keeper.Campaign:
+		r.notes.restraint = now.Add(keeper.Backoff(r.notes.campaigns, s.random.Float64()))
+		r.notes.campaigns++
+		r.group.Campaign()
+		s.counters.Campaigns++
+	case keeper.Ask:
+		if l := s.links.find(r.member(r.state.Lease.Holder.Replica).Node); l != nil && now.Sub(l.LatestAt) < health.Silence {
+			r.group.Ping()
+		}
+	case keeper.Acquire:
+		r.acquire()
+	case keeper.Renew:
+		r.renew()
+	case keeper.Move:
+		r.move(d.Target, d.Reason)
+	case keeper.AbortMove:
+		r.abortMove()
+	case keeper.StepDown:
+		r.resign()
+	}
+	if len(r.parked) > 0 {
+		r.unpark()
+	}
+}
+
+// expireProposals lets go of callers whose proposals are stuck, and returns when
+// it next might.
+func (r *localReplica) expireProposals(reason keeper.Reason) clock.Mono {
+	if reason == keeper.NoMajority || reason == keeper.DiskStalled {
+		r.releaseWaiters()
+	}
+	if r.tenure != nil || len(r.proposals) == 0 && r.notes.transfer.done == nil {
+		return clock.Never
+	}
+	if deadline := r.since.Add(abandonAfter); r.store.now.Mono < deadline {
+		return deadline
+	}
+	r.abandonProposals()
+	return clock.Never
+}
+
+// facts returns what the keeper needs. It is good until the next call for any replica.
+func (r *localReplica) facts() *keeper.Range {
+	s, held := r.store, r.state.Lease
+	r.notes.load.read(r.door.requests.Load(), s.now.Mono)
+	facts := &s.schedule.facts
+	*facts = keeper.Range{
+		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.notes.load.rate,
+		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.notes.restraint,
+	}
+	t := r.tenure
+	if t == nil {
+		facts.Promised = r.promised()
+		return facts
+	}
+	facts.Tenure, facts.Free, facts.RenewAt = t.phase, r.free(), t.renewAt
+	facts.Lapses, facts.SettledAt = t.serveUntil.Mono.Add(lease.Stasis), t.settledAt
+	facts.Busy, facts.CaughtUp = t.changingRange, r.mayTakeOver
+	return facts
+}
+
+// promised returns when the lease that a follower's log shows runs out. A follower
+// hears of a renewal's commit only with the next entry, so it has to count one
+// that it has not applied. Counting more would let a leader that cannot commit
+// hold it off for ever.
+func (r *localReplica) promised() clock.Mono {
+	until := r.state.Lease.Lapses(r.leaseSeen)
+	r.group.Unapplied(func(e consensus.Entry) bool {
+		c, _ := replica.DecodeCommand(e.Data) // Apply panics on a bad one.
+		if c.Period.Length != 0 {
+			until = max(until, e.Appended.Add(c.Period.Length))
+		}
+		return c.Period.Length == 0
+	})
+	return until
+}

@@ -1,0 +1,190 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+const (
+	// witnessWait is how long a starting node gives its peers to say that its disk
+	// is old. Those that answer later are still heeded.
+	witnessWait = 1500 * time.Millisecond
+	// maxWillingBacklog is how much may wait to be applied at a node that is given
+	// a lease, which it cannot serve until then.
+	maxWillingBacklog = 2 << 20
+)
+
+// self is what a node knows of its own health.
+type self struct {
+	startedAt     clock.Mono
+	startPosition raftlog.Position
+	// admitted means that no peer in reach has found the disk old. Until then the
+	// node does not vote, acknowledge or write its log.
+	admitted, stopped bool
+
+	disk      health.Disk
+	time      health.Agreement
+	condition health.Condition
+
+	draining, diskFull bool
+	// leaving means that the node should give its leases away, and willing that it
+	// would take more.
+	leaving, willing bool
+
+	leases int
+	load   meter
+}
+
+// meter turns a count into a rate.
+type meter struct {
+	count uint64
+	at    clock.Mono
+	// rate is for each second, over the last whole interval.
+	rate int
+}
+
+func (m *meter) read(count uint64, now clock.Mono) {
+	if elapsed := now.Sub(m.at); elapsed >= time.Second {
+		*m = meter{count, now, int(float64(count-m.count) / elapsed.Seconds())}
+	}
+}
+
+// examineSelf runs on each beat.
+func (s *Store) examineSelf() {
+	me, now := &s.self, s.now.Mono
+	if !me.admitted {
+		s.tryAdmit()
+	}
+	// In this order, no read counts as finished that does not count as started.
+	finished := s.board.readsFinished.Load()
+	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
+	me.load.read(finished+s.counters.Writes, now)
+
+	var walls []clock.Wall
+	for _, l := range s.links {
+		if wall, ok := l.Wall(now); ok {
+			walls = append(walls, wall)
+		}
+	}
+	was := me.time
+	if me.time = health.Agree(s.now.Wall, walls); me.time.Astray && !was.Astray {
+		s.cfg.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.now.Wall.Sub(me.time.Median))
+	}
+
+	leaving := me.draining || me.time.Astray || me.disk.Ailing()
+	if leaving != me.leaving {
+		me.leaving = leaving
+		s.pokeAll()
+	}
+	me.willing = me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
+}
+
+func (s *Store) tryAdmit() {
+	unheard := slices.ContainsFunc(s.links, func(l *link) bool { return l.shared > 0 && l.LatestAt == 0 })
+	if unheard && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait) {
+		return
+	}
+	s.self.admitted = true
+	for _, e := range s.index.current {
+		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
+		e.replica.holdBack()
+	}
+}
+
+// judge brings every node's condition up to date, and returns when the next could
+// change for lack of news.
+func (s *Store) judge() (next clock.Mono) {
+	me, now := &s.self, s.now.Mono
+	condition := health.Healthy
+	if me.disk.Quiet(now) >= health.Silence {
+		condition = health.Silent
+	}
+	if condition != me.condition {
+		if me.condition = condition; condition == health.Silent {
+			s.cfg.Logger.Error("the disk makes no progress: this node's heartbeats no longer count")
+		}
+		s.pokeAll()
+	}
+
+	next = clock.Never
+	var heard clock.Mono
+	for _, l := range s.links {
+		if was := l.Judge(now); was != l.Condition() {
+			s.peerChanged(l, was)
+		}
+		if l.Condition() != health.Silent {
+			next, heard = min(next, l.Heard().Add(health.Silence)), max(heard, l.Heard())
+		}
+	}
+	s.board.progress.Store(int64(me.disk.Progress()))
+	s.board.heard.Store(int64(heard))
+	return next
+}
+
+// peerChanged is the only time that the keeper looks at many replicas at once.
+func (s *Store) peerChanged(l *link, was health.Condition) {
+	silent, returned := l.Condition() == health.Silent, was == health.Silent
+	switch {
+	case silent:
+		l.out.reset()
+		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
+	case returned:
+		s.cfg.Logger.Info("peer is healthy", "peer", l.node)
+	case l.Condition() != health.Fit:
+		return
+	}
+	for _, e := range s.index.current {
+		r := e.replica
+		if _, member := e.desc.On(l.node); !member && r.stranger.Node != l.node {
+			continue
+		}
+		if r.tenure != nil && returned {
+			r.repair()
+		}
+		if r.tenure != nil || silent || returned {
+			r.poke()
+		}
+	}
+}
+
+// peerRestarted makes followers forget leaders that a new process knows nothing of.
+func (s *Store) peerRestarted(l *link) {
+	for _, e := range s.index.current {
+		if e.replica.leader().Node == l.node {
+			e.replica.group.ForgetLeader()
+		}
+	}
+}
+
+// node implements keeper.Nodes.
+func (s *Store) node(id ranges.NodeID) keeper.Node {
+	me, now := &s.self, s.now.Mono
+	if id == s.cfg.Node {
+		return keeper.Node{
+			Condition: me.condition, Quiet: me.disk.Quiet(now), Leaving: me.leaving,
+			Work: health.Work{Leases: me.leases, Load: me.load.rate - s.schedule.givenLoad},
+		}
+	}
+	l := s.links.find(id)
+	if l == nil {
+		return keeper.Node{Condition: health.Silent, Quiet: time.Duration(clock.Never)}
+	}
+	work := l.Latest.Work
+	return keeper.Node{
+		Condition: l.Condition(), Quiet: l.Quiet(now),
+		Work: health.Work{Leases: work.Leases + l.given.Leases, Load: work.Load + l.given.Load},
+	}
+}
+
+// SetDraining makes the node give its leases away and take no more, unless a range
+// has nobody else.
+func (s *Store) SetDraining(draining bool) { s.inbox.post(func() { s.self.draining = draining }, nil) }
+
+// SetDiskFull makes the node refuse users' writes that add data.
+func (s *Store) SetDiskFull(full bool) { s.inbox.post(func() { s.self.diskFull = full }, nil) }

@@ -1,0 +1,121 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// A snapshot pins the engine's memory while it is sent, and shares the node's rate
+// limit with the others. A few at once hide the round trips of small ones.
+const (
+	maxSnapshotsOut    = 12
+	maxSnapshotsToPeer = 4
+)
+
+// snapshots tracks those on their way in and out.
+type snapshots struct {
+	queue, sending []*outgoing
+	// wanted has a key for each follower in either list.
+	wanted map[raftlog.Key]bool
+	// stirred means that the queue may have one that can start.
+	stirred bool
+
+	incoming []*incoming
+	// installs lists the ranges being replaced, as they were and as they will be.
+	installs []*ranges.Descriptor
+}
+
+type outgoing struct {
+	replica *localReplica
+	tenure  *tenure
+	to      ranges.Replica
+	// spare is how many caught-up voters the range had when it was queued.
+	spare int
+}
+
+func (o *outgoing) key() raftlog.Key {
+	return raftlog.Key{Range: o.replica.state.Desc.ID, Replica: o.to.ID}
+}
+
+// wantSnapshot queues one for a leader's follower, unless it has one coming.
+func (s *Store) wantSnapshot(r *localReplica, id ranges.ReplicaID) {
+	o, q := &outgoing{replica: r, tenure: r.tenure, to: r.member(id)}, &s.snapshots
+	if q.wanted[o.key()] {
+		return
+	}
+	for _, f := range r.group.Followers(nil) {
+		if r.member(f.Replica).Votes() && r.caughtUp(f) {
+			o.spare++
+		}
+	}
+	if r.state.Desc.System() {
+		o.spare = -1
+	}
+	if q.wanted == nil {
+		q.wanted = make(map[raftlog.Key]bool)
+	}
+	q.wanted[o.key()], q.queue, q.stirred = true, append(q.queue, o), true
+}
+
+// startSnapshots sends system ranges first, then those closest to losing their
+// majority. One that fails is queued again by the next check of its follower.
+func (s *Store) startSnapshots() {
+	q := &s.snapshots
+	if !q.stirred {
+		return
+	}
+	q.stirred = false
+	slices.SortStableFunc(q.queue, func(a, b *outgoing) int { return cmp.Compare(a.spare, b.spare) })
+	q.queue = slices.DeleteFunc(q.queue, func(o *outgoing) bool {
+		r := o.replica
+		if r.tenure != o.tenure || r.state.Desc.Removed(o.to.ID) {
+			delete(q.wanted, o.key())
+			return true
+		}
+		toPeer := 0
+		for _, other := range q.sending {
+			if other.to.Node == o.to.Node {
+				toPeer++
+			}
+		}
+		if o.spare >= 0 && (len(q.sending) >= maxSnapshotsOut || toPeer >= maxSnapshotsToPeer) {
+			return false
+		}
+		if s.node(o.to.Node).Condition == health.Silent {
+			delete(q.wanted, o.key())
+		} else {
+			s.sendSnapshot(o)
+		}
+		return true
+	})
+}
+
+func (s *Store) sendSnapshot(o *outgoing) {
+	q, r, at := &s.snapshots, o.replica, o.replica.state
+	q.sending = append(q.sending, o)
+	finish := func(err error) {
+		q.sending, q.stirred = slices.DeleteFunc(q.sending, func(other *outgoing) bool { return other == o }), true
+		delete(q.wanted, o.key())
+		if err != nil {
+			s.counters.FailedSnapshots++
+			s.cfg.Logger.Debug("snapshot failed", "range", at.Desc.ID, "peer", o.to.Node, "error", err)
+			return
+		}
+		s.counters.SnapshotsSent++
+		if r.tenure != nil {
+			r.group.Installed(o.to.ID, at.Applied.Index)
+		}
+	}
+	r.watchFollowers()
+	r.enqueue(task{alone: func() {
+		snap := s.cfg.Engine.Snapshot(at, o.to.ID)
+		s.cfg.Network.SendSnapshot(o.to.Node, snap, func(err error) {
+			snap.Close()
+			s.inbox.post(func() { finish(err) }, nil)
+		})
+	}})
+}

@@ -1,0 +1,203 @@
+// Package store runs one node's replicas: their Raft groups, their leases and
+// the requests that they serve.
+//
+// One goroutine, the loop, owns all of that and never waits on a disk. It hands
+// disk work to Workers, and everything reaches it through an inbox, so a
+// simulator that supplies the clock, the workers and the network can replay it
+// from a seed. Only reads go round the loop, on a grant that it publishes.
+//
+// Exported methods are safe from any goroutine unless they say otherwise. Each
+// callback is called exactly once, from any goroutine, and must not block.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/placement"
+	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+var (
+	// ErrOldDisk means that the disk has lost something that the node
+	// acknowledged. It must never again take part under its node ID.
+	ErrOldDisk = errors.New("the data directory is older than what its peers have seen of it")
+	// ErrStopped means that the store stopped before it could finish.
+	ErrStopped = errors.New("the node is stopping")
+)
+
+// Network carries what the store sends. Neither method may block.
+type Network interface {
+	// Send takes the frame. Frames to one node arrive in order, or not at all.
+	Send(to ranges.NodeID, frame []byte)
+	// SendSnapshot streams snap to the other node's ReceiveSnapshot, and reports
+	// its verdict. It has finished with snap when it calls done.
+	SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error))
+}
+
+// Config connects a store to its node.
+type Config struct {
+	Node ranges.NodeID
+	// Process must be above that of every earlier start, and already on the disk.
+	Process ranges.ProcessID
+	FS      vfs.FS
+	LogDir  string
+	Engine  *state.Engine
+	Clock   clock.Clock
+	Network Network
+	// Logger must not wait on the disk.
+	Logger *slog.Logger
+	// Workers is nil for goroutines.
+	Workers Workers
+	// Retention is zero for the defaults.
+	Retention Retention
+	// Copied means that the directory may be an old copy, so the node takes no part
+	// until every peer has shown it to be current.
+	Copied bool
+}
+
+// Store is one node's replicas.
+type Store struct {
+	cfg   Config
+	inbox inbox
+	// board is what the loop publishes for other goroutines.
+	board board
+	index index
+
+	// The loop owns the rest.
+
+	// now is read once in each turn, after the inbox has been emptied.
+	now    clock.Time
+	random *rand.Rand
+	// failure stops the loop.
+	failure error
+
+	log         *raftlog.Log
+	host        *consensus.Host
+	replicas    map[ranges.ID]*localReplica
+	tombstones  map[ranges.ID]ranges.ReplicaID
+	placement   *placement.Table
+	self        self
+	links       links
+	pulse       pulse
+	schedule    schedule
+	admission   admission
+	applier     applier
+	repairs     repairs
+	snapshots   snapshots
+	checkpoints checkpoints
+	counters    Counters
+}
+
+// New loads the replicas in cfg.Engine and replays their log. The error may wrap
+// raftlog.ErrCorrupt.
+func New(cfg Config) (*Store, error) {
+	states, tombstones, err := cfg.Engine.Load()
+	if err != nil {
+		return nil, err
+	}
+	applied := make(map[raftlog.Key]uint64, len(states))
+	for i := range states {
+		member, ok := states[i].Desc.On(cfg.Node)
+		if !ok {
+			return nil, fmt.Errorf("%w: range %d has no replica on node %d", state.ErrCorrupt, states[i].Desc.ID, cfg.Node)
+		}
+		applied[raftlog.Key{Range: states[i].Desc.ID, Replica: member.ID}] = states[i].Applied.Index
+	}
+	if cfg.Retention == (Retention{}) {
+		cfg.Retention = defaultRetention
+	}
+	log, err := raftlog.Open(cfg.FS, cfg.LogDir, func(key raftlog.Key) uint64 { return applied[key] }, cfg.Retention.Segment)
+	if err != nil {
+		return nil, err
+	}
+
+	if torn := log.Torn(); torn > 0 {
+		cfg.Logger.Info("cut an unfinished write off the log", "bytes", torn)
+	}
+
+	s := &Store{
+		cfg: cfg, now: cfg.Clock.Now(), random: rand.New(rand.NewPCG(uint64(cfg.Node), uint64(cfg.Process))),
+		log: log, host: consensus.NewHost(log),
+		replicas: make(map[ranges.ID]*localReplica, len(states)), tombstones: tombstones,
+	}
+	s.inbox.wake = make(chan struct{}, 1)
+	s.board.changed = make(chan struct{}, 1)
+	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
+	s.applier.writer = cfg.Engine.NewWriter()
+	s.schedule.nodes = s.node
+	s.host.SetTime(s.now.Mono)
+	for _, key := range log.Keys() {
+		if key.Replica <= tombstones[key.Range] {
+			log.Drop(key)
+		}
+	}
+	for _, st := range states {
+		r, err := s.open(st)
+		if err != nil {
+			return nil, errors.Join(err, log.Close())
+		}
+		r.durable = st.Applied.Index
+	}
+	s.index.publish()
+	s.publishStatus()
+	return s, nil
+}
+
+// open starts the local replica of st's range.
+func (s *Store) open(st replica.State) (*localReplica, error) {
+	member, _ := st.Desc.On(s.cfg.Node)
+	r := &localReplica{store: s, self: member.ID, state: st, saved: st.Applied.Index, leaseSeen: s.now.Mono, since: s.now.Mono}
+	var err error
+	if r.group, err = s.host.Open(&r.state, r.self, r); err != nil {
+		return nil, err
+	}
+	s.replicas[st.Desc.ID] = r
+	s.index.add(r)
+	s.share(st.Desc, +1)
+	r.poke()
+	return r, nil
+}
+
+// close stops r, and leaves its log and data alone.
+func (s *Store) close(r *localReplica) {
+	r.endTenure()
+	r.abandonProposals()
+	r.group.Close()
+	r.closed = true
+	delete(s.replicas, r.state.Desc.ID)
+	s.index.remove(r)
+	s.share(r.state.Desc, -1)
+	s.schedule.agenda.Set(r, clock.Never)
+}
+
+// destroy removes a replica that has left its range.
+func (s *Store) destroy(r *localReplica) {
+	s.close(r)
+	s.bury(r.state.Desc, r.self)
+}
+
+// bury deletes a replica's data, and leaves a tombstone so that no late snapshot
+// can bring it back without its votes.
+func (s *Store) bury(desc *ranges.Descriptor, id ranges.ReplicaID) {
+	through := max(id, s.tombstones[desc.ID])
+	s.tombstones[desc.ID] = through
+	s.applier.add(task{state: replica.State{Desc: desc}, run: func(w *state.Writer) { w.Destroy(desc, through) }})
+	s.checkpoints.buried = append(s.checkpoints.buried, raftlog.Key{Range: desc.ID, Replica: id})
+}
+
+// fail stops the loop at the end of the turn, unless err is nil.
+func (s *Store) fail(err error) {
+	if s.failure == nil {
+		s.failure = err
+	}
+}

@@ -1,0 +1,217 @@
+package store
+
+import (
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/lease"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+// failedMovePause keeps a target that cannot take over from costing a range more
+// than a small share of its time.
+const failedMovePause = 5 * time.Second
+
+// tenure is a leader's hold on its range's lease. It lives in memory and ends with
+// the Raft term, so a holder that restarts or is deposed cannot go on serving.
+type tenure struct {
+	phase keeper.Tenure
+	// acquired is the index of the acquisition, and data the last task that must
+	// be in the engine before the lease is served.
+	acquired uint64
+	data     ticket
+	// serveUntil rests on the latest extension that has applied.
+	serveUntil clock.Time
+	// extendedAt is when the latest one was proposed.
+	extendedAt, renewAt clock.Mono
+	// settledAt is keeper.Range.SettledAt.
+	settledAt     clock.Mono
+	movesResumeAt clock.Mono
+	changingRange bool
+	// kept is the left half, from when a split is proposed until it applies.
+	kept *ranges.Descriptor
+
+	followers followers
+}
+
+func (r *localReplica) holding() bool { return r.tenure != nil && r.tenure.phase == keeper.Holding }
+
+// setPhase is the only way into or out of Holding.
+func (r *localReplica) setPhase(phase keeper.Tenure) {
+	count := &r.store.self.leases
+	if r.holding() {
+		*count--
+	}
+	if r.tenure.phase = phase; r.holding() {
+		*count++
+	}
+	r.publishGrant()
+	r.poke()
+}
+
+func (r *localReplica) endTenure() {
+	if r.tenure != nil {
+		r.setPhase(keeper.Vacant)
+		r.tenure = nil
+	}
+}
+
+// publishGrant shows request goroutines what the tenure now allows.
+func (r *localReplica) publishGrant() {
+	s, t := r.store, r.tenure
+	if !r.holding() || !s.applier.reached(t.data) {
+		r.door.grant.Store(nil)
+		return
+	}
+	g := &grant{desc: r.state.Desc, sequence: r.state.Lease.Sequence, until: t.serveUntil}
+	if t.kept != nil {
+		g.desc = t.kept
+	}
+	r.door.grant.Store(g)
+	if len(r.parked) > 0 {
+		r.poke()
+	}
+}
+
+// free returns when the applied lease's holder is sure to have stopped serving.
+func (r *localReplica) free() clock.Mono {
+	if r.yielded || r.state.Lease.Holder.Replica == r.self {
+		return 0
+	}
+	return r.state.Lease.Lapses(r.leaseSeen)
+}
+
+// stamp gives c a fresh period. The mark on request IDs goes with it, taken from
+// the cluster's time so that one wrong clock cannot push it ahead.
+func (r *localReplica) stamp(c *replica.Command) {
+	s, timing := r.store, keeper.TimingOf(r.state.Desc)
+	c.Period = lease.Period{Expires: s.now.Wall.Add(timing.Lease), Length: timing.Lease}
+	if s.self.time.Known {
+		c.Mark = s.self.time.Median.Add(-batch.IDLifetime)
+	}
+	r.tenure.extendedAt, r.tenure.renewAt = s.now.Mono, s.now.Mono.Add(timing.Renew)
+}
+
+func (r *localReplica) acquire() {
+	c := replica.Command{Kind: replica.Acquire, Seen: r.state.Lease, Holder: lease.Holder{Replica: r.self, Process: r.store.cfg.Process}}
+	r.stamp(&c)
+	// Leases taken in one storm would otherwise be renewed in one, for ever.
+	renew := keeper.TimingOf(r.state.Desc).Renew
+	r.tenure.renewAt = r.tenure.renewAt.Add(-time.Duration(r.store.random.Int64N(int64(renew) * 4 / 5)))
+	r.notes.cause = r.acquisitionCause()
+	r.setPhase(keeper.Acquiring)
+	r.addProposal(proposal{position: r.group.Propose(c.Encode(), consensus.Announced)})
+}
+
+func (r *localReplica) renew() {
+	c := replica.Command{Kind: replica.Renew}
+	r.stamp(&c)
+	r.propose(&c, consensus.Lazy, proposal{})
+	r.store.counters.RenewalEntries++
+}
+
+// propose logs c under the lease that the replica holds.
+func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p proposal) {
+	s := r.store
+	c.Sequence = r.state.Lease.Sequence
+	if c.Kind == replica.Write && s.self.condition != health.Silent &&
+		s.now.Mono.Sub(r.tenure.extendedAt) >= keeper.TimingOf(r.state.Desc).Piggyback() {
+		r.stamp(c)
+	}
+	p.position = r.group.Propose(c.Encode(), haste)
+	r.addProposal(p)
+}
+
+// move gives the lease up for good, and asks target to take over. The target has
+// to win an election to acquire it, which a replica that is behind cannot.
+func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
+	s := r.store
+	r.setPhase(keeper.Moving)
+	r.propose(&replica.Command{Kind: replica.Release, Target: target.ID}, consensus.Announced, proposal{})
+	r.group.Transfer(target.ID)
+
+	var slowest time.Duration
+	for _, member := range r.state.Desc.Replicas {
+		if link := s.links.find(member.Node); link != nil && link.Condition() == health.Fit {
+			slowest = max(slowest, link.RoundTrip)
+		}
+	}
+	r.tenure.settledAt = s.now.Mono.Add(keeper.MoveTime(slowest))
+	r.notes.cause = string(reason)
+	s.give(target.Node, r.notes.load.rate)
+	s.counters.Moves++
+}
+
+func (r *localReplica) abortMove() {
+	r.group.Transfer(r.self)
+	r.tenure.movesResumeAt = r.store.now.Mono.Add(failedMovePause)
+	r.setPhase(keeper.Vacant)
+	r.store.counters.FailedMoves++
+}
+
+// resign steps down and says so, so that followers need not wait the lease out.
+func (r *localReplica) resign() {
+	r.group.StepDown()
+	for _, member := range r.state.Desc.Replicas {
+		if member.ID != r.self {
+			r.notify(member.ID, consensus.Resign)
+		}
+	}
+	r.holdBack()
+	r.store.counters.StepDowns++
+}
+
+// advanceTenure follows a command that was proposed in this tenure, at the given time.
+func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome, proposed clock.Time) {
+	s, t := r.store, r.tenure
+	if outcome.Prolonged {
+		t.serveUntil = lease.ServeUntil(proposed, c.Period.Length)
+	}
+	switch {
+	case c.Kind == replica.Acquire && outcome.Prolonged:
+		t.acquired, t.data, t.settledAt = r.state.Applied.Index, r.ticket, s.now.Mono.Add(keeper.Settle)
+		t.changingRange, t.kept = false, nil
+		r.setPhase(keeper.Holding)
+		if !s.applier.reached(t.data) {
+			s.applier.after(t.data, func() {
+				if r.tenure == t {
+					r.publishGrant()
+				}
+			})
+		}
+		s.counters.Acquisitions++
+		signal(s.board.changed)
+	case c.Kind == replica.Acquire, c.Kind == replica.Split && outcome.Refused != nil && r.holding():
+		// A refused split leaves keys that this sequence may never serve again.
+		r.setPhase(keeper.Vacant)
+	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Nothing:
+		t.changingRange, t.kept = false, nil
+		r.publishGrant()
+	case outcome.Prolonged:
+		r.publishGrant()
+	}
+}
+
+// leaseChanged follows an acquisition or a release, whoever proposed it.
+func (r *localReplica) leaseChanged() {
+	now := r.state.Lease
+	r.yielded = false
+	if now.Released {
+		r.leaseSeen = r.store.now.Mono
+	}
+	r.record()
+	r.poke()
+	switch {
+	case now.Released:
+	case now.Holder.Replica == r.notes.transfer.target:
+		r.finishTransfer(nil)
+	case r.notes.transfer.done != nil:
+		r.finishTransfer(fmt.Errorf("%w: node %d took the lease instead", ErrTargetUnready, r.member(now.Holder.Replica).Node))
+	}
+}
