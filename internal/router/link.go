@@ -31,11 +31,12 @@ type link struct {
 	node         ranges.NodeID
 	addr, region string
 
-	pending map[uint64]*attempt // by tag, sent or not
-	queue   []*attempt          // to send; those no longer pending are skipped
-	probe   bool                // send a frame even if it is empty
-	open    bool                // a goroutine is running the stream
-	wake    chan struct{}       // wakes that goroutine
+	pending   map[uint64]*attempt // by tag, sent or not
+	queue     []*attempt          // to send; those no longer pending are skipped
+	probe     bool                // send a frame even if it is empty
+	open      bool                // a goroutine is running the stream
+	gathering bool                // that goroutine is waiting for the queue to be ripe
+	wake      chan struct{}       // wakes that goroutine
 
 	// owed is since when the node has owed a sign that it works, or zero.
 	owed clock.Mono
@@ -99,6 +100,9 @@ func (r *Router) rouse(l *link) {
 	if !l.open {
 		l.open = true
 		go r.run(l, l.addr)
+	}
+	if l.gathering && !l.ripe() {
+		return
 	}
 	select {
 	case l.wake <- struct{}{}:
@@ -175,8 +179,7 @@ func (r *Router) transmit(ctx context.Context, l *link, stream Stream) {
 	}
 }
 
-// gather gives other requests a chance to join the next frame. A lone caller,
-// who sends only after each answer, is never delayed.
+// gather gives other requests a chance to join the next frame.
 func (r *Router) gather(l *link, lastFrame clock.Mono) {
 	runtime.Gosched()
 	wait := lastFrame.Add(frameGap).Sub(monotonic())
@@ -184,11 +187,26 @@ func (r *Router) gather(l *link, lastFrame clock.Mono) {
 		return
 	}
 	r.mu.Lock()
-	queued, pending := len(l.queue), len(l.pending)
-	r.mu.Unlock()
-	if queued > 0 && queued < worthwhile && pending > queued {
-		time.Sleep(wait)
+	gathering := !l.ripe()
+	if l.gathering = gathering; gathering {
+		select {
+		case <-l.wake: // for requests that are already queued
+		default:
+		}
 	}
+	r.mu.Unlock()
+	if gathering {
+		select {
+		case <-l.wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// ripe reports whether waiting would add nothing to the next frame. When no
+// answers are awaited, callers who send only after an answer are all queued.
+func (l *link) ripe() bool {
+	return len(l.queue) == 0 || len(l.queue) >= worthwhile || len(l.pending) <= len(l.queue)
 }
 
 func (r *Router) drain(l *link) (requests []*api.Request, probe bool) {
@@ -204,7 +222,7 @@ func (r *Router) drain(l *link) (requests []*api.Request, probe bool) {
 	clear(l.queue)
 	// A node that never got the requests owes nothing, unless it is asked.
 	probe = l.probe || len(l.queue) > 0
-	l.queue, l.probe = l.queue[:0], false
+	l.queue, l.probe, l.gathering = l.queue[:0], false, false
 	return requests, probe
 }
 
@@ -243,6 +261,9 @@ func (r *Router) deliver(l *link, frame *api.Responses) {
 		if a := l.pending[resp.Tag]; a != nil {
 			r.answered(a, resp, now)
 		}
+	}
+	if l.gathering {
+		r.rouse(l)
 	}
 	if !frame.Stalled {
 		l.owed = 0
