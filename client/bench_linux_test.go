@@ -186,7 +186,7 @@ func BenchmarkFailover(b *testing.B) {
 		missed, elected time.Duration
 	}{
 		{"silent", func(n *node) { n.set(true, swallow) }, 750 * ms, 1100 * ms},
-		{"killed", func(n *node) { n.server.Stop() }, 750 * ms, 1100 * ms},
+		{"killed", func(n *node) { n.kill() }, 750 * ms, 1100 * ms},
 		{"stuck-but-working", func(n *node) { n.set(false, swallow) }, 750 * ms, 1100 * ms},
 		{"planned-move", func(*node) {}, 0, 250 * ms},
 	} {

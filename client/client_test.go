@@ -123,7 +123,7 @@ func TestScanAndDeleteAcrossRanges(t *testing.T) {
 
 func TestDialNeedsOneLiveAddress(t *testing.T) {
 	c, _ := start(t)
-	c.nodes[5].server.Stop()
+	c.nodes[5].kill()
 	_, err := client.Dial(t.Context(), []string{c.nodes[5].addr}, client.Options{})
 	wantError(t, err, client.ErrUnavailable)
 	kv := must(client.Dial(t.Context(), []string{c.nodes[5].addr, c.nodes[4].addr}, client.Options{}))

@@ -33,6 +33,7 @@ type cluster struct {
 	nodes  map[ranges.NodeID]*node
 	conns  *rpc.Pool
 	engine *state.Engine
+	ports  []net.Listener
 
 	mu        sync.Mutex
 	writer    *state.Writer
@@ -55,6 +56,7 @@ type node struct {
 	id      ranges.NodeID
 	cluster *cluster
 	addr    string
+	port    net.Listener // a second handle, which outlives the server
 	server  *grpc.Server
 	router  *router.Router
 
@@ -93,18 +95,40 @@ func newCluster() *cluster {
 // listen starts the node's server on a new port.
 func (n *node) listen() {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	file := must(listener.(*net.TCPListener).File())
+	defer file.Close()
+	n.port = must(net.FileListener(file))
+	n.cluster.ports = append(n.cluster.ports, n.port)
 	n.server = rpc.NewServer(nil, grpc.WaitForHandlers(true))
 	api.RegisterKVServer(n.server, server.New(server.Config{Store: n, Router: n.router, Locate: n.cluster.locate}))
 	n.cluster.change(func() { n.addr = listener.Addr().String() })
 	go func(s *grpc.Server) { _ = s.Serve(listener) }(n.server)
 }
 
+// kill keeps the node's port, and hangs up on whoever calls. A freed port would
+// soon be another test's, and retries would land in that test's cluster.
+func (n *node) kill() {
+	n.server.Stop()
+	go func(port net.Listener) {
+		for {
+			conn, err := port.Accept()
+			if err != nil {
+				return
+			}
+			_ = conn.Close()
+		}
+	}(n.port)
+}
+
 func (c *cluster) close() {
-	for _, n := range c.nodes {
-		n.server.Stop()
-		n.router.Close()
-	}
 	_ = c.conns.Close()
+	for _, n := range c.nodes {
+		n.router.Close()
+		n.server.Stop()
+	}
+	for _, port := range c.ports {
+		_ = port.Close()
+	}
 	c.change(func() {
 		c.ranges = nil // stragglers must not reach the engine
 		_ = c.engine.Close()

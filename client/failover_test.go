@@ -61,7 +61,7 @@ func TestSilentHolderIsLeftAndRemembered(t *testing.T) {
 
 func TestRequestWaitsAtAReplicaForTheNextHolder(t *testing.T) {
 	c, kv := start(t)
-	c.nodes[1].server.Stop()
+	c.nodes[1].kill()
 	c.setHolder("n", 0)
 	electOnArrival(c, 4, 5, 1)
 	incrementVia(t, kv, 5, 1)
@@ -107,7 +107,7 @@ func TestLateAnswerCounts(t *testing.T) {
 
 func TestReturnAtANewAddressIsNoticed(t *testing.T) {
 	c, kv := start(t)
-	c.nodes[1].server.Stop()
+	c.nodes[1].kill()
 	c.setHolder("n", 4)
 	incrementVia(t, kv, 4, 1)
 	c.nodes[1].listen()
@@ -222,7 +222,7 @@ func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
 func TestWriteThatReachedNoNodeDidNotHappen(t *testing.T) {
 	c, kv := start(t)
 	for _, n := range c.nodes {
-		n.server.Stop()
+		n.kill()
 	}
 	// Node 3's connection is open, and may take a write before it is seen to be
 	// dead. A read finds that out first.
