@@ -70,6 +70,8 @@ func newRoot() *cobra.Command {
 		newLeaseCommand(),
 		newPlacementCommand(),
 		newLabCommand(),
+		newDemoCommand(),
+		newWorkloadCommand(),
 		newVersionCommand(),
 	)
 	root.Long = root.Short + `.
