@@ -67,6 +67,14 @@ func TestRequestWaitsAtAReplicaForTheNextHolder(t *testing.T) {
 	incrementVia(t, kv, 5, 1)
 }
 
+func TestHolderThatDeniesItIsLeftForItsOwnRegion(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(false, refuse(api.Code_CODE_UNAVAILABLE))
+	c.setHolder("n", 4)
+	incrementVia(t, kv, 4, 1)
+	want(t, "requests to another region", len(c.nodes[2].requests()), 0)
+}
+
 func TestWholeRegionSilent(t *testing.T) {
 	c, kv := start(t)
 	c.nodes[1].set(true, swallow)

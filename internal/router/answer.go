@@ -99,7 +99,7 @@ func (r *Router) reroute(a *attempt, refusal *api.Error, now clock.Mono) {
 	case c.redirect != 0 && !outdated:
 		rt.holder, rt.confirmed = c.redirect, now
 	case rt.holder == a.link.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:
-		rt.holder = 0
+		rt.confirmed = denied
 	}
 	if refusal.Code == api.Code_CODE_WRONG_RANGE {
 		r.refresh(c)

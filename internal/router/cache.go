@@ -20,9 +20,13 @@ type route struct {
 	voters     []ranges.NodeID
 	holder     ranges.NodeID
 	// confirmed is when a replica last named holder. It is zero for the
-	// directory's guess.
+	// directory's guess, or denied.
 	confirmed clock.Mono
 }
+
+// denied marks a holder that has said it is not. It is kept for its region,
+// which is where the next one will probably be.
+const denied clock.Mono = -1
 
 // cache holds the routes of one space, which never overlap. Nothing expires: an
 // old route still leads to a replica that knows better, while the directory may

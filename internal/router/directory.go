@@ -51,7 +51,7 @@ func (r *Router) Learn(page *api.LocateResponse) {
 		l.addr, l.region = node.Addr, node.Region
 	}
 	for i, d := range descriptors {
-		if rt := r.learn(d); rt != nil && rt.holder == 0 {
+		if rt := r.learn(d); rt != nil && (rt.holder == 0 || rt.confirmed == denied) && page.Ranges[i].Holder != uint32(rt.holder) {
 			rt.holder, rt.confirmed = ranges.NodeID(page.Ranges[i].Holder), 0
 		}
 	}

@@ -29,7 +29,7 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 		holder, confirmed = c.redirect, now
 	}
 	if holder != 0 && holder != c.avoid {
-		// A node that has been away has probably lost its leases.
+		// A node that has been away since it was confirmed has probably lost its leases.
 		if l := r.link(holder); r.heard(l, now) && confirmed >= l.back && c.mayTry(l, now) {
 			r.send(c, l, rt, false, now)
 			return

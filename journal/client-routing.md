@@ -1,0 +1,69 @@
+# Client routing
+
+Two figures depend on the client: the worst wait when a node fails, and CPU for each request. The cluster is meant to
+have a new holder about 1.1 s after a failure, so routing may add 400 ms. All figures here are from the benchmarks in
+`client`, which put real servers and routers in front of fake stores on loopback, on a busy 32-CPU virtual machine.
+
+## Leaving a node
+
+A paused process, a stalled disk and a cut all leave the connection open, so TCP is no help. A timeout for each request
+cannot tell a dead node from a request that is parked or slow. So liveness belongs to the stream: a working node sends a
+frame every 100 ms while it owes answers, and the router leaves after 300 ms without one.
+
+The request then waits at another replica, which forwards it when there is a holder. The client thus need not poll for
+the election. That replica names the dead holder for a while yet, so forwarding goes through the node's own router, which
+leaves the holder by the same rule and asks the store again.
+
+Worst wait in 10 trials of 2,000 writes a second, with no delay on the links (`-bench Failover -benchtime 10x`):
+
+| The holder is | New holder after | Worst wait |
+|---|---|---|
+| Silent | 1,100 ms | 1,200 ms |
+| Killed | 1,100 ms | 1,129 ms |
+| Working, and never answers | 1,100 ms | 1,107 ms |
+| Moving its lease | 250 ms | 262 ms |
+
+Rules that came from thinking through faults, and were not measured against alternatives:
+
+- **Not every frame is a sign of life.** A stalled node still sends refusals, which would keep a client there for ever.
+  Such frames are marked `stalled`. With the mark ignored, the test for this runs into its 15 s deadline.
+- **An attempt that was left is still listened to.** Otherwise a request that takes longer than the timeout is never
+  answered.
+- **A node that returns is not believed to hold what it held.** It may not know the holders yet, and would park requests
+  for a second. Each of its ranges goes once through another replica.
+- **The node's own store is behind a stream too.** A read runs on the goroutine that submits it, so a plain call would tie
+  the caller to a stalled disk.
+- **The remains of a split route stay in the cache.** The other half starts on the same nodes, and the directory may be down.
+
+## Retry storms
+
+Backoff alone is not enough. Against a node that refuses everything for a second, 10,000 requests were sent 50,589 times.
+Retries after an overload, and second copies of slow requests, now spend credit that results earn. The same test holds
+them under 20,000. Redirects and retries after silence are free, since a failover needs them all at once.
+
+## Batching
+
+A frame costs the server about 190 µs of wake-ups here, and a request in a full frame about 5. Medians of three runs with
+`GOMAXPROCS=2`. The open loops have one write in five, answered every 5 ms.
+
+| | Send what is queued | Sleep until 1 ms after the last frame | The same, but wake early |
+|---|---|---|---|
+| Server µs at 4,000 a second | 190 | 79 | 83 |
+| Server µs at 20,000 a second | 50 | 19 | 19 |
+| Server µs at 100,000 a second | 10 | 6 | 8 |
+| Median read at 20,000 a second, µs | 365 | 1,346 | 1,314 |
+| 8 closed-loop callers, requests a second | 23,800 | 7,500 | 15,000 |
+| 256 closed-loop callers, requests a second | 156,000 | 104,000 | 161,000 |
+
+Both waiting forms wait only while answers are outstanding, so a lone caller is never delayed. I expected that to protect
+closed-loop callers too. It did not: they fall into two groups, and each slept for the other. The last form ends the wait
+when no answer is outstanding or 32 requests are queued. It was chosen because real traffic is open-loop, and 1 ms of a
+5 ms budget buys more than half the server's cost. A few closed-loop readers still lose a third.
+
+This helps only above about 1,000 requests a second on one stream. Many small clients still pay for a frame each.
+
+## A wrong cluster at a known address
+
+Parallel tests failed with sums one too high. A killed node's port had gone to another test's cluster, and a retry was
+applied there. The tests now keep their ports. The product has the same gap: nothing in `KV` names the cluster, so only
+TLS keeps a client from a different cluster at an old address.
