@@ -5,6 +5,8 @@ package test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,14 +47,32 @@ func onHolder(kind lab.Kind) scenario {
 
 func TestFailoverWithNoTraffic(t *testing.T) {
 	c := newCluster(t)
-	for _, n := range must(c.Status(c.ctx, 10*time.Second))(t) {
-		if n.Usage == nil {
-			t.Fatalf("node %d is %s: %s", n.ID, n.State, n.Error)
-		}
-		t.Logf("idle node %d: %d leases, %.3f cores, %d MB, %.0f renewals/s, %.1f syncs/s",
-			n.ID, n.Leases.User, n.Usage.Cores, n.Usage.ResidentBytes/1e6, n.Usage.RenewalsPerSecond, n.Usage.SyncsPerSecond)
-	}
+	t.Run("idle", c.idle)
 	c.drillAll(t)
+}
+
+// idle logs what a node costs once its leases have stopped moving.
+func (c cluster) idle(t *testing.T) {
+	const quiet = 10 * time.Second
+	for began := time.Now(); time.Since(began) < settleTimeout; {
+		var (
+			total lab.Usage
+			lines strings.Builder
+		)
+		for _, n := range must(c.Status(c.ctx, quiet))(t) {
+			if n.Usage == nil {
+				t.Fatalf("node %d is %s: %s", n.ID, n.State, n.Error)
+			}
+			total = total.Plus(*n.Usage)
+			fmt.Fprintf(&lines, "\nnode %d: %d leases, %.3f cores, %d MB, %.0f renewals/s, %.1f syncs/s",
+				n.ID, n.Leases.User, n.Usage.Cores, n.Usage.ResidentBytes/1e6, n.Usage.RenewalsPerSecond, n.Usage.SyncsPerSecond)
+		}
+		if total.AcquisitionsPerSecond == 0 {
+			t.Log(lines.String())
+			return
+		}
+	}
+	t.Errorf("with no fault and no traffic, leases did not stay put for %v in %v", quiet, settleTimeout)
 }
 
 func TestFailoverUnderLoad(t *testing.T) {

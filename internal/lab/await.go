@@ -43,7 +43,7 @@ func (l *Lab) await(ctx context.Context, want Counts, progress func(string)) (ce
 		}
 		// The last round is cut short, and the one before it is worth reporting.
 		if ctx.Err() == nil || waitingFor == "" {
-			waitingFor = fmt.Sprintf("leases: %d of %d system, %d of %d user, %d at home", got.System, want.System, got.User, want.User, got.Home)
+			waitingFor = fmt.Sprintf("leases: %d system, %d of %d user, %d at home", got.System, got.User, want.User, got.Home)
 			progress(waitingFor)
 		}
 		return waitingFor, err
