@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -159,5 +160,30 @@ func TestEstimateCountsOnlyItsRange(t *testing.T) {
 	must(t, err)
 	if none, err := n.Estimate(bare.Desc); err != nil || some < large || some > 2*large || none != 0 {
 		t.Fatalf("estimated %d and %d (%v), want about %d and 0", some, none, err, large)
+	}
+}
+
+func TestFailedReadCommitsNothing(t *testing.T) {
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
+	n := openOn(t, errorfs.Wrap(vfs.NewMem(), failing))
+	st := n.create(1, "", "")
+	n.write(st, request(nil, add("k", 41)))
+	must(t, n.Flush())
+	data, err := request(id(now, 1), add("k", 1)).MarshalVT()
+	must(t, err)
+
+	n.w.Put(0, []byte("earlier"), []byte("in the same commit"), 1)
+	failing.On()
+	_, readErr := n.Read(request(nil, get("k")), st.Desc)
+	_, applyErr := n.w.Apply(data, st, true)
+	failing.Off()
+	for _, err := range []error{readErr, applyErr, n.w.Commit()} {
+		// Pebble keeps only the text of an error from opening a table.
+		if !strings.Contains(fmt.Sprint(err), errorfs.ErrInjected.Error()) {
+			t.Errorf("got %v, want the disk's error", err)
+		}
+	}
+	if n.value(st, "k") != "41" || n.value(st, "earlier") != "" {
+		t.Errorf("the store has %q", n.dump(dataPrefix))
 	}
 }

@@ -92,6 +92,19 @@ func TestInstallReplacesAReplicaDurably(t *testing.T) {
 	})
 }
 
+// lockedLinks keeps CrashClone from starting during a Link, which read-locks MemFS
+// twice and would deadlock with it.
+type lockedLinks struct {
+	vfs.FS
+	mu *sync.Mutex
+}
+
+func (fs lockedLinks) Link(oldname, newname string) error {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	return fs.FS.Link(oldname, newname)
+}
+
 // A crash before each disk operation must leave the last flush, or that and the
 // neighbour's writes, or those and the whole snapshot.
 func TestCrashDuringInstall(t *testing.T) {
@@ -106,7 +119,7 @@ func TestCrashDuringInstall(t *testing.T) {
 			defer mu.Unlock()
 			recording = on
 		}
-		n, old, snapshot, after := replacement(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		n, old, snapshot, after := replacement(t, errorfs.Wrap(lockedLinks{disk, &mu}, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			mu.Lock()
 			defer mu.Unlock()
 			if recording && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
