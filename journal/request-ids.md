@@ -1,0 +1,53 @@
+# Request IDs: where they live and how they are forgotten
+
+## The problem
+
+A client that loses its holder sends the write again, with the same ID, to another replica. By then the range
+may have split, or the new holder may have been built from a snapshot. The write must still apply once, and the
+retry must get the first answer. Every replica must decide this alike, though each deletes old IDs at its own
+moment. With one ID for each write, deleting them must cost far less than writing them.
+
+## Where an ID is stored
+
+Only the last layout was built. The others were ruled out by argument.
+
+| Key | For | Against |
+|---|---|---|
+| Range, ID | Simple | A split must copy ten minutes of IDs, in the apply path |
+| Among the group's own keys | Follows splits and snapshots for free | Scans step over IDs, and forgetting takes a sweep and a tombstone for each |
+| Time, group, nonce | One range deletion forgets | A snapshot must read every range's IDs to find its own |
+| **Bucket, group, time, nonce** | One range deletion forgets, and a range is one extent in each bucket | A snapshot has up to 11 extents of IDs |
+
+A bucket is 2^17 ms, or 131 s. The group is escaped and terminated, so that IDs sort as their groups do even
+when one group is a prefix of another or has zero bytes. A split therefore moves nothing.
+
+The stored value is the encoded response, with its revision. It is stored for a batch that was undone or wrote
+nothing too. Otherwise a delayed copy of a declined post could succeed later, after the caller was told no.
+
+## The order of the checks
+
+1. Outside the range: `WRONG_RANGE`, not recorded. The range that has the key decides.
+2. Older than the range's mark: `ID_TOO_OLD`. This comes before the lookup. Whether the record is still on disk
+   differs between replicas, and the mark does not.
+3. Recorded: the first response.
+4. More than two lifetimes past the mark, so about ten minutes in the future: `INVALID`, not recorded. Such an
+   ID would outlive every clean-up. A range that has no mark yet skips this check.
+
+## Forgetting
+
+The first plan was to trust the caller's lowest mark. That fails in two ways. The caller's marks run ahead of
+the saved ones, from which a crash replays. And a snapshot with an older mark can go in between the caller's
+reckoning and the deletion. Either way one replica would run a write that the others skip.
+
+So the caller's time is only an upper bound. When it enters a new bucket, the engine reads every saved mark
+and deletes the buckets below the lowest, with one range deletion. A lock keeps installs out for that moment.
+The writer only tries the lock, and never waits for an install. Nothing records how far deletion has gone, so
+the old buckets that a later snapshot brings are kept while needed and removed by a later pass.
+
+One replica whose mark is stuck holds back the clean-up of its whole node. That costs disk, never an answer.
+
+## Cost
+
+With a million merchants, the ID lookup took 0.42 s of the 4.54 s that 50,000 posts spent in apply and commit.
+It nearly always finds nothing, so filters answer it. It has since been given an iterator of its own, whose
+tables stay open from one request to the next. That change was not measured alone.

@@ -1,0 +1,57 @@
+# Installing snapshots
+
+## The problem
+
+A new node receives thousands of tiny ranges, and a repair may move one of several GB. Each must replace the
+old replica atomically and durably, in bounded memory, while other ranges keep committing. The engine has no
+write-ahead log, so only a flush or an ingest makes anything durable.
+
+## What Pebble v2.1.7 does
+
+- An ingest is durable at once, even when earlier commits are not. After a crash, a snapshot of a split's right
+  half could sit beside a parent that has not split yet. So the engine flushes first.
+- An ingest that overlaps a memtable is by default queued like one, and only the WAL would save it.
+  `DisableIngestAsFlushable` makes it wait for a flush instead, and later commits wait behind it. Flushing
+  first also takes that wait out of the commit pipeline.
+- Overlap goes by a table's bounds. One table from a range's IDs to its keys would cover other ranges' fresh
+  writes. So there is a table for each bucket of IDs, one for the range's state, and one for each 32 MiB of keys.
+- An ingest excises only one span, which is given to the keys. Old IDs, and the keys of a right half that the old
+  replica had not yet split off, are cleared by range deletions inside the ingested tables.
+- Excising removes keys from under a `pebble.Snapshot`, so an outgoing snapshot is an iterator.
+
+## Two paths
+
+Up to 1 MiB, a snapshot stays in memory and goes in as an ordinary batch, and concurrent installs share a
+flush. Ingesting these too was not built: each would sync at least two tables and the manifest, and commits
+wait for the manifest. Old keys are deleted one by one, up to 256 in an extent, so that thousands of installs
+do not fill the memtable with range deletions. Anything larger is written to tables as it arrives.
+
+Measured with `go test ./internal/state -run xxx -bench Snapshots -benchtime 1x`, `GOMAXPROCS=2`, sender and
+receiver in one process, on a busy 32-core AMD EPYC virtual machine. One run each, with 16 MiB memtables and
+incompressible values. The receiver commits to another range every millisecond.
+
+| Ranges | At once | Time | Flushes | Longest commit | Peak Go heap |
+|---|---|---|---|---|---|
+| 2,000 of 4 KiB | 1 | 16.0 s | 2,000 | 43 ms | 15 MiB |
+| 2,000 of 4 KiB | 32 | 1.1 s | 82 | 27 ms | 19 MiB |
+| 8 of 64 MiB | 2 | 3.1 s | 8 | 12 ms | 27 MiB |
+| 1 of 2 GiB | 1 | 14.4 s | 1 | 7 ms | 27 MiB |
+
+A flush costs about 8 ms whatever it holds, so small snapshots must be installed many at once. The heap figure
+leaves out Pebble's cache and memtables.
+
+## The stream
+
+Chunks of about 64 KiB each carry a CRC of everything so far, and an empty chunk ends the stream. The receiver
+also checks that keys ascend and lie in the range, so a sender's bug cannot damage a neighbour. Staged tables
+are in a directory that `Open` empties.
+
+## How it is tested
+
+`TestCrashDuringInstall` clones the disk before each create, sync, link and remove of an install, every other
+time with half of the unsynced data. Each clone must open to the last flush, to that with the neighbour's
+writes, or to those with the whole snapshot. The test fails when either flush is removed, when either kind of
+clearing is, and when `Open` leaves staged files.
+
+The test hung now and then at first. `MemFS.Link` takes its read lock twice, and deadlocks with a `CrashClone`
+that starts in between. Anything that crashes a `MemFS` during an ingest must keep the two apart.
