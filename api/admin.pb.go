@@ -2297,7 +2297,9 @@ type SurveyRequest struct {
 	Prefix   []byte         `protobuf:"bytes,2,opt,name=prefix,proto3,oneof" json:"prefix,omitempty"`
 	Question SurveyQuestion `protobuf:"varint,3,opt,name=question,proto3,enum=leasekeeper.v1.SurveyQuestion" json:"question,omitempty"`
 	// The version of the placement rules that the question is about.
-	RulesVersion  uint64 `protobuf:"varint,4,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	RulesVersion uint64 `protobuf:"varint,4,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// Nodes that have just failed to answer, and that a leader may still trust.
+	Silent        []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2358,6 +2360,13 @@ func (x *SurveyRequest) GetRulesVersion() uint64 {
 		return x.RulesVersion
 	}
 	return 0
+}
+
+func (x *SurveyRequest) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
 }
 
 type SurveyResponse struct {
@@ -2904,12 +2913,13 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x19PlacementProgressResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x01(\x04R\x06ranges\x12\x19\n" +
 	"\bin_place\x18\x02 \x01(\x04R\ainPlace\x124\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\xae\x01\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\xc6\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
 	"\bquestion\x18\x03 \x01(\x0e2\x1e.leasekeeper.v1.SurveyQuestionR\bquestion\x12#\n" +
-	"\rrules_version\x18\x04 \x01(\x04R\frulesVersionB\t\n" +
+	"\rrules_version\x18\x04 \x01(\x04R\frulesVersion\x12\x16\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silentB\t\n" +
 	"\a_prefix\"\xbd\x02\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +

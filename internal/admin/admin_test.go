@@ -165,11 +165,20 @@ func TestSafeToStop(t *testing.T) {
 	}
 }
 
+func TestSafeToStopDoesNotWaitForLeadersToMissANode(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 9, 1) // Nodes 4 and 5 hold no lease.
+	c.stores[4].stopped, c.stores[5].stopped = true, true
+	resp := must(c.SafeToStop(t.Context(), &api.NodeRef{NodeId: 3}))
+	equal(t, "obstacles", reasons(resp.GetObstacles()), "2: no caught-up majority would be left")
+}
+
 func TestALeaseThatIsBeingHandedOverHasNotLeft(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9, 9)
 	r := c.report(2, 2)
 	r.Serving, r.Reason = false, keeper.HandingOver
+	c.stores[2].draining = true
 	equal(t, "leases", reasons(must(c.Remaining(t.Context(), &api.NodeRef{NodeId: 2})).GetLeaseReasons()), "1: handing the lease over")
 }
 

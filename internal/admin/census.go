@@ -102,10 +102,18 @@ const moveTime = 400 * time.Millisecond
 func (s *Service) settledCensus(ctx context.Context, req *api.SurveyRequest) *census {
 	c := s.census(ctx, req)
 	if !c.whole() {
-		pause(ctx, moveTime)
-		c.add(askAll(ctx, s, api.AdminLocalServer.Survey, req))
+		s.lookAgain(ctx, c, req)
 	}
 	return c
+}
+
+// lookAgain also tells the nodes who was silent at the first look.
+func (s *Service) lookAgain(ctx context.Context, c *census, req *api.SurveyRequest) {
+	for _, silent := range silentNodes(c.answers) {
+		req.Silent = append(req.Silent, silent.GetNodeId())
+	}
+	pause(ctx, moveTime)
+	c.add(askAll(ctx, s, api.AdminLocalServer.Survey, req))
 }
 
 func (c *census) add(answers []answer[api.SurveyResponse]) {

@@ -125,13 +125,13 @@ func (c *cluster) Mark(_ context.Context, id ranges.NodeID, edit func(*membershi
 }
 
 type fakeStore struct {
-	reports []store.Report
-	stopped bool
+	reports           []store.Report
+	stopped, draining bool
 	// outcomes answers each Split or Transfer in turn.
 	outcomes []error
 }
 
-func (s *fakeStore) Status() store.Status { return store.Status{CaughtUp: true} }
+func (s *fakeStore) Status() store.Status { return store.Status{CaughtUp: true, Draining: s.draining} }
 
 func (s *fakeStore) Lookup(space api.Space, key []byte, _ bool) (*ranges.Descriptor, ranges.NodeID) {
 	for _, r := range s.reports {

@@ -35,11 +35,11 @@ func (j judge) follower(r *store.Report, member ranges.Replica) store.FollowerRe
 	return store.FollowerReport{}
 }
 
-// survives reports whether the range has a caught-up majority without the node.
-func (j judge) survives(r *store.Report, without ranges.NodeID) bool {
+// survives reports whether the range has a caught-up majority without the nodes.
+func (j judge) survives(r *store.Report, without ...uint32) bool {
 	return r.Desc.Majority(func(member ranges.Replica) bool {
 		f := j.follower(r, member)
-		return member.Node != without && f.Healthy && f.CaughtUp
+		return !slices.Contains(without, uint32(member.Node)) && f.Healthy && f.CaughtUp
 	})
 }
 
@@ -48,7 +48,7 @@ func (j judge) flags(r *store.Report) (found flags) {
 	if !r.Preferred {
 		found |= away
 	}
-	if slices.ContainsFunc(r.Desc.Replicas, func(member ranges.Replica) bool { return !j.survives(r, member.Node) }) {
+	if slices.ContainsFunc(r.Desc.Replicas, func(member ranges.Replica) bool { return !j.survives(r, uint32(member.Node)) }) {
 		found |= atRisk
 	}
 	copies := 0
@@ -68,7 +68,7 @@ func (j judge) flags(r *store.Report) (found flags) {
 func (j judge) answer(req *api.SurveyRequest, r *store.Report) string {
 	switch req.GetQuestion() {
 	case api.SurveyQuestion_SURVEY_QUESTION_STOP:
-		if !j.survives(r, ranges.NodeID(req.GetAbout())) {
+		if !j.survives(r, append(slices.Clip(req.GetSilent()), req.GetAbout())...) {
 			return "no caught-up majority would be left"
 		}
 	case api.SurveyQuestion_SURVEY_QUESTION_LEAVE:

@@ -91,7 +91,11 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 		id, chosen := uint64(r.Desc.ID), selects(req, r.Desc)
 		// A leader without the lease is about to take it, or to take it back.
 		if about == l.node && (r.Serving || r.Leader == l.node) {
-			leaseReasons.add(string(r.Reason), id)
+			reason := "the node has not yet heard of its mark"
+			if now.Draining {
+				reason = string(r.Reason)
+			}
+			leaseReasons.add(reason, id)
 		}
 		if !r.Serving {
 			if chosen {
@@ -112,6 +116,9 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 		}
 	}
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
+	if now.Draining && now.CaughtUp {
+		now.NotReady = "" // It turns load balancers away, and nothing is wrong with it.
+	}
 	resp.Vitals = &api.NodeVitals{
 		NotReady: now.NotReady, CaughtUp: now.CaughtUp, Load: float64(now.Load), Version: Version(),
 		Replicas: uint64(len(reports)), Leases: uint64(len(resp.User.Served) + len(resp.System.Served)),

@@ -137,7 +137,12 @@ func (s *Service) SafeToStop(ctx context.Context, ref *api.NodeRef) (*api.SafeTo
 	if err != nil {
 		return nil, err
 	}
-	c := s.settledCensus(ctx, &api.SurveyRequest{About: ref.GetNodeId(), Question: api.SurveyQuestion_SURVEY_QUESTION_STOP})
+	req := &api.SurveyRequest{About: ref.GetNodeId(), Question: api.SurveyQuestion_SURVEY_QUESTION_STOP}
+	c := s.census(ctx, req)
+	// A script asks the moment after it stopped the last node, before any leader has missed it.
+	if !c.whole() || len(silentNodes(c.answers)) > 0 {
+		s.lookAgain(ctx, c, req)
+	}
 	c.noteUnserved()
 	resp := &api.SafeToStopResponse{Ranges: c.selected() + c.unserved(), Obstacles: c.findings.sorted()}
 	if c.mayHide(node.ID) {

@@ -9,6 +9,10 @@ import (
 // Status sums up the nodes and ranges.
 func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 	c := s.census(ctx, &api.SurveyRequest{})
+	// A lease on the move is no problem. With a node silent, answer without delay.
+	if !c.whole() && len(silentNodes(c.answers)) == 0 {
+		s.lookAgain(ctx, c, &api.SurveyRequest{})
+	}
 	named := map[uint32]bool{}
 	for _, a := range c.answers {
 		for _, member := range a.report.GetMembers() {

@@ -83,7 +83,7 @@ func newReplicaDetail(replica replicaRow, resp *api.ExplainResponse) replicaDeta
 	for _, v := range resp.GetReplicas() {
 		if v.GetNodeId() == d.Node {
 			d.View = &replicaView{v.GetHolder(), v.GetLeader(), v.GetLeaseSequence(), v.GetApplied(), v.GetReason()}
-			d.State = "up"
+			d.State = "answered"
 		}
 	}
 	best := resp.GetReplicas()[0]

@@ -142,7 +142,8 @@ func (l rangeListing[Row]) print(cmd *cobra.Command, node api.AdminClient, req *
 	if !wantsJSON(cmd) {
 		fmt.Fprintln(table, l.heading)
 	}
-	for {
+	const alignedRows = 20_000
+	for flushed := 0; ; {
 		page, err := node.Ranges(cmd.Context(), req)
 		if err != nil {
 			return err
@@ -166,8 +167,12 @@ func (l rangeListing[Row]) print(cmd *cobra.Command, node api.AdminClient, req *
 		if req.Resume = page.GetResume(); req.Limit > 0 {
 			req.Limit -= got
 		}
-		if err := table.Flush(); err != nil {
-			return err
+		// Columns line up only among rows that are flushed together.
+		if rows.n-flushed >= alignedRows {
+			flushed = rows.n
+			if err := table.Flush(); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -250,10 +255,11 @@ its first '}' or has none. Repeating a split changes nothing.`,
 	flag := cmd.Flags().String("key", "", "the key, in place of the argument")
 	explicit(cmd.Flags(), "key")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if (len(args) == 1) == (*flag != "") {
+		text := *flag + strings.Join(args, "")
+		if text == "" || len(args) == 1 && *flag != "" {
 			return usagef(cmd, "give one key to split at")
 		}
-		key, err := parseKey(cmd, *flag+strings.Join(args, ""))
+		key, err := parseKey(cmd, text)
 		if err != nil {
 			return err
 		}

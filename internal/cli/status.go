@@ -82,7 +82,7 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 		User: newRangeCounts(resp.GetUser()), System: newRangeCounts(resp.GetSystem()),
 		Nodes: newNodeRows(resp), Problems: []string{},
 	}
-	var silent, notReady int
+	var silent, notReady, marked int
 	for _, node := range s.Nodes {
 		if node.Mark == markDecommissioned {
 			continue
@@ -93,6 +93,9 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 		}
 		region := &s.Regions[i]
 		region.Nodes++
+		if node.Mark != "" {
+			marked++
+		}
 		if node.nodeVitals == nil {
 			silent++
 			continue
@@ -110,6 +113,9 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	}
 	if notReady > 0 {
 		s.problemf("%s not ready: see 'leasekeeper node list'", count(notReady, "node"))
+	}
+	if marked > 0 {
+		s.problemf("%s drained or leaving: see 'leasekeeper node list'", count(marked, "node"))
 	}
 	s.addRangeProblems(s.System, "system range", " --system")
 	s.addRangeProblems(s.User, "user range", "")
