@@ -17,6 +17,12 @@ import (
 const (
 	// drainTime bounds the wait for leases to move. Any that are left expire.
 	drainTime = 5 * time.Second
+	// handoverTime covers the change of leader that follows the last release.
+	// Leaving during it would cost that range an election.
+	handoverTime = 300 * time.Millisecond
+	// takerWait outlasts the probation of peers that have just been heard. When
+	// the whole cluster is stopping, no taker ever comes.
+	takerWait = 2500 * time.Millisecond
 	// statusEvery is how often the store refreshes its status.
 	statusEvery = 100 * time.Millisecond
 	healthEvery = 500 * time.Millisecond
@@ -52,13 +58,15 @@ func (m *member) awaitDrain(ctx context.Context) {
 	m.log.Info("handing over leases before stopping", "leases", m.store.Status().Leases)
 	ctx, cancel := context.WithTimeout(ctx, drainTime)
 	defer cancel()
-	// A lease is not counted between its release and the change of leader, and
-	// leaving then would cost the range an election. So it takes several looks.
-	const looks = 3
-	for done := 0; done < looks && system.Pause(ctx, statusEvery); done++ {
+	var empty, unwanted time.Duration
+	for empty < handoverTime && unwanted < takerWait && system.Pause(ctx, statusEvery) {
+		empty, unwanted = empty+statusEvery, unwanted+statusEvery
 		status := m.store.Status()
-		if status.Leases > 0 && slices.ContainsFunc(status.Peers, func(p store.PeerStatus) bool { return p.Fit }) {
-			done = -1
+		if status.Leases > 0 {
+			empty = 0
+		}
+		if slices.ContainsFunc(status.Peers, func(p store.PeerStatus) bool { return p.Fit }) {
+			unwanted = 0
 		}
 	}
 	if left := m.store.Status().Leases; left > 0 {

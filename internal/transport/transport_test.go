@@ -51,7 +51,7 @@ type gated struct {
 
 func (g gated) Write(data []byte) (int, error) {
 	g.gate.RLock()
-	g.gate.RUnlock() //nolint:gocritic,staticcheck // It only waits for the gate to open.
+	g.gate.RUnlock() //nolint:staticcheck // It only waits for the gate to open.
 	return g.Conn.Write(data)
 }
 
