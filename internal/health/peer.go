@@ -44,8 +44,8 @@ type Peer struct {
 	// RoundTrip is the latest measured.
 	RoundTrip time.Duration
 
-	// echoedAt and progressedAt are when each half of a heartbeat last arrived.
-	echoedAt, progressedAt clock.Mono
+	// echoed and progressed are the latest frames to bring each half of a heartbeat.
+	echoed, progressed passage
 	// wallAhead is the peer's wall clock less our monotonic one, so that a step of
 	// our own wall clock does not move it. It is zero until measured.
 	wallAhead time.Duration
@@ -55,6 +55,12 @@ type Peer struct {
 	steadyFrom clock.Mono
 	silencedAt clock.Mono
 	probation  time.Duration
+}
+
+// passage is when a frame was sent, on the sender's clocks, and when it arrived.
+type passage struct {
+	sent    clock.Time
+	arrived clock.Mono
 }
 
 // Condition sums up a node for the keeper.
@@ -77,15 +83,15 @@ func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
 	case h.Process < last.Process, h.Process == last.Process && h.Sent.Mono < last.Sent.Mono:
 		return false
 	case h.Process > last.Process:
-		*last, p.echoedAt, p.progressedAt = Header{}, 0, 0
+		*last, p.echoed, p.progressed = Header{}, passage{}, passage{}
 	}
 	if h.Progress > p.Latest.Progress {
-		p.progressedAt = at
+		p.progressed = passage{h.Sent, at}
 	}
 	if h.EchoProcess == self && (p.Latest.EchoProcess != self || h.Echo > p.Latest.Echo) {
 		p.RoundTrip = at.Sub(h.Echo) - h.EchoHeld
 		if at.Sub(h.Echo) < staleEcho {
-			p.echoedAt = at
+			p.echoed = passage{h.Sent, at}
 		}
 		if p.RoundTrip < slowRoundTrip {
 			p.wallAhead = time.Duration(h.Sent.Wall) + p.RoundTrip/2 - time.Duration(at)
@@ -100,8 +106,17 @@ func (p *Peer) Echo(h *Header) {
 	h.EchoProcess, h.Echo, h.EchoHeld = p.Latest.Process, p.Latest.Sent.Mono, h.Sent.Mono.Sub(p.LatestAt)
 }
 
-// Heard returns when the peer's last heartbeat was complete, or zero.
-func (p *Peer) Heard() clock.Mono { return min(p.echoedAt, p.progressedAt) }
+// Heartbeat returns when the older half of the peer's last heartbeat was sent, and
+// when it arrived. Both are zero if there has been none.
+func (p *Peer) Heartbeat() (sent clock.Time, arrived clock.Mono) {
+	if p.echoed.arrived < p.progressed.arrived {
+		return p.echoed.sent, p.echoed.arrived
+	}
+	return p.progressed.sent, p.progressed.arrived
+}
+
+// Heard returns when that heartbeat arrived.
+func (p *Peer) Heard() clock.Mono { return min(p.echoed.arrived, p.progressed.arrived) }
 
 // Quiet returns how long ago the peer's last heartbeat was.
 func (p *Peer) Quiet(now clock.Mono) time.Duration { return since(p.Heard(), now) }

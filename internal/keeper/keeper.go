@@ -45,6 +45,8 @@ type Range struct {
 	Free clock.Mono
 	// RenewAt is when a held lease is due for renewal, and Lapses when it runs out.
 	RenewAt, Lapses clock.Mono
+	// Unvouched means that the lease cannot be served until it has been renewed.
+	Unvouched bool
 	// SettledAt is the earliest time to move the lease for balance alone. While
 	// Moving it is when to give the move up.
 	SettledAt clock.Mono
@@ -90,10 +92,12 @@ type Action uint8
 const (
 	Wait Action = iota
 	StepDown
+	// Revive is a renewal that requests are waiting for.
+	Revive
 	Renew
 	AbortMove
 	Acquire
-	// Ask pings the last holder, whose answer shows that it has given up.
+	// Ask asks whether the last holder has given up, or is no longer vouched for.
 	Ask
 	Campaign
 	Move
@@ -148,6 +152,8 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(DiskStalled, onBeat(now.Add(retryEvery)))
 	case !hearsMajority(r, nodes, health.Silence):
 		return wait(NoMajority, onBeat(now.Add(retryEvery)))
+	case r.Unvouched:
+		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
 	case now >= r.RenewAt:
 		return Decision{Action: Renew, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
 	}

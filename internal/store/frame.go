@@ -3,15 +3,17 @@ package store
 import (
 	"fmt"
 
+	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/consensus"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/raftlog"
 	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/vouch"
 	"tallybrook.example/leasekeeper/internal/wire"
 )
 
-// A frame is one byte that says whether it is urgent, a health.Header, and any
-// number of messages.
+// A frame is one byte that says whether it is urgent, a health.Header, a
+// vouch.Note, and any number of messages.
 const (
 	routineFrame byte = iota
 	urgentFrame
@@ -32,7 +34,8 @@ func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
 func (s *Store) receive(a arrival) {
 	r := wire.NewReader(a.frame)
 	var header health.Header
-	if header.Decode(&r) != nil {
+	var note vouch.Note
+	if header.Decode(&r) != nil || note.Decode(&r) != nil {
 		s.counters.BadFrames++
 		return
 	}
@@ -40,6 +43,7 @@ func (s *Store) receive(a arrival) {
 	if !s.hear(l, &header, a) || !s.self.admitted {
 		return
 	}
+	s.hearNote(l, &header, &note)
 	var m consensus.Message
 	for r.More() && s.failure == nil {
 		if m.Decode(&r) != nil {
@@ -108,16 +112,21 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 	}
 }
 
-func (s *Store) sendFrames() {
+// sendFrames returns when a peer will next be owed an answer.
+func (s *Store) sendFrames() (next clock.Mono) {
 	beat := s.pulse.framesAt != 0 && s.now.Mono >= s.pulse.framesAt
 	if beat {
 		s.pulse.framesAt = 0
 	}
+	next = clock.Never
 	for _, l := range s.links {
+		l.out.prompt = l.out.prompt || l.vouching.reply.Due(s.vouching.until) <= s.now.Mono
 		for owed := beat; owed || l.out.due(); owed = false {
 			s.sendFrame(l)
 		}
+		next = min(next, l.vouching.reply.Due(s.vouching.until))
 	}
+	return next
 }
 
 func (s *Store) sendFrame(l *link) {
@@ -137,11 +146,12 @@ func (s *Store) sendFrame(l *link) {
 		h.Flags |= health.Behind
 	}
 	kind := routineFrame
-	if l.out.urgent {
+	if l.out.urgent || l.out.prompt {
 		kind = urgentFrame
 	}
-	var scratch [160]byte
-	frame := l.out.frame(h.Encode(append(scratch[:0], kind)), s.now.Mono)
+	var scratch [192]byte
+	note := s.note(l)
+	frame := l.out.frame(note.Encode(h.Encode(append(scratch[:0], kind))), s.now.Mono)
 	s.counters.Frames++
 	s.counters.FrameBytes += uint64(len(frame))
 	s.cfg.Network.Send(l.node, frame)

@@ -61,6 +61,8 @@ func (r *localReplica) acquisitionCause() string {
 		return "this node restarted or was elected again"
 	case r.yielded:
 		return "the last holder answered that it had given up"
+	case r.store.now.Mono < old.Lapses(r.leaseSeen):
+		return "a majority had stopped vouching for the last holder"
 	default:
 		return "the last holder's lease expired"
 	}

@@ -23,8 +23,9 @@ const (
 // link is this node's dealings with one peer.
 type link struct {
 	health.Peer
-	node ranges.NodeID
-	out  outbox
+	node     ranges.NodeID
+	out      outbox
+	vouching linkVouching
 
 	// shared counts the local replicas whose range has a replica there.
 	shared int
@@ -118,7 +119,9 @@ func (s *Store) share(desc *ranges.Descriptor, delta int) {
 
 func (s *Store) pruneLinks() {
 	now := s.now.Mono
-	s.links = slices.DeleteFunc(s.links, func(l *link) bool { return l.shared == 0 && now.Sub(l.wantedAt) > linkLinger })
+	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
+		return l.shared == 0 && now.Sub(l.wantedAt) > linkLinger && l.vouching.giver.Idle(now)
+	})
 	s.schedule.givenLoad = 0
 	for _, l := range s.links {
 		l.ageGifts(now)

@@ -62,7 +62,10 @@ func (s *Store) Woken() bool { return len(s.inbox.wake) > 0 }
 // is for callers that do not use Run. After an error they must call Stop.
 func (s *Store) Turn() (idle time.Duration, err error) {
 	mail := s.inbox.take()
+	// Each turn gets a time of its own, so that an echo of one shows which it was.
+	last := s.now.Mono
 	s.now = s.cfg.Clock.Now()
+	s.now.Mono = max(s.now.Mono, last+1)
 	s.host.SetTime(s.now.Mono)
 
 	for _, a := range mail.frames {
@@ -90,7 +93,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	s.startSnapshots()
 	s.startApply()
 	s.startSync()
-	s.sendFrames()
+	wake = min(wake, s.sendFrames())
 	s.index.publish()
 
 	wake = min(wake, s.pulse.next, s.schedule.agenda.Next())

@@ -34,6 +34,8 @@ type outbox struct {
 	queued  int
 	// urgent means that something here should not wait for a beat.
 	urgent bool
+	// prompt means that the next frame's header should not wait for one either.
+	prompt bool
 
 	window  int
 	flights []flight
@@ -68,7 +70,7 @@ func (o *outbox) congested() bool { return o.queued > o.window }
 
 // due reports whether a frame should go now, without waiting for a beat.
 func (o *outbox) due() bool {
-	return o.urgent && len(o.system) > 0 || (o.urgent || len(o.full) > 0) && o.queued > 0 && o.flying < o.window
+	return o.prompt || o.urgent && len(o.system) > 0 || (o.urgent || len(o.full) > 0) && o.queued > 0 && o.flying < o.window
 }
 
 // frame returns header followed by as much as may go in one frame.
@@ -86,7 +88,7 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 		o.flights = append(o.flights, flight{now, len(user)})
 		o.queued, o.flying = o.queued-len(user), o.flying+len(user)
 	}
-	o.system, o.urgent = o.system[:0], o.urgent && o.queued > 0
+	o.system, o.urgent, o.prompt = o.system[:0], o.urgent && o.queued > 0, false
 	return frame
 }
 

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/vouch"
 )
 
 // ErrOutcomeUnknown means that a change is in the log, and may yet apply.
@@ -22,8 +23,9 @@ type respondFunc func(*api.Response)
 // keeps them in log order.
 type proposal struct {
 	position replica.Position
-	// at was read before the entry was proposed.
+	// at and epoch were read before the entry was proposed.
 	at    clock.Time
+	epoch vouch.Epoch
 	bytes int
 	// A write has respond, and a split or membership change has done.
 	respond respondFunc
@@ -46,7 +48,8 @@ func (p *proposal) finish(r *localReplica, err error) {
 }
 
 func (r *localReplica) addProposal(p proposal) {
-	p.at = r.store.now
+	p.at, p.epoch = r.store.now, r.store.vouching.epoch
+	r.tenure.proposedIn = p.epoch
 	r.proposals = append(r.proposals, p)
 	r.store.admission.proposedBytes += p.bytes
 	r.watchFollowers()

@@ -160,7 +160,7 @@ func (r *localReplica) Apply(e consensus.Entry) {
 			r.poke()
 		}
 		if proposed {
-			r.advanceTenure(&command, outcome, mine.at)
+			r.advanceTenure(&command, outcome, &mine)
 		}
 	}
 	mine.finish(r, outcome.Refused)

@@ -5,7 +5,6 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/lease"
 	"tallybrook.example/leasekeeper/internal/placement"
@@ -53,9 +52,10 @@ type notes struct {
 	// cause explains the next change of lease, if this node is behind it.
 	cause    string
 	transfer transfer
-	// waiting means that the replica is in admission.waiting, and savedIn is the
-	// latest commit to save its progress.
-	waiting bool
+	// waiting and asking mean that the replica is in admission.waiting and in
+	// vouching.waiting.
+	waiting, asking bool
+	// savedIn is the latest commit to save its progress.
 	savedIn uint64
 }
 
@@ -141,13 +141,13 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 		r.group.Campaign()
 		s.counters.Campaigns++
 	case keeper.Ask:
-		if l := s.links.find(r.member(r.state.Lease.Holder.Replica).Node); l != nil && now.Sub(l.LatestAt) < health.Silence {
-			r.group.Ping()
-		}
+		r.ask()
 	case keeper.Acquire:
 		r.acquire()
 	case keeper.Renew:
-		r.renew()
+		r.renew(consensus.Lazy)
+	case keeper.Revive:
+		r.renew(consensus.Urgent)
 	case keeper.Move:
 		r.move(d.Target, d.Reason)
 	case keeper.AbortMove:
@@ -190,7 +190,12 @@ func (r *localReplica) facts() *keeper.Range {
 		facts.Promised = r.promised()
 		return facts
 	}
-	facts.Tenure, facts.Free, facts.RenewAt = t.phase, r.free(), t.renewAt
+	switch facts.Tenure, facts.RenewAt = t.phase, t.renewAt; {
+	case t.phase == keeper.Vacant:
+		facts.Free = r.free()
+	case t.phase == keeper.Holding && r.uncounted():
+		facts.RenewAt, facts.Unvouched = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
+	}
 	facts.Lapses, facts.SettledAt = t.serveUntil.Mono.Add(lease.Stasis), t.settledAt
 	facts.Busy, facts.CaughtUp = t.changingRange, r.mayTakeOver
 	return facts

@@ -41,14 +41,17 @@ type door struct {
 	requests atomic.Uint64
 }
 
-// grant is leave to serve some keys for some time. It never changes.
+// grant is leave to serve some keys for some time. Only its streaks change.
 type grant struct {
 	desc     *ranges.Descriptor
 	sequence lease.Sequence
 	until    clock.Time
+	vouchers *vouchers
 }
 
-func (g *grant) valid(now clock.Time) bool { return g != nil && now.Before(g.until) }
+func (g *grant) valid(now clock.Time) bool {
+	return g != nil && now.Before(g.until) && g.vouchers.majority(g.desc, now)
+}
 
 // request is one attempt on its way through the store.
 type request struct {

@@ -88,6 +88,7 @@ type Store struct {
 	placement   *placement.Table
 	self        self
 	links       links
+	vouching    vouching
 	pulse       pulse
 	schedule    schedule
 	admission   admission
@@ -134,7 +135,7 @@ func New(cfg Config) (*Store, error) {
 	s.board.changed = make(chan struct{}, 1)
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
 	s.applier.writer = cfg.Engine.NewWriter()
-	s.schedule.nodes = s.node
+	s.schedule.nodes, s.vouching.until = s.node, s.vouchedUntil
 	s.host.SetTime(s.now.Mono)
 	for _, key := range log.Keys() {
 		if key.Replica <= tombstones[key.Range] {

@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/lease"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/vouch"
 )
 
 // failedMovePause keeps a target that cannot take over from costing a range more
@@ -28,7 +29,13 @@ type tenure struct {
 	data     ticket
 	// serveUntil rests on the latest extension that has applied.
 	serveUntil clock.Time
-	// extendedAt is when the latest one was proposed.
+	// proposedIn and provenIn are the epochs of the latest entries to be proposed
+	// and to apply. vouchers has the streaks that were known by provenIn.
+	proposedIn, provenIn vouch.Epoch
+	vouchers             *vouchers
+	// pingedAt is when the last holder was last asked whether it has given up.
+	pingedAt clock.Mono
+	// extendedAt is when the latest extension was proposed.
 	extendedAt, renewAt clock.Mono
 	// settledAt is keeper.Range.SettledAt.
 	settledAt     clock.Mono
@@ -69,7 +76,7 @@ func (r *localReplica) publishGrant() {
 		r.door.grant.Store(nil)
 		return
 	}
-	g := &grant{desc: r.state.Desc, sequence: r.state.Lease.Sequence, until: t.serveUntil}
+	g := &grant{desc: r.state.Desc, sequence: r.state.Lease.Sequence, until: t.serveUntil, vouchers: t.vouchers}
 	if t.kept != nil {
 		g.desc = t.kept
 	}
@@ -84,7 +91,18 @@ func (r *localReplica) free() clock.Mono {
 	if r.yielded || r.state.Lease.Holder.Replica == r.self {
 		return 0
 	}
-	return r.state.Lease.Lapses(r.leaseSeen)
+	return min(r.state.Lease.Lapses(r.leaseSeen), r.disowned())
+}
+
+// ask seeks a quicker end to the last holder's lease than its expiry: the holder's
+// own word if it can be reached, and otherwise its vouchers'.
+func (r *localReplica) ask() {
+	now, t := r.store.now.Mono, r.tenure
+	r.askVoters()
+	if l := r.store.links.find(r.subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
+		t.pingedAt = now
+		r.group.Ping()
+	}
 }
 
 // stamp gives c a fresh period. The mark on request IDs goes with it, taken from
@@ -109,10 +127,10 @@ func (r *localReplica) acquire() {
 	r.addProposal(proposal{position: r.group.Propose(c.Encode(), consensus.Announced)})
 }
 
-func (r *localReplica) renew() {
+func (r *localReplica) renew(haste consensus.Haste) {
 	c := replica.Command{Kind: replica.Renew}
 	r.stamp(&c)
-	r.propose(&c, consensus.Lazy, proposal{})
+	r.propose(&c, haste, proposal{})
 	r.store.counters.RenewalEntries++
 }
 
@@ -167,11 +185,15 @@ func (r *localReplica) resign() {
 	r.store.counters.StepDowns++
 }
 
-// advanceTenure follows a command that was proposed in this tenure, at the given time.
-func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome, proposed clock.Time) {
+// advanceTenure follows a command that was proposed in this tenure.
+func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *proposal) {
 	s, t := r.store, r.tenure
 	if outcome.Prolonged {
-		t.serveUntil = lease.ServeUntil(proposed, c.Period.Length)
+		t.serveUntil = lease.ServeUntil(p.at, c.Period.Length)
+	}
+	recount := t.vouchers == nil || p.epoch > t.provenIn || c.Kind == replica.Reconfigure
+	if recount {
+		t.provenIn, t.vouchers = p.epoch, r.vouchersThrough(p.epoch)
 	}
 	switch {
 	case c.Kind == replica.Acquire && outcome.Prolonged:
@@ -193,7 +215,7 @@ func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome
 	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Nothing:
 		t.changingRange, t.kept = false, nil
 		r.publishGrant()
-	case outcome.Prolonged:
+	case outcome.Prolonged, recount:
 		r.publishGrant()
 	}
 }
