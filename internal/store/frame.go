@@ -102,7 +102,8 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 	}
 	switch {
 	case r == nil:
-		if !s.snapshots.installing(m.Range) {
+		// No snapshot can bring back a replica that has been destroyed.
+		if !s.snapshots.installing(m.Range) && m.To > s.tombstones[m.Range] {
 			from.answer(m, consensus.Absent)
 		}
 	case m.To < r.self:

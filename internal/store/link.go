@@ -70,7 +70,7 @@ func (l *link) ageGifts(now clock.Mono) {
 func (l *link) enqueue(m *consensus.Message, system bool) bool {
 	// Entries would only pile up at a node that cannot write them. Everything else
 	// goes even to a silent one, which may still hear us.
-	if m.Kind == consensus.Append && l.Condition() == health.Silent {
+	if (m.Kind == consensus.Append || m.Kind == consensus.Aside) && l.Condition() == health.Silent {
 		return false
 	}
 	return l.out.add(m, system)
@@ -78,7 +78,7 @@ func (l *link) enqueue(m *consensus.Message, system bool) bool {
 
 // answer replies to a message that no replica here can take.
 func (l *link) answer(m *consensus.Message, kind consensus.Kind) {
-	if m.Kind == consensus.Append || m.Kind == consensus.Ping || kind == consensus.Removed && m.Kind == consensus.PreVote {
+	if m.Kind == consensus.Append || m.Kind == consensus.Ping || m.Kind == consensus.PreVote {
 		notice := m.Notice(kind)
 		l.enqueue(&notice, false)
 	}

@@ -114,6 +114,12 @@ func (r *localReplica) repair() {
 // noteAbsent follows a report that a follower's node has no such replica.
 func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 	if r.tenure == nil {
+		// A voter that skips a split, by a snapshot of the parent or by leaving it,
+		// never gets the right half. It cannot vote until it has one, so if most are
+		// like that there will never be a leader to send it.
+		if _, member := r.state.Desc.Replica(id); member && r.notes.campaigns > 1 {
+			r.store.wantSnapshot(r, id)
+		}
 		return
 	}
 	f, now := &r.tenure.followers, r.store.now.Mono

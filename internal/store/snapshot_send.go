@@ -41,14 +41,14 @@ func (o *outgoing) key() raftlog.Key {
 	return raftlog.Key{Range: o.replica.state.Desc.ID, Replica: o.to.ID}
 }
 
-// wantSnapshot queues one for a leader's follower, unless it has one coming.
+// wantSnapshot queues one for another replica of r's range, unless it has one coming.
 func (s *Store) wantSnapshot(r *localReplica, id ranges.ReplicaID) {
 	o, q := &outgoing{replica: r, tenure: r.tenure, to: r.member(id)}, &s.snapshots
 	if q.wanted[o.key()] {
 		return
 	}
 	for _, f := range r.group.Followers(nil) {
-		if r.member(f.Replica).Votes() && r.caughtUp(f) {
+		if r.tenure != nil && r.member(f.Replica).Votes() && r.caughtUp(f) {
 			o.spare++
 		}
 	}
@@ -72,7 +72,7 @@ func (s *Store) startSnapshots() {
 	slices.SortStableFunc(q.queue, func(a, b *outgoing) int { return cmp.Compare(a.spare, b.spare) })
 	q.queue = slices.DeleteFunc(q.queue, func(o *outgoing) bool {
 		r := o.replica
-		if r.tenure != o.tenure || r.state.Desc.Removed(o.to.ID) {
+		if r.closed || r.tenure != o.tenure || r.state.Desc.Removed(o.to.ID) {
 			delete(q.wanted, o.key())
 			return true
 		}
@@ -110,7 +110,9 @@ func (s *Store) sendSnapshot(o *outgoing) {
 			r.group.Installed(o.to.ID, at.Applied.Index)
 		}
 	}
-	r.watchFollowers()
+	if r.tenure != nil {
+		r.watchFollowers()
+	}
 	r.enqueue(task{alone: func() {
 		snap := s.cfg.Engine.Snapshot(at, o.to.ID)
 		s.cfg.Network.SendSnapshot(o.to.Node, snap, func(err error) {
