@@ -25,6 +25,9 @@ type Owner interface {
 	// Apply is given each committed entry once, in order, and only after it is
 	// on the local disk.
 	Apply(Entry)
+	// Settled returns the last entry whose commit followers should hear of so far.
+	// They hear of an Announced one regardless.
+	Settled() uint64
 	// LeaderChanged is called when the term or the leader changes, before any
 	// message shows it.
 	LeaderChanged(was Standing)
@@ -244,6 +247,7 @@ func (g *Group) announces(commit, before uint64) bool {
 func (g *Group) send(m *pb.Message, urgent bool) {
 	out := &g.host.outgoing
 	*out = fromRaft(g.key.Range, m, urgent)
+	out.commit = min(out.commit, max(g.announce, g.owner.Settled()))
 	if !g.owner.Send(out) && m.Type == pb.MsgApp {
 		// Raft then stops streaming entries to it, until it answers a ping.
 		g.step(pb.Message{Type: pb.MsgUnreachable, From: m.To}, false)

@@ -30,6 +30,8 @@ const (
 	Absent
 	// Removed says that the receiver has left the range for good.
 	Removed
+	// Aside carries the owner's data about the entry that was made at some index in Term.
+	Aside
 )
 
 // raftTypes lists all that a peer may make a group do. The library would also
@@ -62,6 +64,7 @@ type Message struct {
 	reject                       bool
 	index, logTerm, commit, hint uint64
 	entries                      []pb.Entry
+	aside                        []byte
 }
 
 // LeftTermsBelow returns a term below which the sender will never lead again, or
@@ -70,12 +73,18 @@ func (m *Message) LeftTermsBelow() uint64 {
 	switch m.Kind {
 	case Resign:
 		return m.Term + 1
-	case PreVote, PreVoteReply, Absent, Removed:
+	case PreVote, PreVoteReply, Absent, Removed, Aside:
 		return 0 // A pre-vote names a term that nobody need have reached.
 	default:
 		return m.Term
 	}
 }
+
+// SetAside gives an Aside its content.
+func (m *Message) SetAside(index uint64, data []byte) { m.index, m.aside = index, data }
+
+// Aside returns what SetAside was given.
+func (m *Message) Aside() (index uint64, data []byte) { return m.index, m.aside }
 
 // Backs reports whether m grants a vote or a pre-vote.
 func (m *Message) Backs() bool { return (m.Kind == PreVoteReply || m.Kind == VoteReply) && !m.reject }
@@ -120,6 +129,9 @@ func (m *Message) Encode(buf []byte) []byte {
 	if m.reject {
 		buf = wire.Append(buf, m.hint)
 	}
+	if m.Kind == Aside {
+		return wire.AppendBytes(buf, m.aside)
+	}
 	if m.Kind != Append {
 		return buf
 	}
@@ -150,6 +162,9 @@ func (m *Message) Decode(r *wire.Reader) error {
 	if m.reject {
 		wire.Read(r, &m.hint)
 	}
+	if m.Kind == Aside {
+		m.aside = r.Bytes()
+	}
 	if m.Kind == Append {
 		m.entries = make([]pb.Entry, r.Count())
 	}
@@ -162,7 +177,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		}
 	}
 	// Raft skips its term checks for term 0.
-	if m.Kind < Append || m.Kind > Removed || m.From == 0 || m.From == m.To || m.Term == 0 {
+	if m.Kind < Append || m.Kind > Aside || m.From == 0 || m.From == m.To || m.Term == 0 {
 		r.Fail()
 	}
 	return r.Err()

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +27,8 @@ type Writer struct {
 	ids       cursor
 	seen      uint64
 	evaluator batch.Evaluator
+	recorder  recorder
+	player    player
 	// err is the first disk failure. After one, nothing is ever committed.
 	err error
 	// forget is the oldest bucket that the caller needs, and forgotten its value
@@ -62,22 +65,41 @@ func (w *Writer) closeCursors() { w.fail(cmp.Or(w.view.close(), w.ids.close())) 
 // its ID shows that it has already run. The response is nil unless wanted, and
 // shares no memory with the request. The error is for disk failures only.
 func (w *Writer) Apply(request []byte, at *replica.State, wantResponse bool) (*api.Response, error) {
-	resp := &w.response
-	if wantResponse {
-		resp = new(api.Response)
-		defer w.evaluator.Keep()
-	}
-	resp.Result, resp.Error = nil, nil
-	if w.err != nil || w.fail(w.apply(request, at, resp)) {
-		return nil, fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
-	}
 	if !wantResponse {
-		return nil, nil
+		return nil, w.Replay(request, at, nil)
+	}
+	defer w.evaluator.Keep()
+	return w.run(request, at, nil, new(api.Response))
+}
+
+// Lookups returns what the last Apply found. The result is the caller's.
+func (w *Writer) Lookups() Lookups {
+	if len(w.recorder.found) == 0 {
+		return nil
+	}
+	return slices.Clone(w.recorder.found)
+}
+
+// Replay is Apply with no response, given another replica's Lookups for the same
+// entry, or nil.
+func (w *Writer) Replay(request []byte, at *replica.State, found Lookups) error {
+	if len(found) == 0 || found[0] != lookupsVersion {
+		found = nil
+	}
+	_, err := w.run(request, at, found, &w.response)
+	return err
+}
+
+func (w *Writer) run(request []byte, at *replica.State, found Lookups, resp *api.Response) (*api.Response, error) {
+	resp.Result, resp.Error = nil, nil
+	if w.err != nil || w.fail(w.apply(request, at, found, resp)) {
+		return nil, fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
 	}
 	return resp, nil
 }
 
-func (w *Writer) apply(request []byte, at *replica.State, resp *api.Response) error {
+func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *api.Response) error {
+	w.recorder.found = w.recorder.found[:0]
 	var req api.Request
 	if err := req.UnmarshalVTUnsafe(request); err != nil {
 		return fmt.Errorf("%w: the logged request: %w", ErrCorrupt, err)
@@ -86,18 +108,31 @@ func (w *Writer) apply(request []byte, at *replica.State, resp *api.Response) er
 	if shape, resp.Error = admit(&req, at.Desc); resp.Error != nil {
 		return nil
 	}
-	if err := w.look(); err != nil {
-		return err
-	}
 	if req.Id != nil {
 		w.id = idKey(w.id[:0], req.Space, keys.Group(shape.Key), req.Id)
-		if answered, err := w.recall(req.Id, at.Mark, resp); answered || err != nil {
+	}
+	var source batch.View = &w.player
+	if found != nil {
+		// There are lookups only for a request whose ID let it run.
+		w.player.rest = wire.NewReader(found[1:])
+	} else {
+		if err := w.look(); err != nil {
 			return err
 		}
+		if req.Id != nil {
+			if answered, err := w.recall(req.Id, at.Mark, resp); answered || err != nil {
+				return err
+			}
+		}
+		w.view.space, w.recorder.view, source = req.Space, &w.view, &w.recorder
+		w.recorder.start()
 	}
-	w.view.space, resp.Revision = req.Space, int64(at.Applied.Index)
-	if err := w.evaluator.Run(req.Batch, &w.view, at.Desc.Span, resp.Revision, resp); err != nil {
+	resp.Revision = int64(at.Applied.Index)
+	if err := w.evaluator.Run(req.Batch, source, at.Desc.Span, resp.Revision, resp); err != nil {
 		return err
+	}
+	if w.player.rest.More() {
+		return errLookups
 	}
 	for key, record := range w.evaluator.Writes() {
 		w.write(req.Space, key, record)

@@ -57,6 +57,10 @@ type task struct {
 	// A write has request, and respond if it was proposed here.
 	request []byte
 	respond respondFunc
+	// lookups are given for a write with no respond. For one with it they are
+	// found, and sharer then sends them on.
+	lookups state.Lookups
+	sharer  *localReplica
 	// run may make other changes.
 	run func(*state.Writer)
 	// alone runs between two commits, when the engine has exactly the tasks before it.
@@ -137,6 +141,11 @@ func (s *Store) startApply() {
 	s.self.disk.Applying(s.now.Mono)
 	batch := a.batch
 	s.work(ApplyLane, func() error { return s.commit(batch) }, func() {
+		for i := range batch {
+			if t := &batch[i]; t.sharer != nil {
+				t.sharer.shareLookups(t.state.Applied, t.lookups)
+			}
+		}
 		clear(batch)
 		a.busy, a.bytes = false, a.bytes-bytes
 		s.self.disk.Applying(0)
@@ -179,13 +188,17 @@ func (s *Store) commit(tasks []task) error {
 func write(w *state.Writer, tasks []task) (err error) {
 	for i := range tasks {
 		t := &tasks[i]
-		if t.request != nil {
-			if t.response, err = w.Apply(t.request, &t.state, t.respond != nil); err != nil {
-				return err
-			}
-		}
-		if t.run != nil {
+		switch {
+		case t.respond != nil:
+			t.response, err = w.Apply(t.request, &t.state, true)
+			t.lookups = w.Lookups()
+		case t.request != nil:
+			err = w.Replay(t.request, &t.state, t.lookups)
+		case t.run != nil:
 			t.run(w)
+		}
+		if err != nil {
+			return err
 		}
 		if t.replica != nil {
 			w.SaveProgress(&t.state)

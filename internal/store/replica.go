@@ -42,6 +42,7 @@ type localReplica struct {
 	tenure    *tenure
 	proposals []proposal
 	parked    []request
+	sharing   sharing
 
 	notes   notes
 	history history
@@ -95,6 +96,8 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		r.poke()
 	}
 	switch {
+	case m.Kind == consensus.Aside:
+		r.receiveLookups(m)
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
@@ -171,7 +174,14 @@ func (r *localReplica) applyWrite(request []byte, respond respondFunc) {
 	if respond == nil {
 		r.door.requests.Add(1) // So that a follower knows which ranges are busy.
 	}
-	r.enqueue(task{request: request, respond: respond})
+	t := task{request: request, respond: respond}
+	if lookups := r.takeLookups(); respond == nil {
+		t.lookups = lookups
+	} else {
+		t.sharer = r
+		r.willShare()
+	}
+	r.enqueue(t)
 }
 
 // enqueue has the applier do t and save the replica's progress, in one commit.
