@@ -79,7 +79,13 @@ func satisfies(r Record, cond *api.Condition) bool {
 	case api.Target_TARGET_MOD_REVISION:
 		order = cmp.Compare(r.ModRevision, cond.Number)
 	}
-	switch cond.Comparison {
+	return Holds(cond.Comparison, order)
+}
+
+// Holds reports whether a comparison is true of two things in the given order,
+// which is as cmp.Compare returns it.
+func Holds(comparison api.Comparison, order int) bool {
+	switch comparison {
 	case api.Comparison_COMPARISON_NOT_EQUAL:
 		return order != 0
 	case api.Comparison_COMPARISON_LESS:

@@ -29,9 +29,9 @@ const (
 )
 
 // Limits that depend on the data. A lone Scan or DeleteRange stops at them with
-// a resume key, and any Scan does at MaxResultBytes once it has a key to return.
-// Otherwise the batch is undone with CODE_INVALID. Replicas must agree on these,
-// so they are part of the log's format.
+// a resume key, and any Scan that does not count does at MaxResultBytes once it has
+// a key to return. Otherwise the batch is undone with CODE_INVALID. Replicas must
+// agree on these, so they are part of the log's format.
 const (
 	// MaxResultBytes bounds the keys and values returned, with their framing. It
 	// leaves room for the rest of a response within gRPC's default of 4 MiB.

@@ -25,6 +25,8 @@ func withPrevious(op *api.Op) *api.Op {
 func TestBatchPastALimitIsUndone(t *testing.T) {
 	write, all := put("g}", ""), deleteRange("g}0", "g~")
 	testAll := &api.Batch{ThenOps: []*api.Op{write}, Conditions: []*api.Condition{{Key: []byte("g}0"), End: []byte("g~"), Number: 1}}}
+	counting := scan("g}0", "g~", false)
+	counting.GetScan().Count = true
 	for _, c := range []struct {
 		name string
 		// The batch passes with this many keys, and not with one more.
@@ -36,6 +38,7 @@ func TestBatchPastALimitIsUndone(t *testing.T) {
 		{"previous values", 3, MaxValueBytes, then(write, withPrevious(deleteRange("g}0", "g~"))), "return more"},
 		{"gets", 3, MaxValueBytes, then(write, get("g}000000"), get("g}000001"), get("g}000002"), get("g}000003")), "return more"},
 		{"a scan with no room", 3, MaxValueBytes, then(write, scan("g}0", "g~", false), scan("g}000003", "g~", false)), "return more"},
+		{"a scan that counts", 3, MaxValueBytes, then(write, counting), "return more"},
 		{"examined keys", MaxExaminedKeys - 1, 0, testAll, "read more"},
 		{"examined bytes", 63, MaxValueBytes, testAll, "read more"},
 	} {

@@ -26,13 +26,13 @@ func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
 	span, edge := e.clip(keys.Span{Start: scan.Start, End: scan.End}, scan.Reverse)
 	out.Kvs = e.results.kvLists.take(int(min(scan.MaxKeys, 2*chunkValues)), chunkValues)[:0]
 	var size int
-	var stopped bool
+	var full, stopped bool
 	err := e.data.scan(span, scan.Reverse, func(key []byte, r Record) bool {
 		if scan.KeysOnly {
 			r.Value = nil
 		}
 		if !stopped {
-			full := scan.MaxKeys > 0 && len(out.Kvs) >= int(scan.MaxKeys) || scan.MaxBytes > 0 && size >= int(scan.MaxBytes)
+			full = scan.MaxKeys > 0 && len(out.Kvs) >= int(scan.MaxKeys) || scan.MaxBytes > 0 && size >= int(scan.MaxBytes)
 			if stopped = full || !e.results.add(out, key, r); stopped && !scan.Reverse {
 				out.Resume = e.results.resume(key)
 			}
@@ -48,7 +48,9 @@ func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
 		return err
 	case !stopped:
 		out.Resume = e.results.resume(edge)
-	case len(out.Kvs) == 0:
+	case len(out.Kvs) == 0, scan.Count && !e.lone && !full:
+		// A transaction of etcd's has no way to resume a read, so it must not write
+		// and then return part of one.
 		return errResultSize
 	case scan.Reverse:
 		out.Resume = e.results.resume(out.Kvs[len(out.Kvs)-1].Key)
