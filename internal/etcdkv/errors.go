@@ -1,0 +1,59 @@
+package etcdkv
+
+import (
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// prefix tells our errors from etcd's, which start with "etcdserver: ".
+const prefix = "leasekeeper: "
+
+var (
+	errOldRevision = unsupported("old revisions are not supported: only each key's latest value is kept, so read with revision 0")
+	errWatch       = unsupported("watches are not supported: poll the key and compare its mod_revision")
+	errKeyLease    = unsupported("etcd's key leases are not supported: keys never expire, so delete them yourself")
+	errCompaction  = unsupported("compaction is not supported: no old revisions are kept, so there is nothing to compact")
+	errAlarm       = unsupported("alarms are not supported, and none can be raised or cleared")
+
+	errUnbounded = status.Error(codes.InvalidArgument,
+		prefix+"a transaction must stay in one key group, and a compare with no upper bound leaves it")
+	errChanged = status.Error(codes.Unavailable,
+		prefix+"keys changed while a result of several pages was being read: retry, or ask for less than 4 MB")
+	errTooMuch = status.Errorf(codes.InvalidArgument,
+		prefix+"the result would pass the limit of %d bytes: narrow the span, or set a limit", maxGatherBytes)
+)
+
+func unsupported(message string) error { return status.Error(codes.Unimplemented, prefix+message) }
+
+// unknownOutcome is for a write that must not be sent again blindly, since a new
+// call gets a new request ID. The npm client etcd3 repeats any call that ends with
+// Unavailable, Unknown, Internal, Aborted, Canceled, DeadlineExceeded or
+// ResourceExhausted. Of the other codes, only DataLoss does not also say that
+// nothing happened.
+func unknownOutcome(message string) error {
+	return status.Error(codes.DataLoss, prefix+"outcome unknown, so read the keys before writing again: "+message)
+}
+
+// failure translates the error of a request whose attempts are over.
+func failure(e *api.Error) error {
+	switch e.Code {
+	case api.Code_CODE_KEY_NOT_FOUND:
+		return rpctypes.ErrGRPCKeyNotFound
+	case api.Code_CODE_DISK_FULL:
+		return rpctypes.ErrGRPCNoSpace
+	case api.Code_CODE_OVERLOADED:
+		return rpctypes.ErrGRPCRequestTooManyRequests
+	case api.Code_CODE_INVALID:
+		return status.Error(codes.InvalidArgument, prefix+e.Message)
+	case api.Code_CODE_UNAVAILABLE, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE:
+		return unavailable(e.Message)
+	}
+	return unknownOutcome(e.Message)
+}
+
+func unavailable(message string) error {
+	return status.Error(codes.Unavailable, prefix+"the request had no effect, and can be retried: "+message)
+}
