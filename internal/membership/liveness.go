@@ -37,6 +37,8 @@ type Vitals struct {
 	// Load is in requests a second.
 	Load  float64 `json:"load"`
 	Bytes int64   `json:"bytes"`
+	// Full means that its disk has no room for more replicas.
+	Full bool `json:"full,omitempty"`
 	// Peers are the nodes that it shares ranges with.
 	Peers []ranges.NodeID `json:"peers"`
 }

@@ -32,16 +32,39 @@ type Move struct {
 	Reason Reason
 }
 
+// Condition is what the caller of Next makes of a node.
+type Condition uint8
+
+const (
+	// Usable nodes may be given replicas.
+	Usable Condition = iota
+	// Resting nodes keep their replicas, and are given no more.
+	Resting
+	// Dead nodes have theirs replaced, but still count towards their region's
+	// share. So losing a region moves nothing to the others.
+	Dead
+)
+
+// Standing is how a node is doing.
+type Standing struct {
+	Condition Condition
+	Replicas  int
+}
+
 // Next returns the move that brings a range's voters closer to where they belong,
-// or false if they are there. It needs no agreement between callers to keep peers
-// few. Voters on nodes that are not in t are replaced first. Without a preference,
-// a range keeps to the regions that it is in.
+// or false if they are there or no node can take one. It needs no agreement between
+// callers to keep peers few. Voters on nodes that are not in t are replaced first,
+// then those on dead nodes. Without a preference, a range keeps to the regions that
+// it is in.
 //
-// replicas gives a node's replica count. Callers that share stale counts will all
-// pick the same node, so they must pace their Uneven moves. They should also put
-// those off until repairs are done, which fill an empty node anyway.
-func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, replicas func(ranges.NodeID) int) (Move, bool) {
-	var members []*spot
+// Callers that share stale counts will all pick the same node, so they must pace
+// their Uneven moves. They should also put those off until repairs are done, which
+// fill an empty node anyway.
+func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(ranges.NodeID) Standing) (Move, bool) {
+	l := layout{Topology: t, nodes: nodes, salt: uint64(desc.ID), shares: t.Shares(preferred)}
+	if l.shares == nil {
+		l.shares = t.divide(t.presentOrder(desc))
+	}
 	var lost ranges.NodeID
 	for _, r := range desc.Replicas {
 		switch s := t.spots[r.Node]; {
@@ -49,55 +72,147 @@ func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, replicas fu
 		case s == nil:
 			lost = r.Node
 		default:
-			members = append(members, s)
+			l.members = append(l.members, s)
 		}
 	}
-	shares := t.Shares(preferred)
-	if shares == nil {
-		shares = t.divide(t.presentOrder(desc))
+	if move, ok := l.refill(lost); ok {
+		return move, true
 	}
-	pick := func(region string, others []*spot) *spot {
-		return emptiest(t.closest(nil, region, others), replicas, uint64(desc.ID))
+	if move, ok := l.replaceDead(); ok {
+		return move, true
 	}
+	if lost != 0 || len(l.members) < Replicas {
+		return Move{}, false
+	}
+	if move, ok := l.shed(); ok {
+		return move, true
+	}
+	return l.tidy()
+}
 
-	spare := map[string]int{}
-	for _, s := range members {
-		spare[s.Region]++
+// layout is one range's voters, of those that are in the topology.
+type layout struct {
+	*Topology
+	nodes   func(ranges.NodeID) Standing
+	salt    uint64
+	shares  []Share
+	members []*spot
+}
+
+func (l *layout) replicas(id ranges.NodeID) int { return l.nodes(id).Replicas }
+
+// pick returns the best node of region to join others, or nil.
+func (l *layout) pick(region string, others []*spot) *spot {
+	usable := func(s *spot) bool { return l.nodes(s.ID).Condition == Usable }
+	if candidates := l.closest(nil, region, others, usable); len(candidates) > 0 {
+		return emptiest(candidates, l.replicas, l.salt)
 	}
-	for _, share := range shares {
-		spare[share.Region] -= share.Replicas
+	return nil
+}
+
+func (l *layout) voters(region string) (n int) {
+	for _, s := range l.members {
+		if s.Region == region {
+			n++
+		}
 	}
-	move, staying := Move{Remove: lost, Reason: Missing}, members
-	if len(members) >= Replicas {
-		move.Reason = Surplus
+	return n
+}
+
+// spare returns how many voters region has beyond its share.
+func (l *layout) spare(region string) int {
+	if i := slices.IndexFunc(l.shares, func(s Share) bool { return s.Region == region }); i >= 0 {
+		return l.voters(region) - l.shares[i].Replicas
 	}
-	if lost == 0 && len(members) >= Replicas {
-		for i, s := range members {
-			if spare[s.Region] > 0 && (move.Remove == 0 || replicas(s.ID) > replicas(move.Remove)) {
-				move.Remove, staying = s.ID, without(members, i)
+	return l.voters(region)
+}
+
+// pickShort returns a node in a region that is short of its share, or nil.
+func (l *layout) pickShort(others []*spot) *spot {
+	for _, share := range l.shares {
+		if l.spare(share.Region) < 0 {
+			if to := l.pick(share.Region, others); to != nil {
+				return to
 			}
 		}
 	}
-	if i := slices.IndexFunc(shares, func(s Share) bool { return spare[s.Region] < 0 }); i >= 0 {
-		move.Add = pick(shares[i].Region, staying).Node
+	return nil
+}
+
+// refill makes up the number of voters, and retires lost unless it is zero.
+func (l *layout) refill(lost ranges.NodeID) (Move, bool) {
+	if len(l.members) >= Replicas {
+		return Move{Remove: lost, Reason: Surplus}, lost != 0
 	}
-	if move.Add.ID != 0 || move.Remove != 0 {
-		return move, true
+	if to := l.pickShort(l.members); to != nil {
+		return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
 	}
-	return t.tidy(members, replicas, pick)
+	// A node that is only resting is worth the wait. If all are dead, then lost was
+	// taken out of a lost region, which is the order to rebuild it elsewhere.
+	for _, share := range l.shares {
+		if l.spare(share.Region) < 0 && slices.ContainsFunc(l.rings[share.Region], func(s *spot) bool {
+			return !slices.Contains(l.members, s) && l.nodes(s.ID).Condition != Dead
+		}) {
+			return Move{}, false
+		}
+	}
+	for _, region := range slices.SortedStableFunc(slices.Values(l.regions), func(a, b string) int { return cmp.Compare(l.voters(a), l.voters(b)) }) {
+		if to := l.pick(region, l.members); to != nil {
+			return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
+		}
+	}
+	return Move{}, false
+}
+
+// replaceDead keeps within the dead node's region, unless that has too many anyway.
+func (l *layout) replaceDead() (Move, bool) {
+	for i, s := range l.members {
+		if l.nodes(s.ID).Condition != Dead {
+			continue
+		}
+		var to *spot
+		if l.spare(s.Region) > 0 {
+			to = l.pickShort(without(l.members, i))
+		}
+		if to = cmp.Or(to, l.pick(s.Region, without(l.members, i))); to != nil {
+			return Move{Add: to.Node, Remove: s.ID, Reason: Missing}, true
+		}
+	}
+	return Move{}, false
+}
+
+// shed takes a voter from the fullest node of the regions that have too many.
+func (l *layout) shed() (Move, bool) {
+	from := -1
+	for i, s := range l.members {
+		if l.spare(s.Region) > 0 && (from < 0 || l.replicas(s.ID) > l.replicas(l.members[from].ID)) {
+			from = i
+		}
+	}
+	if from < 0 {
+		return Move{}, false
+	}
+	move := Move{Remove: l.members[from].ID, Reason: Surplus}
+	if to := l.pickShort(without(l.members, from)); to != nil {
+		move.Add = to.Node
+	}
+	return move, move.Add.ID != 0 || len(l.members) > Replicas
 }
 
 // tidy returns the best swap within one region. Each lowers the range's stretch, or
 // keeps it and evens two nodes out, so a run of them comes to an end.
-func (t *Topology) tidy(members []*spot, replicas func(ranges.NodeID) int, pick func(string, []*spot) *spot) (best Move, found bool) {
+func (l *layout) tidy() (best Move, found bool) {
 	var bestSlack, bestRelief int
-	for i, s := range members {
-		others := without(members, i)
-		to := pick(s.Region, others)
-		slack, relief := t.stretch(s, others)-t.stretch(to, others), replicas(s.ID)-replicas(to.ID)
+	for i, s := range l.members {
+		others := without(l.members, i)
+		to := l.pick(s.Region, others)
+		if to == nil {
+			continue
+		}
+		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)
 		move := Move{Add: to.Node, Remove: s.ID, Reason: Stretched}
 		if slack <= 0 {
-			if slack < 0 || relief <= max(1, replicas(s.ID)/unevenFraction) {
+			if slack < 0 || relief <= max(1, l.replicas(s.ID)/unevenFraction) {
 				continue
 			}
 			move.Reason = Uneven

@@ -138,9 +138,9 @@ func (t *Topology) stretch(s *spot, others []*spot) (total int) {
 	return total
 }
 
-// closest appends to buf the nodes of region that stretch a range on members
-// least, in ring order. That is none only if the whole region is in members.
-func (t *Topology) closest(buf []*spot, region string, members []*spot) []*spot {
+// closest appends to buf the usable nodes of region that stretch a range on members
+// least, in ring order. That is none only if all of those are in members.
+func (t *Topology) closest(buf []*spot, region string, members []*spot, usable func(*spot) bool) []*spot {
 	ring := t.rings[region]
 	first, n := 0, len(ring)
 	if len(members) > 0 {
@@ -151,9 +151,9 @@ func (t *Topology) closest(buf []*spot, region string, members []*spot) []*spot 
 		first = (2*anchor.rank+1)*len(ring)/(2*anchor.size) + len(ring) - n/2
 	}
 	least := 0
-	for i := range n {
+	for i := 0; i < n || len(buf) == 0 && i < len(ring); i++ {
 		s := ring[(first+i)%len(ring)]
-		if slices.Contains(members, s) {
+		if slices.Contains(members, s) || !usable(s) {
 			continue
 		}
 		switch stretch := t.stretch(s, members); {
