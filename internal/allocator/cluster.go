@@ -1,0 +1,86 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/membership"
+	"tallybrook.example/leasekeeper/internal/placement"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// restAfter is the silence at which a node is given no more replicas.
+const restAfter = 5 * membership.BeatEvery / 2
+
+// cluster is what this node makes of all the nodes, at one survey.
+type cluster struct {
+	self  ranges.NodeID
+	table *placement.Table
+	// topology is nil if too few nodes are staying.
+	topology *placement.Topology
+	// nodes has those that are staying, with the counts that they last reported.
+	nodes map[ranges.NodeID]placement.Standing
+	// unsettled has the regions whose counts say little, because a node has yet to
+	// report or repairs are filling some. Evening those out would overfill a node.
+	unsettled map[string]bool
+	// troubled means that a peer is silent or leaving.
+	troubled bool
+}
+
+// assess puts together the list of nodes, their heartbeats and what this node hears
+// of its peers.
+func assess(self ranges.NodeID, view *membership.View, live membership.Liveness, peers []store.PeerStatus, deadAfter time.Duration) *cluster {
+	c := &cluster{self: self, table: view.Rules.Table, nodes: map[ranges.NodeID]placement.Standing{}, unsettled: map[string]bool{}}
+	c.topology, _ = view.Topology()
+
+	heard := map[ranges.NodeID]bool{self: true}
+	for _, peer := range peers {
+		node, _ := view.Node(peer.Node)
+		heard[peer.Node] = peer.Healthy
+		c.troubled = c.troubled || !peer.Healthy || !node.Staying()
+	}
+	// What this node hears is fresher than any heartbeat.
+	silentFor := func(node membership.Node, d time.Duration) bool { return !heard[node.ID] && live.Silence(node) > d }
+	alive := map[string]bool{}
+	for _, node := range view.Nodes {
+		alive[node.Region] = alive[node.Region] || node.Staying() && !silentFor(node, restAfter)
+	}
+	for _, node := range view.Nodes {
+		if !node.Staying() {
+			continue
+		}
+		beat, reported := live.Beats[node.ID]
+		standing := placement.Standing{Replicas: beat.Replicas}
+		switch healthy, peer := heard[node.ID]; {
+		// In a lost region nothing is rebuilt, so calling its nodes dead early only
+		// spares the decommissioning of one a wait for the others.
+		case silentFor(node, deadAfter), !alive[node.Region]:
+			standing.Condition = placement.Dead
+		case silentFor(node, restAfter), peer && !healthy, node.Draining, beat.Full:
+			standing.Condition = placement.Resting
+		case !reported:
+			c.unsettled[node.Region] = true
+		}
+		c.nodes[node.ID] = standing
+	}
+
+	// A node has replicas left for as long as a working one names it as a peer.
+	for _, node := range view.Nodes {
+		if standing, staying := c.nodes[node.ID]; staying && standing.Condition != placement.Dead || c.unsettled[node.Region] {
+			continue
+		}
+		for id, beat := range live.Beats {
+			if witness, staying := c.nodes[id]; staying && witness.Condition == placement.Usable && slices.Contains(beat.Peers, node.ID) {
+				c.unsettled[node.Region] = true
+			}
+		}
+	}
+	return c
+}
+
+// usable reports whether the node may be given replicas.
+func (c *cluster) usable(id ranges.NodeID) bool {
+	standing, staying := c.nodes[id]
+	return staying && standing.Condition == placement.Usable
+}

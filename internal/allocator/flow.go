@@ -1,0 +1,95 @@
+package allocator
+
+import (
+	"math/rand/v2"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/membership"
+	"tallybrook.example/leasekeeper/internal/placement"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// redrawEvery is long enough for the moves of one draw to show in the counts.
+const redrawEvery = 2 * membership.BeatEvery
+
+// flow corrects nodes' replica counts, which are seconds old, for the moves since.
+//
+// A holder sees only its own moves. But its peers see the same counts and decide
+// alike, so it takes each of its own for one by every holder. That errs towards
+// stopping short, and the next counts show what is left to do.
+type flow struct {
+	// holders is how many nodes may be moving replicas to or from any one.
+	holders int
+	// margin is the least gap between two nodes that this holder acts on. It is
+	// random, so that a gap too small for every holder to make a move is closed by
+	// a few of them.
+	margin   int
+	redrawAt clock.Mono
+
+	moves map[ranges.ID][]shift
+	// net sums the moves that those counts may lack.
+	net map[ranges.NodeID]int
+}
+
+// shift is one move's effect on one node.
+type shift struct {
+	node ranges.NodeID
+	by   int
+	// ended is clock.Never until the move has.
+	ended clock.Mono
+}
+
+// recount forgets the moves that the counts include. countedAt gives when a node
+// last counted its replicas, or an earlier time.
+func (f *flow) recount(holders int, countedAt func(ranges.NodeID) clock.Mono, now clock.Mono) {
+	f.holders, f.net = holders, map[ranges.NodeID]int{}
+	if now >= f.redrawAt {
+		// A gap of g then draws g/4 moves, which halve it.
+		f.margin, f.redrawAt = rand.N(4*holders), now.Add(redrawEvery)
+	}
+	moves := map[ranges.ID][]shift{}
+	for id, shifts := range f.moves {
+		for _, s := range shifts {
+			// A silent node's count never catches up.
+			if s.ended >= max(countedAt(s.node), now.Add(-maxCountAge)) {
+				moves[id] = append(moves[id], s)
+				f.net[s.node] += s.by
+			}
+		}
+	}
+	f.moves = moves
+}
+
+// expect notes the move that a range has under way, in place of any noted before.
+// The zero Move calls that off.
+func (f *flow) expect(id ranges.ID, move placement.Move) {
+	var shifts []shift
+	for _, s := range f.moves[id] {
+		if s.ended == clock.Never {
+			f.net[s.node] -= s.by
+		} else {
+			shifts = append(shifts, s)
+		}
+	}
+	for _, s := range []shift{{move.Add.ID, +1, clock.Never}, {move.Remove, -1, clock.Never}} {
+		if s.node != 0 {
+			shifts = append(shifts, s)
+			f.net[s.node] += s.by
+		}
+	}
+	f.moves[id] = shifts
+}
+
+// end notes that the range's move is over.
+func (f *flow) end(id ranges.ID, now clock.Mono) {
+	for i := range f.moves[id] {
+		s := &f.moves[id][i]
+		s.ended = min(s.ended, now)
+	}
+}
+
+// correct returns a node's standing as it is likely to be.
+func (f *flow) correct(id ranges.NodeID, reported placement.Standing) placement.Standing {
+	reported.Replicas += f.holders * f.net[id]
+	return reported
+}

@@ -1,0 +1,52 @@
+package allocator
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+)
+
+// lane is a kind of work with places of its own, so that no kind can hold up another.
+type lane uint8
+
+const (
+	// urgent is for system ranges, and for leaving joint configurations.
+	urgent lane = iota
+	// repairing is for missing voters, and learners that another holder left.
+	repairing
+	arranging
+	// cutting is for splits at policies' boundaries and by size.
+	cutting
+	sampling
+	sweeping
+	lanes
+)
+
+// laneLimits has each lane's places, and the least that a range waits to use it again
+// after a failure. A move keeps its place from first step to last, so these also
+// bound the snapshots that a node queues.
+var laneLimits = [lanes]struct {
+	places int
+	retry  time.Duration
+}{
+	urgent:    {32, 250 * time.Millisecond},
+	repairing: {16, time.Second},
+	arranging: {8, time.Second},
+	cutting:   {4, time.Second},
+	sampling:  {2, 15 * time.Second},
+	sweeping:  {4, 5 * time.Second},
+}
+
+// maxDoublings makes the longest wait 32 times the least.
+const maxDoublings = 5
+
+// backoff spaces one range's attempts in one lane.
+type backoff struct {
+	failures uint8
+	until    clock.Mono
+}
+
+func (b *backoff) fail(l lane, now clock.Mono) {
+	b.until = now.Add(laneLimits[l].retry << b.failures)
+	b.failures = min(b.failures+1, maxDoublings)
+}
