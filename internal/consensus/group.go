@@ -194,6 +194,10 @@ func (g *Group) observe() {
 	g.standing, g.transferring = now, false
 	if g.Leading() {
 		g.node.WithProgress(g.noteFirstEntry)
+		if g.storage.desc.Joint() {
+			// That entry may commit this leader's own removal, and be its last.
+			g.announce = g.last
+		}
 	}
 	g.owner.LeaderChanged(was)
 }

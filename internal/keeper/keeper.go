@@ -155,7 +155,8 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	case r.Unvouched:
 		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
 	case now >= r.RenewAt:
-		return Decision{Action: Renew, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
+		// Before the next renewal is due, or the lease would never be placed.
+		return Decision{Action: Renew, Reason: Renewing, Next: onBeat(now + 1)}
 	}
 	d := place(r, nodes, now)
 	d.Next = onBeat(min(d.Next, r.RenewAt))

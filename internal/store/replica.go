@@ -101,7 +101,8 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
-		if r.tenure != nil {
+		// A ping ends the campaign, so a leader that cannot serve must not send one.
+		if r.door.grant.Load().valid(s.now) {
 			r.group.Ping() // The candidate has only lost track of its leader.
 		}
 	default:
@@ -221,7 +222,9 @@ func (r *localReplica) applySplit(right *replica.State) {
 func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	s, desc := r.store, r.state.Desc
 	if desc.Removed(r.self) {
-		r.state.Desc = before
+		if r.state.Desc = before; r.tenure != nil {
+			r.resign() // Its node stays healthy, so its followers would go on waiting for it.
+		}
 		s.destroy(r)
 		return
 	}
