@@ -17,6 +17,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/router"
 	"tallybrook.example/leasekeeper/internal/rpc"
@@ -31,7 +33,12 @@ import (
 
 // Options configures Dial. The zero value suits a cluster on loopback.
 type Options struct {
-	// TLS secures every connection. Nil means plain text.
+	// Certs is a directory with ca.crt, client.crt and client.key, as made by
+	// "leasekeeper cert create-client". New connections use renewed files, and a
+	// file that cannot be used is reported to slog's default logger.
+	Certs string
+	// TLS is for certificates that are kept elsewhere. With neither, connections
+	// are plain text.
 	TLS *tls.Config
 	// Region is where this program runs. It is optional: replicas there are
 	// asked first for a range whose holder is not known.
@@ -49,6 +56,8 @@ type Client struct {
 	locator *locator
 	router  *router.Router
 	timeout time.Duration
+	// unwatch ends the reloading of Options.Certs.
+	unwatch context.CancelFunc
 }
 
 // KeyValue is a stored key with its Value, Version, CreateRevision and
@@ -88,13 +97,37 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	if opts.Timeout < 0 {
 		return nil, fmt.Errorf("the timeout is %v: it must not be negative", opts.Timeout)
 	}
-	c := &Client{conns: rpc.NewPool(opts.TLS, opts.DialOptions...), timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
+	watching, unwatch := context.WithCancel(context.WithoutCancel(ctx))
+	security, err := opts.security(watching)
+	if err != nil {
+		unwatch()
+		return nil, err
+	}
+	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), unwatch: unwatch, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
 	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs)}
 	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
 	if _, err := c.loadPage(ctx, nil); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
+}
+
+// security keeps the certificates current until ctx ends.
+func (o Options) security(ctx context.Context) (rpc.Security, error) {
+	switch {
+	case o.Certs != "" && o.TLS != nil:
+		return nil, errors.New("set Certs or TLS, not both")
+	case o.TLS != nil:
+		return func() *tls.Config { return o.TLS }, nil
+	case o.Certs == "":
+		return nil, nil
+	}
+	keyring, err := certs.LoadCaller(o.Certs, certs.Client)
+	if err != nil {
+		return nil, err
+	}
+	go keyring.Watch(ctx, slog.Default())
+	return keyring.Dialing, nil
 }
 
 func (c *Client) open(ctx context.Context, node ranges.NodeID, addr string) (router.Stream, error) {
@@ -110,6 +143,7 @@ func (c *Client) open(ctx context.Context, node ranges.NodeID, addr string) (rou
 
 // Close fails the requests in flight with ErrClosed, and closes every connection.
 func (c *Client) Close() error {
+	c.unwatch()
 	c.router.Close()
 	return c.conns.Close()
 }

@@ -16,6 +16,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
@@ -25,14 +26,17 @@ const defaultAddr = "127.0.0.1:7001"
 // cluster is how a command reaches a cluster.
 type cluster struct {
 	addrs addrList
+	// certs is a certificate directory, or empty for plain text.
+	certs string
 	// timeout bounds each request, not the whole command.
 	timeout time.Duration
 }
 
-// addClusterFlags gives cmd --addr and --timeout.
+// addClusterFlags gives cmd --addr, --certs and --timeout.
 func addClusterFlags(cmd *cobra.Command) *cluster {
 	c := &cluster{addrs: addrList{list: []string{defaultAddr}}}
 	cmd.Flags().Var(&c.addrs, "addr", "any of the cluster's nodes")
+	cmd.Flags().StringVar(&c.certs, "certs", "", "a directory with ca.crt and an admin's or client's certificate, for a cluster that uses TLS")
 	cmd.Flags().DurationVar(&c.timeout, "timeout", 10*time.Second, "how long to wait for each request")
 	return c
 }
@@ -64,11 +68,11 @@ func (l *addrList) Set(value string) error {
 func (c *cluster) dial(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Timeout: c.timeout})
-	if err != nil {
+	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Certs: c.certs, Timeout: c.timeout})
+	if errors.Is(err, client.ErrUnavailable) {
 		return nil, c.unreachable(err.Error())
 	}
-	return conn, nil
+	return conn, err
 }
 
 // withClient calls use with a client, and adds advice to its error.
@@ -91,7 +95,11 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 // withAdmin calls use with the admin service of the first node that answers.
 // The errors of its unary calls are ready to show.
 func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error) error {
-	pool := rpc.NewPool(nil, grpc.WithUnaryInterceptor(c.intercept))
+	security, err := certs.AdminDialing(c.certs)
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
 	type answer struct {
 		conn *grpc.ClientConn
@@ -148,5 +156,9 @@ func (c *cluster) explain(err error) error {
 }
 
 func (c *cluster) unreachable(why string) error {
-	return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr", &c.addrs, why)
+	tlsAdvice := "If it uses TLS, give --certs"
+	if c.certs != "" {
+		tlsAdvice = "It must use TLS, with the authority in " + c.certs
+	}
+	return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr. %s", &c.addrs, why, tlsAdvice)
 }

@@ -107,6 +107,9 @@ node's 'start' command from now on.`,
 				fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%d\n", n.ID, n.Region, n.Addr, n.HTTP, n.PID)
 			}
 			printFaults(w, c.Faults)
+			if c.Certs != "" {
+				fmt.Fprintf(w, "Commands need --certs %s\n", shellWord([]byte(c.Certs)))
+			}
 			fmt.Fprintf(w, "Up in %v, with %d ranges for %d merchants. To stop it: leasekeeper lab down --dir %s\n",
 				time.Since(progress.began).Round(100*time.Millisecond), c.Ranges, c.Merchants, shellWord([]byte(*dir)))
 		})
@@ -116,6 +119,7 @@ node's 'start' command from now on.`,
 	flags.IntVar(&opts.Ranges, "ranges", 0, "how many user ranges of 75 merchants, a multiple of 3")
 	flags.Var(&rtt, "rtt", "round trips east-central, east-west and central-west, or 0 for no delay")
 	flags.IntVar(&opts.Port, "port", 0, fmt.Sprintf("the first port, of three for each node (default %d)", lab.DefaultPort))
+	flags.BoolVar(&opts.TLS, "tls", false, "make a new lab use mutual TLS, with certificates in DIR/certs")
 	flags.DurationVar(&timeout, "timeout", 5*time.Minute, "how long to wait for the leases")
 	addJSONFlag(cmd)
 	return cmd

@@ -69,6 +69,7 @@ func newRoot() *cobra.Command {
 		newRangeCommand(),
 		newLeaseCommand(),
 		newPlacementCommand(),
+		newCertCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),

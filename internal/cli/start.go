@@ -60,6 +60,7 @@ for 'init' if they have none yet.`,
 	flags.StringVar(&cfg.HTTP, "http", "", "where leases, metrics and probes are served (default nowhere)")
 	flags.StringVar(&cfg.Region, "region", "default", "the node's region, fixed by the directory's first start")
 	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
+	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")
 	flags.BoolVar(&cfg.Moved, "moved", false, "declare that --dir was moved here from a node that has not run since, and is no old copy")
 	flags.Var(&cache, "cache", "memory for the block cache")

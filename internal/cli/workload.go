@@ -58,7 +58,7 @@ func (t *ledgerTarget) with(cmd *cobra.Command, use func(*ledger.Ledger, *lab.Cl
 		if local, err = lab.Read(t.dir); err != nil {
 			return err
 		}
-		t.addrs.list = local.Addrs()
+		t.addrs.list, t.certs = local.Addrs(), local.Certs
 	}
 	return t.withClient(cmd.Context(), func(kv *client.Client) error { return use(ledger.New(kv), local) })
 }

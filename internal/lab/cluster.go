@@ -45,6 +45,8 @@ type Node struct {
 	PID int `json:"pid"`
 	// Control is where the node is told to read its faults again.
 	Control string `json:"control"`
+
+	certs string // the cluster's Certs
 }
 
 // Log returns the path of the file that gets the node's output.
@@ -60,6 +62,8 @@ type Cluster struct {
 	Port      int `json:"port"`
 	// Created is whether the ranges have been made.
 	Created bool `json:"created"`
+	// Certs is the certificate directory of a lab that uses TLS.
+	Certs string `json:"certs,omitempty"`
 	// StartFlags are added to every node's start command.
 	StartFlags []string `json:"start_flags,omitempty"`
 	// Faults are those set since the last heal. Kills are not among them.
@@ -87,8 +91,11 @@ func Read(dir string) (*Cluster, error) {
 		return nil, fmt.Errorf("%s is not a lab's file: it lacks nodes or a port", path)
 	}
 	// A lab that was copied must not reach into the original.
+	if c.Certs != "" {
+		c.Certs = filepath.Join(dir, certsDir)
+	}
 	for i := range c.Nodes {
-		c.Nodes[i].Dir = nodeDir(dir, c.Nodes[i].ID)
+		c.Nodes[i].Dir, c.Nodes[i].certs = nodeDir(dir, c.Nodes[i].ID), c.Certs
 	}
 	return &c, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
@@ -19,7 +20,11 @@ func (l *Lab) form(ctx context.Context, c *Cluster, progress func(string)) error
 	if healthy < 0 {
 		return fmt.Errorf("no node can serve under the faults %v: run \"lab heal\"", c.Faults)
 	}
-	conn, err := rpc.Dial(c.Nodes[healthy].Addr, nil, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	security, err := certs.AdminDialing(c.Certs)
+	if err != nil {
+		return err
+	}
+	conn, err := rpc.Dial(c.Nodes[healthy].Addr, security, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
 		return err
 	}

@@ -49,10 +49,14 @@ func (n Node) Counts(ctx context.Context) (counts Counts, err error) {
 }
 
 // web has no proxy, and room for an idle connection to every node.
-var web = http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute}, Timeout: httpTimeout}
+var web = http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute, DialTLSContext: dialTLS}, Timeout: httpTimeout}
 
 func (n Node) get(ctx context.Context, path string, read func(io.Reader) error) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+path, nil)
+	scheme := "http://"
+	if n.certs != "" {
+		scheme, ctx = "https://", context.WithValue(ctx, certsKey{}, n.certs)
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, scheme+n.HTTP+path, nil)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 // appendNode gives the next node its number, ports and directory.
 func (l *Lab) appendNode(c *Cluster, region string) Node {
 	n := nodeAt(c.Port, len(c.Nodes))
-	n.Region, n.Dir = region, nodeDir(l.dir, n.ID)
+	n.Region, n.Dir, n.certs = region, nodeDir(l.dir, n.ID), c.Certs
 	c.Nodes = append(c.Nodes, n)
 	return n
 }

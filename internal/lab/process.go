@@ -157,6 +157,7 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 	cmd := exec.Command(l.Binary(), slices.Concat([]string{
 		"start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
+		"--certs", c.Certs, // even if empty, so that the environment does not decide
 	}, c.StartFlags)...)
 	// Of two settings the later counts, so the caller's own GOMAXPROCS wins.
 	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)

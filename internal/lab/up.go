@@ -25,6 +25,8 @@ type Options struct {
 	RTT *RTT
 	// Port defaults to DefaultPort.
 	Port int
+	// TLS gives a new lab certificates.
+	TLS bool
 	// StartFlags are added to every node's start command.
 	StartFlags []string
 	// Binary is the leasekeeper program. The default is the running one.
@@ -86,6 +88,9 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%s holds a lab of %d nodes and %d ranges from port %d: leave those flags out to bring it back, or use another directory",
 			l.dir, len(c.Nodes), c.Ranges, c.Port)
 	}
+	if opts.TLS && c.Certs == "" {
+		return nil, fmt.Errorf("%s holds a lab without TLS: use another directory", l.dir)
+	}
 	c.RTT = *cmp.Or(opts.RTT, &c.RTT)
 	if opts.StartFlags != nil {
 		c.StartFlags = opts.StartFlags
@@ -103,6 +108,9 @@ func (l *Lab) planNew(opts Options) (*Cluster, error) {
 	}
 	if err := checkPortRange(c.Port, opts.Nodes); err != nil {
 		return nil, err
+	}
+	if opts.TLS {
+		c.Certs = filepath.Join(l.dir, certsDir)
 	}
 	for i := range opts.Nodes {
 		l.appendNode(c, Regions[i%len(Regions)])
@@ -128,6 +136,11 @@ func (l *Lab) startDead(ctx context.Context, opts Options) (c *Cluster, dead []N
 	}
 	if err := l.install(opts.Binary); err != nil {
 		return nil, nil, fmt.Errorf("copying the program into the lab: %w", err)
+	}
+	if c.Certs != "" {
+		if err := ensureCerts(c.Certs); err != nil {
+			return nil, nil, err
+		}
 	}
 	opts.Progress(fmt.Sprintf("starting %d nodes", len(dead)))
 	return c, dead, l.start(ctx, c, dead)

@@ -31,6 +31,9 @@ type Config struct {
 	Region string
 	// Join lists other nodes' addresses. It may include this node's own.
 	Join []string
+	// Certs is a directory with ca.crt, node.crt and node.key, which put mutual TLS
+	// on both ports. They are read again while the node runs. Empty means plain text.
+	Certs string
 	// Insecure allows addresses other than loopback without certificates.
 	Insecure bool
 	// Moved is the operator's word that Dir was moved here from a stopped node

@@ -34,6 +34,9 @@ func (c *Config) settle() error {
 	if c.SnapshotBytesPerSecond < 0 || c.CacheBytes < 0 || c.MemTableBytes < 0 {
 		return errors.New("sizes and rates cannot be negative")
 	}
+	if c.Certs != "" && c.Insecure {
+		return errors.New("give --certs or --insecure, not both")
+	}
 	for _, addr := range c.Join {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join: %w", err)
@@ -49,7 +52,7 @@ func (c *Config) listen(flag, addr string) (*net.TCPListener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", flag, err)
 	}
-	if !resolved.IP.IsLoopback() && !c.Insecure {
+	if !resolved.IP.IsLoopback() && c.Certs == "" && !c.Insecure {
 		return nil, fmt.Errorf("%s %s is not a loopback address, and anyone who reached it would be trusted: give --certs, or accept that with --insecure", flag, addr)
 	}
 	listener, err := net.ListenTCP("tcp", resolved)
@@ -59,14 +62,21 @@ func (c *Config) listen(flag, addr string) (*net.TCPListener, error) {
 	return listener, nil
 }
 
-// advertised returns the address at which other nodes reach the one that is bound.
-func (c *Config) advertised(bound net.Addr) (string, error) {
-	host, port, err := net.SplitHostPort(cmp.Or(c.Advertise, c.Addr))
-	if err != nil {
-		return "", fmt.Errorf("--advertise: %w", err)
+func (c *Config) splitAdvertised() (host, port string, err error) {
+	if host, port, err = net.SplitHostPort(cmp.Or(c.Advertise, c.Addr)); err != nil {
+		return "", "", fmt.Errorf("--advertise: %w", err)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return "", fmt.Errorf("other nodes cannot dial %s: give --advertise with this machine's name or address", net.JoinHostPort(host, port))
+		return "", "", fmt.Errorf("other nodes cannot dial %s: give --advertise with this machine's name or address", net.JoinHostPort(host, port))
+	}
+	return host, port, nil
+}
+
+// advertised returns the address at which other nodes reach the one that is bound.
+func (c *Config) advertised(bound net.Addr) (string, error) {
+	host, port, err := c.splitAdvertised()
+	if err != nil {
+		return "", err
 	}
 	if port == "0" {
 		_, port, err = net.SplitHostPort(bound.String())

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/datadir"
 	"tallybrook.example/leasekeeper/internal/disk"
 	"tallybrook.example/leasekeeper/internal/membership"
@@ -31,6 +32,8 @@ type process struct {
 	advertise string
 	endpoint  *transport.Endpoint
 	web       *web.Server
+	// keyring is nil without certificates.
+	keyring *certs.Keyring
 	// dir is set once, before any goroutine that uses it starts.
 	dir *datadir.Dir
 	// phase says why there is no store.
@@ -49,11 +52,18 @@ func Run(ctx context.Context, cfg Config) error {
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
 	p.enter("opening the data directory")
+	if cfg.Certs != "" {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		if err := p.loadKeyring(watching); err != nil {
+			return err
+		}
+	}
 	if err := p.listen(); err != nil {
 		return err
 	}
 	defer p.endpoint.Close()
-	p.log.Info("listening", "addr", p.advertise, "http", cfg.HTTP, "region", cfg.Region, "dir", cfg.Dir)
+	p.log.Info("listening", "addr", p.advertise, "http", cfg.HTTP, "region", cfg.Region, "dir", cfg.Dir, "tls", p.keyring != nil)
 
 	stopped := make(chan error, 1)
 	go func() { stopped <- p.run(ctx) }()
@@ -76,14 +86,18 @@ func (p *process) listen() error {
 		if err != nil {
 			return err
 		}
-		p.web.Start(listener)
+		if p.keyring != nil {
+			p.web.StartTLS(listener, p.keyring)
+		} else {
+			p.web.Start(listener)
+		}
 	}
 	listener, err := p.cfg.listen("--addr", p.cfg.Addr)
 	if err != nil {
 		return err
 	}
 	if p.advertise, err = p.cfg.advertised(listener.Addr()); err == nil {
-		p.endpoint, err = transport.NewEndpoint(listener, transport.Options{Advertise: p.advertise, WrapLink: p.cfg.WrapLink, Logger: p.log})
+		p.endpoint, err = transport.NewEndpoint(listener, p.endpointOptions())
 	}
 	if err != nil {
 		listener.Close()

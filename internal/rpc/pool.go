@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -11,7 +10,7 @@ import (
 
 // Pool keeps one connection for each address. It is safe for concurrent use.
 type Pool struct {
-	security *tls.Config
+	security Security
 	extra    []grpc.DialOption
 
 	mu    sync.Mutex
@@ -19,7 +18,7 @@ type Pool struct {
 }
 
 // NewPool returns a pool that calls Dial with these arguments.
-func NewPool(security *tls.Config, extra ...grpc.DialOption) *Pool {
+func NewPool(security Security, extra ...grpc.DialOption) *Pool {
 	return &Pool{security: security, extra: extra, conns: map[string]*grpc.ClientConn{}}
 }
 

@@ -1,16 +1,13 @@
 // Package rpc makes every gRPC connection and server, so that both ends agree
-// on the codec, windows, message sizes and keepalives. A nil *tls.Config means
+// on the codec, windows, message sizes and keepalives. A nil Security means
 // plain text.
 package rpc
 
 import (
-	"crypto/tls"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 )
 
@@ -27,6 +24,9 @@ const (
 	// long before. gRPC allows no shorter interval.
 	pingEvery   = 10 * time.Second
 	pingTimeout = 5 * time.Second
+
+	// handshakeTimeout frees a connection whose caller never proves who it is.
+	handshakeTimeout = 10 * time.Second
 )
 
 // reconnect finds a restarted node within half a second.
@@ -36,11 +36,11 @@ var reconnect = grpc.ConnectParams{
 }
 
 // Dial returns a connection to addr, a host and port. It connects on first use.
-func Dial(addr string, security *tls.Config, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	// The dialer resolves the name at each attempt. gRPC's own resolver would
 	// take up to 30 s to see a node's new address.
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials(security)),
+		grpc.WithTransportCredentials(security.credentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(newCodec()), grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connWindow),
@@ -50,9 +50,10 @@ func Dial(addr string, security *tls.Config, extra ...grpc.DialOption) (*grpc.Cl
 }
 
 // NewServer returns a server with no services.
-func NewServer(security *tls.Config, extra ...grpc.ServerOption) *grpc.Server {
+func NewServer(security Security, extra ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(transportCredentials(security)),
+		grpc.Creds(security.credentials()),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodecV2(newCodec()),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),
@@ -61,11 +62,4 @@ func NewServer(security *tls.Config, extra ...grpc.ServerOption) *grpc.Server {
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingEvery, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2, PermitWithoutStream: true}),
 	}, extra...)...)
-}
-
-func transportCredentials(security *tls.Config) credentials.TransportCredentials {
-	if security == nil {
-		return insecure.NewCredentials()
-	}
-	return credentials.NewTLS(security)
 }

@@ -10,7 +10,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -54,7 +53,9 @@ type Options struct {
 	Logger   *slog.Logger
 	// ServeClients, ServeNodes and DialNodes secure those connections. Nil is
 	// plain text.
-	ServeClients, ServeNodes, DialNodes *tls.Config
+	ServeClients, ServeNodes, DialNodes rpc.Security
+	// Authorize, if set, may refuse each call that is not made on a link.
+	Authorize func(ctx context.Context, method string) error
 }
 
 // Endpoint is a node's port. It outlives any one identity of the node.

@@ -45,6 +45,9 @@ func (t *Transport) NewServers(to Receiver) *Servers {
 
 func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpts []grpc.ServerOption) *Servers {
 	guard := append(Guard(admit.check), grpc.WaitForHandlers(true))
+	if e.opts.Authorize != nil {
+		clientOpts = append(Guard(e.opts.Authorize), clientOpts...)
+	}
 	s := &Servers{
 		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true))...),
 		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),

@@ -34,6 +34,8 @@ type Server struct {
 	http  http.Server
 	stage atomic.Pointer[stage]
 	syncs atomic.Uint64
+
+	registry *prometheus.Registry
 }
 
 // stage has a store, or says why there is none.
@@ -46,12 +48,12 @@ type stage struct {
 func New(extra map[string]http.Handler, logger *slog.Logger) *Server {
 	s := new(Server)
 	s.Waiting("starting")
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	s.registry = prometheus.NewRegistry()
+	s.registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /v1/leases", s.leases)
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.ready)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)

@@ -1,0 +1,196 @@
+package certs
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// ReloadEvery is how often Watch reads the files.
+const ReloadEvery = 2 * time.Second
+
+// Keyring is one identity and the authorities that it trusts, as last read
+// whole and valid. Handshakes use memory only, so a stalled disk delays none. It
+// is safe for concurrent use.
+type Keyring struct {
+	dir, host string
+	role      Role
+	current   atomic.Pointer[loaded]
+	stale     atomic.Bool
+}
+
+// files are the contents of ca.crt, and of a certificate and its key.
+type files struct{ ca, cert, key []byte }
+
+type loaded struct {
+	files
+	pair      tls.Certificate
+	roots     *x509.CertPool
+	caExpires time.Time
+}
+
+// Load reads the identity of a role from dir. If host is set, the certificate
+// must name it.
+func Load(dir string, role Role, host string) (*Keyring, error) {
+	k := &Keyring{dir: dir, role: role, host: host}
+	if _, err := k.Reload(); err != nil {
+		return nil, err
+	}
+	return k, nil
+}
+
+// LoadCaller reads the least identity in dir that has the role need, or failing
+// that the greatest, which leaves the refusal to the node.
+func LoadCaller(dir string, need Role) (*Keyring, error) {
+	roles := rolesIn(dir)
+	if len(roles) == 0 {
+		return nil, errNoIdentity(dir)
+	}
+	enough, _ := slices.BinarySearch(roles, need)
+	return Load(dir, roles[min(enough, len(roles)-1)], "")
+}
+
+// AdminDialing returns the Dialing of dir's admin. With no dir it returns nil,
+// which means plain text.
+func AdminDialing(dir string) (func() *tls.Config, error) {
+	if dir == "" {
+		return nil, nil
+	}
+	k, err := LoadCaller(dir, Admin)
+	if err != nil {
+		return nil, err
+	}
+	return k.Dialing, nil
+}
+
+func errNoIdentity(dir string) error {
+	return fmt.Errorf("cannot find client.crt, admin.crt or node.crt in %s: 'leasekeeper cert' creates them", dir)
+}
+
+// Reload reads the files again. After an error the keyring is as it was.
+func (k *Keyring) Reload() (changed bool, err error) {
+	defer func() { k.stale.Store(err != nil) }()
+	var f files
+	if f.ca, err = os.ReadFile(certPath(k.dir, caName)); err != nil {
+		return false, err
+	}
+	if f.cert, err = os.ReadFile(certPath(k.dir, k.role.String())); err != nil {
+		return false, err
+	}
+	if f.key, err = os.ReadFile(keyPath(k.dir, k.role.String())); err != nil {
+		return false, err
+	}
+	if old := k.current.Load(); old != nil && bytes.Equal(old.ca, f.ca) && bytes.Equal(old.cert, f.cert) && bytes.Equal(old.key, f.key) {
+		return false, nil
+	}
+	next, err := k.check(f)
+	if err != nil {
+		return false, err
+	}
+	k.current.Store(next)
+	return true, nil
+}
+
+// check makes the tests that a peer would, so that files which would cut this
+// process off are never used.
+func (k *Keyring) check(f files) (*loaded, error) {
+	path := certPath(k.dir, k.role.String())
+	authorities, err := parseCerts(certPath(k.dir, caName), f.ca)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := parseCerts(path, f.cert)
+	if err != nil {
+		return nil, err
+	}
+	l := &loaded{files: f, roots: poolOf(authorities)}
+	if l.pair, err = tls.X509KeyPair(f.cert, f.key); err != nil {
+		return nil, fmt.Errorf("%s: %w", keyPath(k.dir, k.role.String()), err)
+	}
+	if err := checkRole(path, chain[0], k.role); err != nil {
+		return nil, err
+	}
+	for _, usage := range k.role.usages() {
+		verified, err := chain[0].Verify(x509.VerifyOptions{DNSName: k.host, Roots: l.roots, Intermediates: poolOf(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		l.caExpires = verified[0][len(verified[0])-1].NotAfter
+	}
+	return l, nil
+}
+
+func checkRole(path string, cert *x509.Certificate, want Role) error {
+	if has := roleOf(cert); has != want {
+		return fmt.Errorf("%s has the role %v, not %v (OU=%s)", path, has, want, want.unit())
+	}
+	return nil
+}
+
+func poolOf(certs []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, cert := range certs {
+		pool.AddCert(cert)
+	}
+	return pool
+}
+
+// Watch reloads until ctx ends. It logs each change, and each problem once.
+func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
+	tick := time.NewTicker(ReloadEvery)
+	defer tick.Stop()
+	for reported := false; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+		}
+		changed, err := k.Reload()
+		switch {
+		case err != nil && !reported:
+			log.Warn("cannot reload the certificates, so the old ones stay in use", "error", err)
+		case err == nil && (changed || reported):
+			log.Info("reloaded the certificates", "dir", k.dir, "expires", k.current.Load().pair.Leaf.NotAfter)
+		}
+		reported = err != nil
+	}
+}
+
+// Serving returns the settings for one incoming connection, whose caller must
+// have at least the given role.
+func (k *Keyring) Serving(least Role) *tls.Config {
+	l := k.current.Load()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{l.pair},
+		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.roots, VerifyConnection: least.Admit,
+		// A resumed session would outlast a change of authorities.
+		SessionTicketsDisabled: true,
+	}
+}
+
+// Dialing returns the settings for one connection to a node.
+func (k *Keyring) Dialing() *tls.Config {
+	l := k.current.Load()
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: l.roots, VerifyConnection: Node.Admit,
+		// With Certificates, a node that trusts another authority would be shown
+		// none, and its refusal would name the wrong cause.
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &l.pair, nil },
+	}
+}
+
+// Expires returns when the certificate in use runs out, and when its authority does.
+func (k *Keyring) Expires() (own, authority time.Time) {
+	l := k.current.Load()
+	return l.pair.Leaf.NotAfter, l.caExpires
+}
+
+// Stale reports whether the last reload failed.
+func (k *Keyring) Stale() bool { return k.stale.Load() }
