@@ -108,8 +108,10 @@ func (s *Store) Transfer(id ranges.ID, to ranges.NodeID, done func(error)) {
 		case !member || !keeper.MayHold(target):
 			return fmt.Errorf("%w: node %d has no voting replica of the range", ErrTargetUnready, to)
 		case !r.mayTakeOver(target.ID):
+			s.counters.countRefusal(keeper.TargetLagging)
 			return fmt.Errorf("%w: the replica on node %d has not caught up", ErrTargetUnready, to)
 		case s.node(to).Condition != health.Fit:
+			s.counters.countRefusal(keeper.NoFitTarget)
 			return fmt.Errorf("%w: node %d is draining or slow, or has only just come back", ErrTargetUnready, to)
 		default:
 			r.notes.transfer = transfer{target.ID, done}

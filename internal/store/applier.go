@@ -11,7 +11,7 @@ import (
 // One commit takes at most this much, so that a long backlog still shows progress
 // and system ranges get their turn within milliseconds.
 const (
-	maxCommitTasks = 512
+	maxCommitTasks = 1024
 	maxCommitBytes = 4 << 20
 )
 

@@ -17,7 +17,8 @@ const (
 // inbox is how other goroutines reach the loop.
 type inbox struct {
 	// wake holds a token while something in the inbox should not wait for a beat.
-	wake chan struct{}
+	// prompt holds one while it should not wait for the next round either.
+	wake, prompt chan struct{}
 
 	mu         sync.Mutex
 	waiting    mail
@@ -83,9 +84,11 @@ func (in *inbox) post(run, stopped func()) {
 
 // take empties the inbox. The result is good until the next take.
 func (in *inbox) take() *mail {
-	select {
-	case <-in.wake:
-	default:
+	for _, c := range [...]chan struct{}{in.wake, in.prompt} {
+		select {
+		case <-c:
+		default:
+		}
 	}
 	old := &in.taken
 	clear(old.frames)

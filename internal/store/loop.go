@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	// pace is the least time from one turn to the next. Waking costs more than the
-	// work of a request, so a busy node lets work gather.
-	pace = time.Millisecond
+	// round is how long a busy node lets work gather. Waking up, syncing and sending
+	// a frame each cost more than the work of a request, so it does each once a
+	// round. A write waits for up to three rounds, out of a budget of 15 ms.
+	round = 3 * time.Millisecond
 	// beatSyncWait is how long a beat's frames wait for its sync, so that they can
 	// carry the acknowledgements that it releases.
 	beatSyncWait = 20 * time.Millisecond
@@ -27,6 +28,9 @@ type pulse struct {
 	syncOwed bool
 	// framesAt is when this beat's frames go out, or zero once they have.
 	framesAt clock.Mono
+	// syncedAt is when the latest sync started, and syncTook how long the last one took.
+	syncedAt clock.Mono
+	syncTook time.Duration
 }
 
 // Run turns the loop until ctx ends or the store fails, and then stops it. The
@@ -39,18 +43,26 @@ func (s *Store) Run(ctx context.Context) error {
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for {
-		began := time.Now()
+	for roundEnds := time.Now(); ; {
+		if now := time.Now(); !now.Before(roundEnds) {
+			roundEnds = now.Add(round)
+		}
 		idle, err := s.Turn()
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, s.Stop())
 		}
-		timer.Reset(idle)
+		due := time.Now().Add(idle)
+		timer.Reset(time.Until(roundEnds))
+		select {
+		case <-s.inbox.prompt:
+			continue
+		case <-timer.C:
+		}
+		timer.Reset(time.Until(due))
 		select {
 		case <-s.inbox.wake:
 		case <-timer.C:
 		}
-		time.Sleep(pace - time.Since(began))
 	}
 }
 
@@ -92,8 +104,13 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	s.startLoads()
 	s.startSnapshots()
 	s.startApply()
-	s.startSync()
-	wake = min(wake, s.sendFrames())
+	wake = min(wake, s.startSync())
+	// What a quick sync is about to release should share the frames that are due.
+	if s.pulse.syncedAt == s.now.Mono && s.pulse.syncTook < round {
+		wake = min(wake, s.now.Mono.Add(round))
+	} else {
+		wake = min(wake, s.sendFrames())
+	}
 	s.index.publish()
 
 	wake = min(wake, s.pulse.next, s.schedule.agenda.Next())
@@ -122,20 +139,26 @@ func (s *Store) beat() {
 	s.startCheckpoint()
 }
 
-func (s *Store) startSync() {
+// startSync returns when to try again, if it is too soon after the last one.
+func (s *Store) startSync() clock.Mono {
 	forBeat := s.pulse.syncOwed
 	if s.host.Writing() || !s.self.admitted || !forBeat && !s.host.SyncUrgent() {
-		return
+		return clock.Never
 	}
-	s.pulse.syncOwed = false
+	if next := s.pulse.syncedAt.Add(round - round/8); s.now.Mono < next {
+		return next
+	}
+	s.pulse.syncOwed, s.pulse.syncedAt = false, s.now.Mono
 	write, started := s.host.StartSync(), s.now.Mono
 	s.work(LogLane, write.Run, func() {
 		s.host.FinishSync(write)
 		s.self.disk.Synced(started, s.now.Mono)
-		if forBeat {
+		s.timings.Syncs.Add(s.now.Mono.Sub(started), 1)
+		if s.pulse.syncTook = s.now.Mono.Sub(started); forBeat {
 			s.pulse.framesAt = s.now.Mono
 		}
 	})
+	return clock.Never
 }
 
 // Stop gives up every lease, answers every request and closes the log. It is for

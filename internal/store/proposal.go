@@ -30,6 +30,8 @@ type proposal struct {
 	// A write has respond, and a split or membership change has done.
 	respond respondFunc
 	done    func(error)
+	// stopwatch is set for a write that is sampled.
+	stopwatch *stopwatch
 }
 
 // finish tells whoever waits for p how it ended.

@@ -147,6 +147,9 @@ func (r *localReplica) Apply(e consensus.Entry) {
 	if outcome.Refused == nil {
 		switch command.Kind {
 		case replica.Write:
+			if mine.stopwatch != nil {
+				mine.stopwatch.committed = r.store.now.Mono
+			}
 			r.applyWrite(command.Data, mine.respond)
 			mine.respond = nil
 		case replica.Acquire, replica.Release:

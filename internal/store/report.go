@@ -141,3 +141,21 @@ func (s *Store) Leases() (held []Held) {
 	}
 	return held
 }
+
+// LeaseCounts sums up leases. Preferred counts user ranges.
+type LeaseCounts struct{ User, System, Preferred int }
+
+// CountLeases counts what Leases returned.
+func CountLeases(held []Held) (sum LeaseCounts) {
+	for _, h := range held {
+		if h.Desc.System() {
+			sum.System++
+			continue
+		}
+		sum.User++
+		if h.Preferred {
+			sum.Preferred++
+		}
+	}
+	return sum
+}

@@ -15,8 +15,8 @@ const (
 	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
 	// that system ranges and heartbeats never wait long for the next.
 	electionsPerTurn = 128
-	// reviewRounds bounds how often one turn goes back for what it has just caused.
-	reviewRounds = 4
+	// reviewPasses bounds how often one turn goes back for what it has just caused.
+	reviewPasses = 4
 )
 
 // schedule is the keeper's working state.
@@ -52,6 +52,7 @@ type notes struct {
 	// cause explains the next change of lease, if this node is behind it.
 	cause    string
 	transfer transfer
+	gap      gap
 	// waiting and asking mean that the replica is in admission.waiting and in
 	// vouching.waiting.
 	waiting, asking bool
@@ -95,8 +96,8 @@ func (s *Store) SetPlacement(table *placement.Table) {
 func (s *Store) review() {
 	plan, now := &s.schedule, s.now.Mono
 	plan.budget.Elections = electionsPerTurn
-	for round := 0; ; round++ {
-		if s.host.Process(); plan.agenda.Next() > now || round == reviewRounds {
+	for pass := 0; ; pass++ {
+		if s.host.Process(); plan.agenda.Next() > now || pass == reviewPasses {
 			return
 		}
 		for plan.agenda.Next() <= now {
@@ -126,7 +127,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	}
 	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
 		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
-			d.Next = now.Add(pace)
+			d.Next = now.Add(round)
 		}
 		d.Action = keeper.Wait
 	}
@@ -135,6 +136,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 
 	switch d.Action {
 	case keeper.Wait:
+		s.counters.countRefusal(d.Reason)
 	case keeper.Campaign:
 		r.notes.restraint = now.Add(keeper.Backoff(r.notes.campaigns, s.random.Float64()))
 		r.notes.campaigns++
@@ -155,6 +157,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	case keeper.StepDown:
 		r.resign()
 	}
+	r.watchGap()
 	if len(r.parked) > 0 {
 		r.unpark()
 	}

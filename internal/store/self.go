@@ -65,6 +65,7 @@ func (s *Store) examineSelf() {
 	finished := s.board.readsFinished.Load()
 	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
 	me.load.read(finished+s.counters.Writes, now)
+	s.timings.Requests.SetLoad(me.load.rate)
 
 	var walls []clock.Wall
 	for _, l := range s.links {

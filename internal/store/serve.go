@@ -123,7 +123,7 @@ func (s *Store) read(q *request) *api.Response {
 	if before == nil || !q.shape.In(before.desc.Span) {
 		return nil
 	}
-	s.board.readsStarted.Add(1)
+	watch := s.timeRead(s.board.readsStarted.Add(1))
 	resp, err := s.cfg.Engine.Read(q.Request, before.desc)
 	s.board.readsFinished.Add(1)
 	if err != nil {
@@ -135,6 +135,7 @@ func (s *Store) read(q *request) *api.Response {
 		return nil
 	}
 	door.requests.Add(1)
+	s.noteRead(watch, before.desc.ID, q.shape.Key)
 	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(before.desc.ID), uint64(before.sequence), uint32(s.cfg.Node)
 	return resp
 }
@@ -203,7 +204,7 @@ func (r *localReplica) write(q request) {
 	}
 	r.door.requests.Add(1)
 	s.counters.Writes++
-	r.propose(&replica.Command{Kind: replica.Write, Data: q.encoded}, haste, proposal{bytes: len(q.encoded) + writeOverhead, respond: q.done})
+	r.propose(&replica.Command{Kind: replica.Write, Data: q.encoded}, haste, r.timeWrite(proposal{bytes: len(q.encoded) + writeOverhead, respond: q.done}, q.shape.Key))
 }
 
 // unpark routes the replica's parked requests afresh.
@@ -212,7 +213,10 @@ func (r *localReplica) unpark() {
 	r.parked = nil
 	r.store.admission.parked -= len(parked)
 	for _, q := range parked {
-		r.store.route(q)
+		before := r.store.admission.parked
+		if r.store.route(q); r.store.admission.parked == before {
+			r.noteWait(&q)
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/placement"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
@@ -52,6 +53,9 @@ type Status struct {
 	ApplyBacklog    int
 	LogBytes        int64
 
+	// Gaps is by key space.
+	Gaps [2]Gaps
+
 	Peers []PeerStatus
 	Counters
 }
@@ -77,6 +81,19 @@ type Counters struct {
 	Splits, Checkpoints                                uint64
 	SnapshotsSent, FailedSnapshots, SnapshotsInstalled uint64
 	Frames, FrameBytes, BadFrames                      uint64
+	// Waits counts the requests that have been parked.
+	Waits uint64
+	// These count the times that a lease was due to move and stayed, for its target's sake.
+	RefusedLagging, RefusedUnfit uint64
+}
+
+func (c *Counters) countRefusal(why keeper.Reason) {
+	switch why {
+	case keeper.TargetLagging:
+		c.RefusedLagging++
+	case keeper.NoFitTarget, keeper.LastResort:
+		c.RefusedUnfit++
+	}
 }
 
 func (s *Store) publishStatus() {
@@ -93,7 +110,7 @@ func (s *Store) publishStatus() {
 		ClockAstray: me.time.Astray, ClockOffset: s.now.Wall.Sub(cluster),
 		Replicas: len(s.replicas), Leases: me.leases, Load: me.load.rate, Parked: s.admission.parked,
 		SnapshotsQueued: len(s.snapshots.wanted), ApplyBacklog: s.applier.bytes,
-		Peers: make([]PeerStatus, 0, len(s.links)), Counters: s.counters,
+		Peers: make([]PeerStatus, 0, len(s.links)), Counters: s.counters, Gaps: s.sumGaps(),
 	}
 	status.Reads = s.board.readsFinished.Load()
 	status.LogBytes, _ = s.log.Size()

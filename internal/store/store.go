@@ -72,6 +72,8 @@ type Store struct {
 	// board is what the loop publishes for other goroutines.
 	board board
 	index index
+	// timings is written by whichever goroutine did the work.
+	timings Timings
 
 	// The loop owns the rest.
 
@@ -97,6 +99,8 @@ type Store struct {
 	snapshots   snapshots
 	checkpoints checkpoints
 	counters    Counters
+	// gaps lists the replicas that may know of no valid lease.
+	gaps []*localReplica
 }
 
 // New loads the replicas in cfg.Engine and replays their log. The error may wrap
@@ -131,7 +135,7 @@ func New(cfg Config) (*Store, error) {
 		log: log, host: consensus.NewHost(log),
 		replicas: make(map[ranges.ID]*localReplica, len(states)), tombstones: tombstones,
 	}
-	s.inbox.wake = make(chan struct{}, 1)
+	s.inbox.wake, s.inbox.prompt = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.board.changed = make(chan struct{}, 1)
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
 	s.applier.writer = cfg.Engine.NewWriter()

@@ -61,6 +61,8 @@ func (s *Store) work(lane Lane, job func() error, finish func()) {
 		if err := job(); err != nil {
 			finish = func() { s.fail(err) }
 		}
-		s.inbox.post(finish, nil)
+		if s.inbox.post(finish, nil); lane == LogLane {
+			signal(s.inbox.prompt)
+		}
 	})
 }

@@ -1,0 +1,88 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
+)
+
+// Gaps sums up the replicas in one key space that know of no valid lease. Each of
+// a range's replicas judges for itself, and one that is cut off or far behind may
+// be wrong.
+type Gaps struct {
+	Ranges int
+	Oldest time.Duration
+}
+
+// gap is one replica's record of a time without a lease. No decision depends on it.
+type gap struct {
+	// since is zero while the range has a lease.
+	since clock.Mono
+	// timed means that the replica has seen a lease, and so sees each gap's start.
+	timed bool
+	// listed means that it is in Store.gaps.
+	listed bool
+}
+
+// leased reports whether the range is served, as far as the replica can tell.
+func (r *localReplica) leased() bool {
+	if r.tenure != nil {
+		return r.door.grant.Load().valid(r.store.now)
+	}
+	held := r.state.Lease
+	return r.notes.reason == keeper.Learning ||
+		r.notes.reason == keeper.Following && held.Held() && held.Term == r.group.Standing().Term
+}
+
+// watchGap opens or closes the replica's gap.
+func (r *localReplica) watchGap() {
+	s, g := r.store, &r.notes.gap
+	switch leased := r.leased(); {
+	case leased:
+		if g.since != 0 && g.timed && r.tenure != nil {
+			histograms := &s.timings.Recoveries
+			if r.handedOver(g.since) {
+				histograms = &s.timings.Handovers
+			}
+			histograms[r.state.Desc.Space].Add(s.now.Mono.Sub(g.since), 1)
+		}
+		g.since, g.timed = 0, true
+	case g.since == 0:
+		g.since = s.now.Mono
+		// Clients have been waiting since the holder fell quiet, not since we noticed.
+		if held := r.state.Lease; g.timed && held.Held() && held.Holder.Replica != r.self {
+			if quiet := s.node(r.member(held.Holder.Replica).Node).Quiet; quiet >= redirectQuiet {
+				g.since = g.since.Add(-min(quiet, 2*health.Silence))
+			}
+		}
+		if !g.listed {
+			g.listed, s.gaps = true, append(s.gaps, r)
+		}
+	}
+}
+
+// handedOver reports whether the lease was acquired after the given time, from a
+// holder that had released it.
+func (r *localReplica) handedOver(after clock.Mono) bool {
+	n, now := len(r.history), r.store.now
+	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Beat
+}
+
+// sumGaps also closes those that ended without a word to the keeper.
+func (s *Store) sumGaps() (sums [2]Gaps) {
+	s.gaps = slices.DeleteFunc(s.gaps, func(r *localReplica) bool {
+		g := &r.notes.gap
+		if !r.closed {
+			r.watchGap()
+		}
+		if g.listed = !r.closed && g.since != 0; g.listed {
+			sum := &sums[r.state.Desc.Space]
+			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.now.Mono.Sub(g.since))
+		}
+		return !g.listed
+	})
+	return sums
+}
