@@ -15,8 +15,8 @@ const redrawEvery = 2 * membership.BeatEvery
 // flow corrects nodes' replica counts, which are seconds old, for the moves since.
 //
 // A holder sees only its own moves. But its peers see the same counts and decide
-// alike, so it takes each of its own for one by every holder. That errs towards
-// stopping short, and the next counts show what is left to do.
+// alike, so it takes each of its own for one by every holder, twice over since some
+// holders are faster. So they stop short, and the next counts show what is left.
 type flow struct {
 	// holders is how many nodes may be moving replicas to or from any one.
 	holders int
@@ -88,8 +88,16 @@ func (f *flow) end(id ranges.ID, now clock.Mono) {
 	}
 }
 
+// evens reports whether this holder should make an Uneven move. A correction may
+// hold one back, but is too rough to be the reason for one.
+func (f *flow) evens(move placement.Move, c *cluster) bool {
+	from, to := c.nodes[move.Remove], c.nodes[move.Add.ID]
+	gap := f.correct(move.Remove, from).Replicas - f.correct(move.Add.ID, to).Replicas
+	return placement.Lopsided(from.Replicas, to.Replicas) && min(gap, from.Replicas-to.Replicas) > f.margin
+}
+
 // correct returns a node's standing as it is likely to be.
 func (f *flow) correct(id ranges.NodeID, reported placement.Standing) placement.Standing {
-	reported.Replicas += f.holders * f.net[id]
+	reported.Replicas += 2 * f.holders * f.net[id]
 	return reported
 }

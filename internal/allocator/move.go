@@ -60,8 +60,7 @@ func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
 		return plan{}
 	case move.Reason >= placement.Stretched && spareVoters(r) < placement.Replicas/2:
 		return plan{} // A range that is short of a voter is not put at more risk for tidiness.
-	case move.Reason == placement.Uneven && (c.unsettled[move.Add.Region] ||
-		f.correct(move.Remove, c.nodes[move.Remove]).Replicas-f.correct(move.Add.ID, c.nodes[move.Add.ID]).Replicas <= f.margin):
+	case move.Reason == placement.Uneven && (c.unsettled[move.Add.Region] || !f.evens(move, c)):
 		return plan{action: postpone}
 	case move.Add.ID == 0:
 		return plan{takeStep, ranges.Step{Kind: ranges.EnterJoint, Outgoing: move.Remove}, move}

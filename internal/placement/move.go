@@ -212,7 +212,7 @@ func (l *layout) tidy() (best Move, found bool) {
 		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)
 		move := Move{Add: to.Node, Remove: s.ID, Reason: Stretched}
 		if slack <= 0 {
-			if slack < 0 || relief <= max(1, l.replicas(s.ID)/unevenFraction) {
+			if slack < 0 || !Lopsided(l.replicas(s.ID), l.replicas(to.ID)) {
 				continue
 			}
 			move.Reason = Uneven
@@ -224,8 +224,9 @@ func (l *layout) tidy() (best Move, found bool) {
 	return best, found
 }
 
-// Neighbours whose counts are within one part in unevenFraction are left alone.
-const unevenFraction = 25
+// Lopsided reports whether two nodes' counts of replicas are worth a move from the
+// one to the other. Counts within 4% are not.
+func Lopsided(from, to int) bool { return from-to > max(1, from/25) }
 
 // presentOrder ranks t's regions by how many voters the range has in each.
 func (t *Topology) presentOrder(desc *ranges.Descriptor) []string {
