@@ -894,7 +894,9 @@ type LocateResponse struct {
 	// Every node that the ranges name.
 	Nodes []*NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// As in Responses.
-	UnixMilli     int64 `protobuf:"varint,3,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	UnixMilli int64 `protobuf:"varint,3,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	// The cluster that the node is in.
+	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -948,6 +950,13 @@ func (x *LocateResponse) GetUnixMilli() int64 {
 		return x.UnixMilli
 	}
 	return 0
+}
+
+func (x *LocateResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type LocatedRange struct {
@@ -1122,12 +1131,14 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x04 \x01(\bR\x06before\"\x98\x01\n" +
+	"\x06before\x18\x04 \x01(\bR\x06before\"\xb7\x01\n" +
 	"\x0eLocateResponse\x124\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1c.leasekeeper.v1.LocatedRangeR\x06ranges\x121\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\"S\n" +
+	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\"S\n" +
 	"\fLocatedRange\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\"I\n" +

@@ -29,6 +29,10 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // KV reads and writes keys.
+//
+// An address may pass to a node of another cluster. A call with the metadata
+// "leasekeeper-cluster", set to LocateResponse.cluster_id, is refused there. A
+// call whose status has an Error among its details was refused unread.
 type KVClient interface {
 	// Do runs one request at any node, which routes and retries it.
 	Do(ctx context.Context, in *Request, opts ...grpc.CallOption) (*Response, error)
@@ -85,6 +89,10 @@ func (c *kVClient) Locate(ctx context.Context, in *LocateRequest, opts ...grpc.C
 // for forward compatibility.
 //
 // KV reads and writes keys.
+//
+// An address may pass to a node of another cluster. A call with the metadata
+// "leasekeeper-cluster", set to LocateResponse.cluster_id, is refused there. A
+// call whose status has an Error among its details was refused unread.
 type KVServer interface {
 	// Do runs one request at any node, which routes and retries it.
 	Do(context.Context, *Request) (*Response, error)

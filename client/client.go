@@ -40,6 +40,10 @@ type Options struct {
 	// TLS is for certificates that are kept elsewhere. With neither, connections
 	// are plain text.
 	TLS *tls.Config
+	// Cluster is the ID of the only cluster to use, as "leasekeeper init" prints it.
+	// The default is that of the first node to answer Dial. Either way, the client
+	// never uses a node of another cluster that comes to have a known address.
+	Cluster string
 	// Region is where this program runs. It is optional: replicas there are
 	// asked first for a range whose holder is not known.
 	Region string
@@ -104,7 +108,7 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), unwatch: unwatch, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
-	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs)}
+	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs), cluster: opts.Cluster}
 	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
 	if _, err := c.loadPage(ctx, nil); err != nil {
 		return nil, errors.Join(err, c.Close())
@@ -138,8 +142,11 @@ func (c *Client) open(ctx context.Context, node ranges.NodeID, addr string) (rou
 	if err != nil {
 		return nil, err
 	}
-	return api.NewKVClient(conn).Stream(ctx)
+	return api.NewKVClient(conn).Stream(rpc.ForCluster(ctx, c.Cluster()))
 }
+
+// Cluster returns the ID of the cluster that the client is bound to.
+func (c *Client) Cluster() string { return c.locator.clusterID() }
 
 // Close fails the requests in flight with ErrClosed, and closes every connection.
 func (c *Client) Close() error {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,10 +30,12 @@ type locator struct {
 	// addrs is every node heard of. One that is asked and is not the one to
 	// answer goes to the back.
 	addrs []string
+	// cluster never changes once Dial has returned.
+	cluster string
 }
 
 func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(rpc.ForCluster(ctx, l.clusterID()))
 	defer cancel()
 	type answer struct {
 		addr string
@@ -57,7 +60,7 @@ func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.Loca
 		case <-next:
 		case a := <-answers:
 			if a.err == nil {
-				l.update(slices.DeleteFunc(addrs[:asked], func(addr string) bool { return addr == a.addr }), a.page.Nodes)
+				l.update(slices.DeleteFunc(addrs[:asked], func(addr string) bool { return addr == a.addr }), a.page)
 				return a.page, nil
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", a.addr, a.err))
@@ -75,16 +78,24 @@ func (l *locator) ask(ctx context.Context, addr string, req *api.LocateRequest) 
 	return api.NewKVClient(conn).Locate(ctx, req)
 }
 
+func (l *locator) clusterID() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cluster
+}
+
 func (l *locator) candidates() []string {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return slices.Clone(l.addrs[:min(len(l.addrs), l.seeds+maxAsked)])
 }
 
-func (l *locator) update(failed []string, nodes []*api.NodeAddress) {
+// update takes a nil page if no node answered.
+func (l *locator) update(failed []string, page *api.LocateResponse) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, node := range nodes {
+	l.cluster = cmp.Or(l.cluster, page.GetClusterId())
+	for _, node := range page.GetNodes() {
 		if node.Addr != "" && !slices.Contains(l.addrs, node.Addr) {
 			l.addrs = append(l.addrs, node.Addr)
 		}

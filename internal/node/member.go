@@ -112,8 +112,8 @@ func registerPublic(s *grpc.Server, kv api.KVServer, admin api.AdminServer, prob
 
 func (m *member) newServers() *transport.Servers {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Store: m.store, Router: m.router, Locate: m.directory.Locate})
-	forNodes := server.New(server.Config{Store: m.store, Router: m.router, Locate: m.directory.Known, System: true})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.store, Router: m.router, Locate: m.directory.Locate})
+	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.store, Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.store, m.tracker.View)
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,

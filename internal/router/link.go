@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server/session"
 )
 
@@ -117,13 +118,18 @@ func (r *Router) run(l *link, addr string) {
 	defer r.unlock()
 	now := monotonic()
 	l.lose(now)
+	why, refusal := fault{code: api.Code_CODE_UNAVAILABLE, message: err.Error(), node: l.node}, rpc.Refusal(err)
+	if refusal != nil {
+		why.code, why.message = refusal.Code, refusal.Message
+	}
 	broken := l.pending
 	l.pending, l.queue, l.open, l.owed = map[uint64]*attempt{}, nil, false, 0
 	for _, a := range broken {
 		c, awaited := a.call, a.call.current == a
+		a.sent = a.sent && refusal == nil // A stream that was refused was never read.
 		a.abandon()
 		if awaited {
-			c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: err.Error(), node: l.node}
+			c.fault = why
 			c.noteTried(l.node)
 			r.retry(c, now)
 		}

@@ -8,17 +8,22 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server/session"
 )
 
 // maxPage bounds the ranges in one answer to Locate, and is the default.
 const maxPage = 1024
+
+// maxStreams bounds the streams that are open at once. A client uses one.
+const maxStreams = 4096
 
 const usersOnly = "only the user space is open to clients"
 
@@ -27,7 +32,9 @@ type Store = session.Store
 
 // Config connects a Server to its node.
 type Config struct {
-	Store Store
+	// Cluster is the ID that a call must name, if it names one.
+	Cluster string
+	Store   Store
 	// Router runs Do, and forwards. It must be configured with the same store.
 	Router *router.Router
 	// Locate returns a page of the directory. The server fills in its time.
@@ -41,8 +48,9 @@ type Config struct {
 // in flight, so users cannot crowd out other nodes.
 type Server struct {
 	api.UnimplementedKVServer
-	cfg    Config
-	budget session.Budget
+	cfg     Config
+	budget  session.Budget
+	streams atomic.Int64
 }
 
 // New returns a server. It needs no closing.
@@ -70,6 +78,9 @@ func (s *Server) admits(space api.Space) bool {
 
 // Do routes and retries one request.
 func (s *Server) Do(ctx context.Context, req *api.Request) (*api.Response, error) {
+	if err := rpc.CheckCluster(ctx, s.cfg.Cluster); err != nil {
+		return nil, err
+	}
 	resp := s.do(ctx, req)
 	resp.Tag = req.Tag
 	return resp, nil
@@ -81,7 +92,7 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 	}
 	size := req.SizeVT()
 	if !s.budget.Take(size) {
-		return session.Overloaded()
+		return session.Overloaded(session.NodeLimit)
 	}
 	defer s.budget.Return(size)
 	return response(s.cfg.Router.Do(ctx, req))
@@ -101,6 +112,13 @@ func response(resp *api.Response, err error) *api.Response {
 
 // Stream serves until the client has closed its side and had every response.
 func (s *Server) Stream(stream api.KV_StreamServer) error {
+	if err := rpc.CheckCluster(stream.Context(), s.cfg.Cluster); err != nil {
+		return err
+	}
+	defer s.streams.Add(-1)
+	if s.streams.Add(1) > maxStreams {
+		return rpc.AtLimit(maxStreams, "streams")
+	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
 	run := session.New(ctx, session.Config{Store: s.cfg.Store, Budget: &s.budget, Forward: s.forward})
@@ -132,6 +150,9 @@ func pump[Frame api.Requests | api.Responses](recv func() (*Frame, error), send 
 
 // Locate returns a page of the directory.
 func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	if err := rpc.CheckCluster(ctx, s.cfg.Cluster); err != nil {
+		return nil, err
+	}
 	if !s.admits(req.Space) {
 		return nil, status.Error(codes.InvalidArgument, usersOnly)
 	}
@@ -145,5 +166,5 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 		}
 		return nil, err
 	}
-	return &api.LocateResponse{Ranges: page.Ranges, Nodes: page.Nodes, UnixMilli: s.cfg.Store.Now().UnixMilli()}, nil
+	return &api.LocateResponse{Ranges: page.Ranges, Nodes: page.Nodes, UnixMilli: s.cfg.Store.Now().UnixMilli(), ClusterId: s.cfg.Cluster}, nil
 }

@@ -9,6 +9,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ const (
 	clientLane lane = iota
 	callLane
 	frameLane
+	// refusedLane is for clients past the limit. No caller can ask for it.
+	refusedLane
 	lanes
 )
 
@@ -54,6 +57,8 @@ type Options struct {
 	// ServeClients, ServeNodes and DialNodes secure those connections. Nil is
 	// plain text.
 	ServeClients, ServeNodes, DialNodes rpc.Security
+	// MaxClients bounds the connections that are not links. Zero is 4,096.
+	MaxClients int
 	// Authorize, if set, may refuse each call that is not made on a link.
 	Authorize func(ctx context.Context, method string) error
 }
@@ -65,6 +70,8 @@ type Endpoint struct {
 	accepted [lanes]chan net.Conn
 	closed   chan struct{}
 	calls    *rpc.Pool
+
+	clients, refused crowd
 }
 
 // NewEndpoint takes over a TCP listener. Connections wait until Serve.
@@ -75,6 +82,7 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 	if opts.WrapLink == nil {
 		opts.WrapLink = func(conn net.Conn, _ string) net.Conn { return conn }
 	}
+	opts.MaxClients = cmp.Or(opts.MaxClients, defaultMaxClients)
 	e := &Endpoint{opts: opts, listener: listener, closed: make(chan struct{})}
 	for i := range e.accepted {
 		e.accepted[i] = make(chan net.Conn)
@@ -136,8 +144,15 @@ func (e *Endpoint) sort(tcp *net.TCPConn) {
 		return
 	}
 	var conn net.Conn = tcp
-	if l != clientLane {
+	switch {
+	case l != clientLane:
 		conn = e.opts.WrapLink(conn, peer)
+	case e.clients.admit(tcp, e.opts.MaxClients):
+	case e.refused.admit(tcp, maxRefused):
+		l = refusedLane
+	default:
+		tcp.Close()
+		return
 	}
 	select {
 	case e.accepted[l] <- conn:
@@ -154,7 +169,7 @@ func readGreeting(conn *net.TCPConn) (l lane, peer string, err error) {
 	if _, err := io.ReadFull(conn, head[:]); err != nil {
 		return 0, "", err
 	}
-	if l = lane(head[1]); l >= lanes {
+	if l = lane(head[1]); l != callLane && l != frameLane {
 		return 0, "", fmt.Errorf("unknown lane %d", l)
 	}
 	addr := make([]byte, head[2])

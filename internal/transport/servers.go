@@ -25,6 +25,7 @@ type Servers struct {
 	Clients, Nodes *grpc.Server
 
 	frames   *grpc.Server
+	refuser  *grpc.Server
 	endpoint *Endpoint
 }
 
@@ -49,9 +50,10 @@ func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpt
 		clientOpts = append(Guard(e.opts.Authorize), clientOpts...)
 	}
 	s := &Servers{
-		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true))...),
+		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
 		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),
 		frames:   rpc.NewServer(e.opts.ServeNodes, append(guard, grpc.StaticStreamWindowSize(frameWindow), grpc.StaticConnWindowSize(frameWindow))...),
+		refuser:  e.newRefuser(),
 		endpoint: e,
 	}
 	peerpb.RegisterPeerServer(s.Nodes, peer)
@@ -79,7 +81,7 @@ func Guard(check func(ctx context.Context, method string) error) []grpc.ServerOp
 }
 
 func (s *Servers) byLane() [lanes]*grpc.Server {
-	return [lanes]*grpc.Server{clientLane: s.Clients, callLane: s.Nodes, frameLane: s.frames}
+	return [lanes]*grpc.Server{clientLane: s.Clients, callLane: s.Nodes, frameLane: s.frames, refusedLane: s.refuser}
 }
 
 // Start begins to take connections.
@@ -95,7 +97,7 @@ func (s *Servers) Start() {
 // returns once every handler has.
 func (s *Servers) Stop(grace time.Duration) {
 	var stopping sync.WaitGroup
-	for _, server := range []*grpc.Server{s.Clients, s.Nodes} {
+	for _, server := range []*grpc.Server{s.Clients, s.Nodes, s.refuser} {
 		stopping.Go(func() {
 			defer time.AfterFunc(grace, server.Stop).Stop()
 			server.GracefulStop()

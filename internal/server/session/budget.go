@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/api"
@@ -13,13 +14,26 @@ const (
 	streamBytes    = 64 << 20
 	nodeRequests   = 2 * streamRequests
 	nodeBytes      = 4 * streamBytes
+	// nodeUnread is where all streams' unread responses make the node crowded.
+	nodeUnread = 256 << 20
 )
 
-// Budget bounds the requests that a node has taken and not yet answered. The
-// zero value is ready, and is safe for concurrent use.
+// The limits as refusals name them. NodeLimit is that of Budget.Take.
+var (
+	NodeLimit         = fmt.Sprintf("%d requests or %d MiB in flight on a node", nodeRequests, nodeBytes>>20)
+	streamLimit       = fmt.Sprintf("%d requests or %d MiB in flight on a stream", streamRequests, streamBytes>>20)
+	backlogLimit      = fmt.Sprintf("%v of backlog on a stream", maxQueueWait)
+	nodeUnreadLimit   = fmt.Sprintf("%d MiB of unread responses on a node", nodeUnread>>20)
+	streamUnreadLimit = fmt.Sprintf("%d MiB of unread responses on a stream", unreadBytes>>20)
+)
+
+// Budget bounds the requests that a node has taken and not yet answered, and
+// the responses that are unread. The zero value is ready, and is safe for concurrent use.
 type Budget struct {
-	requests, bytes atomic.Int64
+	requests, bytes, unread atomic.Int64
 }
+
+func (b *Budget) crowded() bool { return b.unread.Load() >= nodeUnread }
 
 // Take reports whether there is room for a request of the given size. If there
 // is, the caller must Return it.
@@ -43,7 +57,7 @@ func Refusal(code api.Code, message string) *api.Response {
 	return &api.Response{Error: &api.Error{Code: code, Message: message}}
 }
 
-// Overloaded returns the answer to a request for which there is no room.
-func Overloaded() *api.Response {
-	return Refusal(api.Code_CODE_OVERLOADED, "the node has too much to do: retry after backing off")
+// Overloaded returns the answer to a request for which a limit leaves no room.
+func Overloaded(limit string) *api.Response {
+	return Refusal(api.Code_CODE_OVERLOADED, "overloaded at the limit of "+limit+": retry after backing off")
 }

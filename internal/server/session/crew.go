@@ -3,6 +3,8 @@ package session
 import (
 	"sync"
 	"time"
+
+	"tallybrook.example/leasekeeper/api"
 )
 
 const (
@@ -72,11 +74,14 @@ func (s *Session) work() {
 	for {
 		for s.crew.queue.len() > 0 {
 			j := s.crew.queue.pop()
-			unwanted := s.outbox.full() || s.ctx.Err() != nil
+			limit := s.unreadLimit(0)
 			s.mu.Unlock()
-			if unwanted {
-				s.answer(j, Overloaded())
-			} else {
+			switch {
+			case s.ctx.Err() != nil:
+				s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
+			case limit != "":
+				s.answer(j, Overloaded(limit))
+			default:
 				s.run(j)
 			}
 			s.mu.Lock()
@@ -95,10 +100,12 @@ func (s *Session) work() {
 	}
 }
 
-// dismiss sends the idle worker home when the session ends.
+// dismiss sends the idle worker home when the session ends, and frees its budget.
 func (s *Session) dismiss() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.ended = true
+	s.charge(0)
 	if s.crew.idle {
 		s.addWorker()
 	}

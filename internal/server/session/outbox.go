@@ -19,14 +19,25 @@ const (
 	unreadBytes     = 16 << 20
 	smallResult     = 256
 	unreadResponses = streamRequests
+
+	// On a crowded node these limits apply instead. They leave room for small
+	// results, so streams that are not read cannot stop all the others.
+	crowdedBytes     = 64 << 10
+	crowdedResponses = 256
+
+	// replyOverhead is the memory of a response beyond its encoding.
+	replyOverhead = 128
 )
 
 // outbox holds responses until Recv takes them.
 type outbox struct {
 	queue fifo[reply]
 	bytes int
-	ready chan struct{} // wakes Recv
-	room  chan struct{} // wakes Send
+	// charged is this stream's part of Budget.unread: the queue, and sending, which
+	// is the frame that the reader has taken and not come back from.
+	charged, sending int
+	ready            chan struct{} // wakes Recv
+	room             chan struct{} // wakes Send
 
 	greet     bool // the first frame has yet to go
 	beatDue   bool
@@ -40,19 +51,42 @@ type reply struct {
 	size int
 }
 
-func (o *outbox) full() bool { return o.bytes >= unreadBytes }
+// unreadLimit names the limit that leaves no room for a result of the given
+// size. It is empty if there is room.
+func (s *Session) unreadLimit(size int) string {
+	switch {
+	case s.outbox.bytes >= unreadBytes:
+		return streamUnreadLimit
+	case s.outbox.bytes+size > crowdedBytes && s.cfg.Budget.crowded():
+		return nodeUnreadLimit
+	}
+	return ""
+}
+
+// charge counts unread bytes against the node, or once the session has ended,
+// gives them all back.
+func (s *Session) charge(bytes int) {
+	if s.ended {
+		bytes = -s.outbox.charged
+	}
+	if bytes != 0 {
+		s.outbox.charged += bytes
+		s.cfg.Budget.unread.Add(int64(bytes))
+	}
+}
 
 func (s *Session) post(req *api.Request, resp *api.Response, size int) {
 	o := &s.outbox
-	if o.full() && size > smallResult {
-		resp, size = Overloaded(), 0
+	if limit := s.unreadLimit(size); limit != "" && size > smallResult {
+		resp, size = Overloaded(limit), 0
 		if req.Id != nil {
-			resp = Refusal(api.Code_CODE_OUTCOME_UNKNOWN, "too many responses are unread: retry with the same ID")
+			resp = Refusal(api.Code_CODE_OUTCOME_UNKNOWN, "the result was dropped at the limit of "+limit+": retry with the same ID")
 		}
 	}
 	resp.Tag = req.Tag
 	o.queue.push(reply{resp, size})
 	o.bytes += size
+	s.charge(size + replyOverhead)
 	if !s.crew.watching || o.bytes >= frameBytes {
 		s.flush()
 	}
@@ -66,7 +100,7 @@ func (s *Session) flush() {
 
 // awaitRoom gives up the lock while it waits.
 func (s *Session) awaitRoom() error {
-	for s.outbox.queue.len() >= unreadResponses {
+	for q := &s.outbox.queue; q.len() >= unreadResponses || (q.len() >= crowdedResponses && s.cfg.Budget.crowded()); {
 		s.startWork()
 		s.flush()
 		s.mu.Unlock()
@@ -133,6 +167,8 @@ func (s *Session) take(working bool) (*api.Responses, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	o := &s.outbox
+	s.charge(-o.sending)
+	o.sending = 0
 	due := o.greet || (o.beatDue && working)
 	o.greet, o.beatDue = false, false
 	if o.queue.len() == 0 && !due {
@@ -141,7 +177,7 @@ func (s *Session) take(working bool) (*api.Responses, error) {
 		}
 		return nil, nil
 	}
-	if o.queue.len() >= unreadResponses {
+	if o.queue.len() >= crowdedResponses {
 		signal(o.room)
 	}
 	frame := &api.Responses{Stalled: !working, Responses: make([]*api.Response, 0, o.queue.len())}
@@ -150,6 +186,7 @@ func (s *Session) take(working bool) (*api.Responses, error) {
 		frame.Responses = append(frame.Responses, next.resp)
 		size += next.size
 		o.bytes -= next.size
+		o.sending += next.size + replyOverhead
 	}
 	o.lastFrame = monotonic()
 	return frame, nil

@@ -47,6 +47,7 @@ type Session struct {
 	requests int        // admitted and not answered
 	bytes    int        // their size
 	lastSent bool       // CloseSend has been called
+	ended    bool       // dismiss has run
 	crew     crew
 	outbox   outbox
 }
@@ -85,10 +86,11 @@ func (s *Session) Send(frame *api.Requests) error {
 		if err := s.awaitRoom(); err != nil {
 			return err
 		}
-		if j := (job{req: req, size: req.SizeVT(), queued: now}); s.admit(j) {
+		j := job{req: req, size: req.SizeVT(), queued: now}
+		if limit := s.admit(j); limit == "" {
 			s.crew.queue.push(j)
 		} else {
-			s.post(req, Overloaded(), 0)
+			s.post(req, Overloaded(limit), 0)
 		}
 	}
 	s.startWork()
@@ -104,14 +106,19 @@ func (s *Session) CloseSend() {
 	signal(s.outbox.ready)
 }
 
-func (s *Session) admit(j job) bool {
-	behind := s.crew.queue.len() > 0 && j.queued.Sub(s.crew.queue.first().queued) > maxQueueWait
-	if behind || s.requests >= streamRequests || s.bytes+j.size > streamBytes || !s.cfg.Budget.Take(j.size) {
-		return false
+// admit names the limit that leaves no room for j. It is empty if j was taken.
+func (s *Session) admit(j job) (limit string) {
+	switch {
+	case s.crew.queue.len() > 0 && j.queued.Sub(s.crew.queue.first().queued) > maxQueueWait:
+		return backlogLimit
+	case s.requests >= streamRequests || s.bytes+j.size > streamBytes:
+		return streamLimit
+	case !s.cfg.Budget.Take(j.size):
+		return NodeLimit
 	}
 	s.requests++
 	s.bytes += j.size
-	return true
+	return ""
 }
 
 // run is called by a worker, without the lock.
