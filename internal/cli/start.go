@@ -7,8 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
+	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/lab/hooks"
+	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/node"
 )
 
@@ -20,6 +22,7 @@ func newStartCommand() *cobra.Command {
 		headroom     = byteSize(256 << 20)
 		memTable     byteSize
 		snapshotRate byteRate
+		rangeSize    = byteSize(allocator.DefaultRangeBytes)
 		inLab        bool
 	)
 	cmd := &cobra.Command{
@@ -39,6 +42,7 @@ for 'init' if they have none yet.`,
 			cfg.Join, cfg.Log = join.list, cmd.ErrOrStderr()
 			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
+			cfg.Limits.RangeBytes = int64(rangeSize)
 			if inLab {
 				faults, err := hooks.Start(cfg.Dir)
 				if err != nil {
@@ -67,6 +71,9 @@ for 'init' if they have none yet.`,
 	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default the engine's)")
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
 	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default 64MB/s)")
+	flags.Var(&rangeSize, "range-size", "the size at which a range splits")
+	flags.IntVar(&cfg.Limits.SplitLoad, "split-load", allocator.DefaultSplitLoad, "the requests a second at which a range splits, if they last")
+	flags.DurationVar(&cfg.Limits.DeadAfter, "dead-after", membership.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt")
 	flags.String("log-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&inLab, "lab", false, "obey the delays and faults of the lab that --dir is in")
 	// Each of these is a decision about one start, which a variable would repeat.

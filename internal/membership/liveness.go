@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
-	"log/slog"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -63,12 +62,7 @@ type Heart struct {
 	lastMono clock.Mono
 }
 
-// Run beats until ctx ends.
-func (h *Heart) Run(ctx context.Context, logger *slog.Logger) {
-	system.Repeat(ctx, logger, "reporting to the liveness range", BeatEvery, h.Beat)
-}
-
-// Beat writes one heartbeat.
+// Beat writes one heartbeat. Call it every BeatEvery.
 func (h *Heart) Beat(ctx context.Context) error {
 	at, err := readClock(ctx, h.Do)
 	if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/transport"
 )
@@ -45,6 +46,9 @@ type Config struct {
 	// SnapshotBytesPerSecond limits all the snapshots that the node sends. Zero
 	// is 64 MB/s.
 	SnapshotBytesPerSecond int
+
+	// Limits say when ranges split, and when a silent node counts as dead.
+	Limits allocator.Limits
 
 	// Log receives the node's log as text, from a goroutine of its own, so it may
 	// block. The default is standard error.

@@ -138,13 +138,19 @@ func (m *member) beat(ctx context.Context) {
 	}
 	heart := membership.Heart{Node: m.id.Node, Do: m.router.Do, Clock: m.cfg.Clock, Vitals: func() membership.Vitals {
 		status := m.store.Status()
-		vitals := membership.Vitals{Replicas: status.Replicas, Leases: status.Leases, Load: float64(status.Load)}
+		vitals := membership.Vitals{Replicas: status.Replicas, Leases: status.Leases, Load: float64(status.Load), Full: status.DiskFull}
 		for _, peer := range status.Peers {
 			vitals.Peers = append(vitals.Peers, peer.Node)
 		}
 		return vitals
 	}}
-	heart.Run(ctx, m.log)
+	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.BeatEvery, func(ctx context.Context) error {
+		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
+		if m.store.Status().Replicas > 0 && !m.store.Working() {
+			return nil
+		}
+		return heart.Beat(ctx)
+	})
 }
 
 // reportHealth keeps gRPC's health service in step with /readyz.

@@ -37,6 +37,9 @@ func (c *Config) settle() error {
 	if c.Certs != "" && c.Insecure {
 		return errors.New("give --certs or --insecure, not both")
 	}
+	if err := c.Limits.Settle(); err != nil {
+		return err
+	}
 	for _, addr := range c.Join {
 		if _, _, err := net.SplitHostPort(addr); err != nil {
 			return fmt.Errorf("--join: %w", err)

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/datadir"
 	"tallybrook.example/leasekeeper/internal/directory"
 	"tallybrook.example/leasekeeper/internal/membership"
@@ -42,6 +43,7 @@ type member struct {
 	tracker   *membership.Tracker
 	book      *addressBook
 	directory *directory.Directory
+	sampler   allocator.Sampler
 	probe     *health.Server
 
 	// fail ends run with its first non-nil argument.
@@ -81,7 +83,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Clock: p.cfg.Clock, Logger: p.log,
 	})
 	m.router = router.New(router.Config{
-		Locate: m.directory.Locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.store,
+		Locate: m.directory.Locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(),
 	})
 	return m, nil
 }
@@ -112,8 +114,8 @@ func registerPublic(s *grpc.Server, kv api.KVServer, admin api.AdminServer, prob
 
 func (m *member) newServers() *transport.Servers {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.store, Router: m.router, Locate: m.directory.Locate})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.store, Router: m.router, Locate: m.directory.Known, System: true})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate})
+	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.store, m.tracker.View)
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,
@@ -135,7 +137,7 @@ func (m *member) run(stop context.Context) error {
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
-		m.directory.Run, m.announce, m.beat, m.saveViews, m.tendDisk, m.reportHealth,
+		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.tendDisk, m.reportHealth,
 	} {
 		work.Go(func() { duty(ctx) })
 	}
