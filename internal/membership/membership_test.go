@@ -49,10 +49,10 @@ func TestRegistering(t *testing.T) {
 		{"the same again", membership.Applicant{Directory: "a", Addr: "a:1", Region: "east"}, 10, 3, nil},
 		{"at a new address", membership.Applicant{Directory: "a", Addr: "a:2", Region: "east"}, 10, 3, nil},
 		{"in another region", membership.Applicant{Directory: "a", Addr: "a:2", Region: "west"}, 0, 0, membership.ErrBadApplicant},
-		{"an empty disk at node 4's address", membership.Applicant{Directory: "b", Addr: "node4:7000", Region: "east"}, 11, 1, nil},
-		{"node 4's old disk returns", membership.Applicant{Directory: "dir4", Addr: "node4:7000", Region: "east"}, 0, 0, membership.ErrGone},
+		{"an empty disk at node 4's address", membership.Applicant{Directory: "b", Addr: "host4:7000", Region: "east"}, 11, 1, nil},
+		{"node 4's old disk returns", membership.Applicant{Directory: "dir4", Addr: "host4:7000", Region: "east"}, 0, 0, membership.ErrGone},
 		{"node 9 is rebuilt elsewhere", membership.Applicant{Directory: "c", Addr: "c:1", Region: "west", Replaces: 9}, 12, 2, nil},
-		{"a known node takes node 2's port", membership.Applicant{Directory: "dir1", Addr: "node2:7000", Region: "east"}, 1, 0, nil},
+		{"a known node takes node 2's port", membership.Applicant{Directory: "dir1", Addr: "host2:7000", Region: "east"}, 1, 0, nil},
 		{"no address", membership.Applicant{Directory: "d", Region: "east"}, 0, 0, membership.ErrBadApplicant},
 	} {
 		node, err := c.tracker().Register(ctx, step.applicant)
@@ -161,7 +161,7 @@ func TestSystemSpaceStaysCoveredThroughASplit(t *testing.T) {
 		t.Errorf("with both halves, and then old news: %v", tracker.View().System)
 	}
 	known, _ := v.Node(1)
-	if unknown, _ := v.Node(20); known.Addr != "node1:7000" || unknown.Addr != "new:1" || unknown.Staying() {
+	if unknown, _ := v.Node(20); known.Addr != "host1:7000" || unknown.Addr != "new:1" || unknown.Staying() {
 		t.Errorf("after hearsay: %+v and %+v", known, unknown)
 	}
 }

@@ -28,7 +28,7 @@ func Nodes(n int) []bootstrap.Node {
 	nodes := make([]bootstrap.Node, n)
 	for i := range nodes {
 		nodes[i] = bootstrap.Node{
-			Directory: fmt.Sprintf("dir%d", i+1), Addr: fmt.Sprintf("node%d:7000", i+1), Region: []string{"east", "central", "west"}[i%3],
+			Directory: fmt.Sprintf("dir%d", i+1), Addr: fmt.Sprintf("host%d:7000", i+1), Region: []string{"east", "central", "west"}[i%3],
 		}
 	}
 	return nodes
