@@ -1,0 +1,102 @@
+package model
+
+// peer is one of the other nodes, with what n1 and the rival know of it.
+type peer struct {
+	role role
+	// vouches is for how many more ticks it will not deny n1.
+	vouches uint8
+	// unbroken means that its next heartbeat may continue its latest streak.
+	unbroken bool
+	// repeatsID means that its next streak will have the ID of its latest.
+	repeatsID bool
+
+	// known means that n1 has learned of its latest streak. provenBy is the place in
+	// n1's log of the first entry proposed since, and counted means that it has applied.
+	known, counted bool
+	provenBy       uint8
+	// until is when n1 stops counting that streak, and formerUntil an earlier one.
+	until, formerUntil deadline
+
+	// denied means that the rival has its answer.
+	denied bool
+}
+
+// counts reports whether n1 is sure that the peer vouches.
+func (p *peer) counts() bool { return p.counted && p.until.ahead() || p.formerUntil.ahead() }
+
+// tidy forgets a streak that n1 can never count again, which merges many states.
+func (m *Model) tidy(p *peer) {
+	if !p.unbroken && !p.until.ahead() && m.keeps(CountFromSend|StreakNamesProcess) {
+		p.known, p.counted, p.provenBy = false, false, 0
+	}
+}
+
+func (m *Model) peerSteps(s state, i int, visit visitor) {
+	p := s.peers[i]
+	become := func(does string, next peer) {
+		if m.tidy(&next); next != p {
+			s.peers[i] = next
+			visit(step{peerNames[i], does}, s)
+		}
+	}
+
+	// A heartbeat that spent longer on its way gives n1 less for the same vouching.
+	fresh := m.after(period, VouchStasis)
+	m.heartbeat(p, period, fresh, become)
+	// One may be handled a tick after its older half arrived, and that may be the
+	// tick that n1's clocks lost.
+	if s.clocks.drifted || !m.keeps(SameFrame) {
+		m.heartbeat(p, period-1, fresh, become)
+	} else {
+		m.heartbeat(p, period-1, m.age(fresh, s.clocks), become)
+	}
+	if p.known && !m.keeps(CountFromSend) {
+		next := p
+		next.until = fresh
+		become("has an old promise reach n1, which times it from now", next)
+	}
+
+	answered := p
+	switch answered.denied = true; {
+	case !m.asking(&s):
+	case s.lease.ofEarlierProcess:
+		become("answers that it does not vouch for n1's earlier process", answered)
+	case p.vouches == 0:
+		answered.unbroken = p.unbroken && !m.keeps(LapseEndsStreak)
+		become("answers that it does not vouch for n1", answered)
+	}
+	if m.Restarts {
+		next := p
+		next.unbroken, next.repeatsID, next.vouches = false, p.known && !m.keeps(StreakNamesProcess), period
+		if !m.keeps(VouchAfterStart) {
+			next.vouches = 0
+		}
+		become("restarts", next)
+	}
+}
+
+// heartbeat has p vouch for some ticks, and n1 hear that it may count on that until a deadline.
+func (m *Model) heartbeat(p peer, ticks uint8, until deadline, become func(string, peer)) {
+	lapsed := p.vouches == 0
+	p.vouches = max(p.vouches, ticks)
+	begins, continues := "begins a streak", "continues its streak"
+	if ticks < period {
+		begins, continues = "begins a streak, from a heartbeat that arrived a tick ago", "continues its streak, from a heartbeat that arrived a tick ago"
+	}
+	// A peer whose own clock was paused has not seen a lapse, unless it has answered.
+	if p.unbroken || p.repeatsID {
+		next := p
+		next.unbroken, next.repeatsID, next.until = true, false, p.until.orLater(until)
+		if p.repeatsID {
+			continues = "begins a streak, with the ID of one from before its restart"
+		}
+		become(continues, next)
+	}
+	if !p.unbroken || lapsed {
+		next := peer{role: p.role, vouches: p.vouches, denied: p.denied, unbroken: true, known: true, until: until, formerUntil: p.formerUntil}
+		if p.counted {
+			next.formerUntil = p.formerUntil.orLater(p.until)
+		}
+		become(begins, next)
+	}
+}
