@@ -11,6 +11,7 @@ import (
 func newLabFaultCommand() *cobra.Command {
 	cmd := group("fault", "Make a node or a region fail",
 		newFaultCommand(lab.Kill, "Send SIGKILL", ""),
+		newFaultCommand(lab.PowerLoss, "Lose what was written and not synced, and die", ""),
 		newFaultCommand(lab.Pause, "Send SIGSTOP", ""),
 		newFaultCommand(lab.Isolate, "Silently drop all traffic with other nodes, or with other regions", ""),
 		newFaultCommand(lab.Cut, "Silently drop what one node sends to another", " --to 4"),
@@ -22,8 +23,8 @@ func newLabFaultCommand() *cobra.Command {
 		newFaultCommand(lab.Skew, "Offset the wall clock", " --by=-250ms"),
 	)
 	cmd.Long = cmd.Short + `. The command returns once the fault is in force.
-A fault other than kill lasts until 'lab heal', through restarts, and can be set
-on a dead node.`
+A fault other than kill and power-loss lasts until 'lab heal', through restarts,
+and can be set on a dead node.`
 	return cmd
 }
 

@@ -13,6 +13,7 @@ type Kind string
 // The kinds of fault.
 const (
 	Kill      Kind = "kill"       // SIGKILL
+	PowerLoss Kind = "power-loss" // lose what was written and not synced, and die
 	Pause     Kind = "pause"      // SIGSTOP
 	Isolate   Kind = "isolate"    // drop all traffic between Nodes and the other nodes
 	Cut       Kind = "cut"        // drop what Nodes send to To
@@ -61,7 +62,7 @@ func (f Fault) check(c *Cluster) error {
 		}
 	}
 	switch f.Kind {
-	case Kill, Pause, Isolate, StallDisk, FullDisk, Skew:
+	case Kill, PowerLoss, Pause, Isolate, StallDisk, FullDisk, Skew:
 	case Cut:
 		if len(f.To) == 0 || slices.ContainsFunc(f.To, f.hits) {
 			return errors.New("a cut must go to other nodes than it comes from")
@@ -82,8 +83,8 @@ func (f Fault) check(c *Cluster) error {
 
 // Conditions are what the faults do to one node, its links apart.
 type Conditions struct {
-	Paused, DiskStalled, DiskFull bool
-	SyncDelay, Skew               time.Duration
+	Paused, DiskStalled, DiskFull, PowerLost bool
+	SyncDelay, Skew                          time.Duration
 	// InboundRate is in bytes a second, over all links. Zero is no limit.
 	InboundRate int64
 }
@@ -98,6 +99,8 @@ func (c *Cluster) Conditions(id NodeID) Conditions {
 		switch f.Kind {
 		case Pause:
 			out.Paused = true
+		case PowerLoss:
+			out.PowerLost, out.DiskStalled = true, true
 		case StallDisk:
 			out.DiskStalled = true
 		case FullDisk:

@@ -2,9 +2,11 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -13,14 +15,17 @@ import (
 const InForce = "in force"
 
 // Inject sets a fault, and returns once every running node has it in force. But
-// for a kill it lasts until Heal, through any restarts.
+// for a kill or a power loss it lasts until Heal, through any restarts.
 func (l *Lab) Inject(ctx context.Context, f Fault) error {
 	return l.change(func(c *Cluster) error {
 		if err := f.check(c); err != nil {
 			return err
 		}
-		if f.Kind == Kill {
+		switch f.Kind {
+		case Kill:
 			return kill(ctx, c.pick(f.Nodes))
+		case PowerLoss:
+			return l.cutPower(ctx, c, f)
 		}
 		c.Faults = append(c.Faults, f)
 		if f.Kind != Pause {
@@ -36,6 +41,14 @@ func (l *Lab) Inject(ctx context.Context, f Fault) error {
 			return n.await(ctx, Paused, Dead)
 		})
 	})
+}
+
+// cutPower has each running victim drop its unsynced writes and die. A paused one
+// cannot, and is only killed.
+func (l *Lab) cutPower(ctx context.Context, c *Cluster, f Fault) error {
+	dark := *c
+	dark.Faults = append(slices.Clone(c.Faults), f)
+	return errors.Join(l.publish(ctx, &dark), kill(ctx, c.pick(f.Nodes)), l.save(c))
 }
 
 // Heal ends every fault but a kill. It also resumes nodes paused from outside.

@@ -9,9 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-// WrapFS returns a disk that faults can stall, slow or fill.
+// WrapFS returns a disk that faults can stall, slow, fill or cut the power to.
 func (h *Hooks) WrapFS(inner vfs.FS) vfs.FS {
-	return disk{errorfs.Wrap(inner, errorfs.InjectorFunc(h.beforeDisk)), h}
+	return disk{errorfs.Wrap(cachedFS{inner, &h.cache}, errorfs.InjectorFunc(h.beforeDisk)), h}
 }
 
 type disk struct {

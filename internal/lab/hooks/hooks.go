@@ -28,6 +28,7 @@ type Hooks struct {
 	present atomic.Pointer[weather]
 	claim   io.Closer
 	control net.Listener
+	cache   pageCache
 }
 
 // weather is all that is being done to the node. It never changes once made.
@@ -80,6 +81,8 @@ func (h *Hooks) serve(dir string) {
 		answer := lab.InForce
 		if _, err := h.load(dir); err != nil {
 			answer = err.Error()
+		} else if h.present.Load().PowerLost {
+			answer = h.losePower(dir).Error()
 		}
 		// The lab dials again if it gets no answer.
 		_, _ = io.WriteString(conn, answer)
