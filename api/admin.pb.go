@@ -1025,6 +1025,7 @@ type ReplicaView struct {
 	// The rest come only from Explain: followers from the leader alone.
 	Followers     []*FollowerView `protobuf:"bytes,15,rep,name=followers,proto3" json:"followers,omitempty"`
 	History       []*LeaseChange  `protobuf:"bytes,16,rep,name=history,proto3" json:"history,omitempty"`
+	Traffic       *Traffic        `protobuf:"bytes,17,opt,name=traffic,proto3" json:"traffic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1172,190 @@ func (x *ReplicaView) GetHistory() []*LeaseChange {
 	return nil
 }
 
+func (x *ReplicaView) GetTraffic() *Traffic {
+	if x != nil {
+		return x.Traffic
+	}
+	return nil
+}
+
+// Traffic is what a range was asked in the last 30 s, estimated from a sample.
+type Traffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The busiest first.
+	Groups        []*GroupTraffic `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	Stages        []*StageTraffic `protobuf:"bytes,2,rep,name=stages,proto3" json:"stages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Traffic) GetGroups() []*GroupTraffic {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Traffic) GetStages() []*StageTraffic {
+	if x != nil {
+		return x.Stages
+	}
+	return nil
+}
+
+type GroupTraffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most its first 128 bytes.
+	Group         []byte `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Requests      uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupTraffic) Reset() {
+	*x = GroupTraffic{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupTraffic) ProtoMessage() {}
+
+func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupTraffic.ProtoReflect.Descriptor instead.
+func (*GroupTraffic) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GroupTraffic) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *GroupTraffic) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+// StageTraffic sums up one part of requests' time on a node.
+type StageTraffic struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// lease_wait, replication, apply or read.
+	Stage         string `protobuf:"bytes,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	Requests      uint64 `protobuf:"varint,2,opt,name=requests,proto3" json:"requests,omitempty"`
+	TotalNanos    int64  `protobuf:"varint,3,opt,name=total_nanos,json=totalNanos,proto3" json:"total_nanos,omitempty"`
+	LongestNanos  int64  `protobuf:"varint,4,opt,name=longest_nanos,json=longestNanos,proto3" json:"longest_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StageTraffic) Reset() {
+	*x = StageTraffic{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StageTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StageTraffic) ProtoMessage() {}
+
+func (x *StageTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StageTraffic.ProtoReflect.Descriptor instead.
+func (*StageTraffic) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StageTraffic) GetStage() string {
+	if x != nil {
+		return x.Stage
+	}
+	return ""
+}
+
+func (x *StageTraffic) GetRequests() uint64 {
+	if x != nil {
+		return x.Requests
+	}
+	return 0
+}
+
+func (x *StageTraffic) GetTotalNanos() int64 {
+	if x != nil {
+		return x.TotalNanos
+	}
+	return 0
+}
+
+func (x *StageTraffic) GetLongestNanos() int64 {
+	if x != nil {
+		return x.LongestNanos
+	}
+	return 0
+}
+
 type FollowerView struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -1185,7 +1370,7 @@ type FollowerView struct {
 
 func (x *FollowerView) Reset() {
 	*x = FollowerView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1197,7 +1382,7 @@ func (x *FollowerView) String() string {
 func (*FollowerView) ProtoMessage() {}
 
 func (x *FollowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1210,7 +1395,7 @@ func (x *FollowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerView.ProtoReflect.Descriptor instead.
 func (*FollowerView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowerView) GetNodeId() uint32 {
@@ -1264,7 +1449,7 @@ type LeaseChange struct {
 
 func (x *LeaseChange) Reset() {
 	*x = LeaseChange{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1461,7 @@ func (x *LeaseChange) String() string {
 func (*LeaseChange) ProtoMessage() {}
 
 func (x *LeaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1474,7 @@ func (x *LeaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseChange.ProtoReflect.Descriptor instead.
 func (*LeaseChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LeaseChange) GetUnixMilli() int64 {
@@ -1345,7 +1530,7 @@ type RangeRef struct {
 
 func (x *RangeRef) Reset() {
 	*x = RangeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1542,7 @@ func (x *RangeRef) String() string {
 func (*RangeRef) ProtoMessage() {}
 
 func (x *RangeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1555,7 @@ func (x *RangeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRef.ProtoReflect.Descriptor instead.
 func (*RangeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeRef) GetId() uint64 {
@@ -1399,7 +1584,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1411,7 +1596,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1424,7 +1609,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainResponse) GetReplicas() []*ReplicaView {
@@ -1451,7 +1636,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1648,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1661,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -1498,7 +1683,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1695,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1708,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1550,7 +1735,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1747,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1760,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *TransferRequest) GetRange() *RangeRef {
@@ -1602,7 +1787,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1799,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1812,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferResponse) GetRangeId() uint64 {
@@ -1653,7 +1838,7 @@ type NodeRef struct {
 
 func (x *NodeRef) Reset() {
 	*x = NodeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +1850,7 @@ func (x *NodeRef) String() string {
 func (*NodeRef) ProtoMessage() {}
 
 func (x *NodeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +1863,7 @@ func (x *NodeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRef.ProtoReflect.Descriptor instead.
 func (*NodeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *NodeRef) GetNodeId() uint32 {
@@ -1700,7 +1885,7 @@ type MarkNodeRequest struct {
 
 func (x *MarkNodeRequest) Reset() {
 	*x = MarkNodeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1897,7 @@ func (x *MarkNodeRequest) String() string {
 func (*MarkNodeRequest) ProtoMessage() {}
 
 func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1910,7 @@ func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *MarkNodeRequest) GetNodeId() uint32 {
@@ -1761,7 +1946,7 @@ type MarkNodeResponse struct {
 
 func (x *MarkNodeResponse) Reset() {
 	*x = MarkNodeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1773,7 +1958,7 @@ func (x *MarkNodeResponse) String() string {
 func (*MarkNodeResponse) ProtoMessage() {}
 
 func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1786,7 +1971,7 @@ func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkNodeResponse) GetMark() NodeMark {
@@ -1816,7 +2001,7 @@ type RangeGroup struct {
 
 func (x *RangeGroup) Reset() {
 	*x = RangeGroup{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +2013,7 @@ func (x *RangeGroup) String() string {
 func (*RangeGroup) ProtoMessage() {}
 
 func (x *RangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +2026,7 @@ func (x *RangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeGroup.ProtoReflect.Descriptor instead.
 func (*RangeGroup) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RangeGroup) GetReason() string {
@@ -1883,7 +2068,7 @@ type RemainingResponse struct {
 
 func (x *RemainingResponse) Reset() {
 	*x = RemainingResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +2080,7 @@ func (x *RemainingResponse) String() string {
 func (*RemainingResponse) ProtoMessage() {}
 
 func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +2093,7 @@ func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingResponse.ProtoReflect.Descriptor instead.
 func (*RemainingResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RemainingResponse) GetMark() NodeMark {
@@ -1973,7 +2158,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2170,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2183,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SafeToStopResponse) GetSafe() bool {
@@ -2032,7 +2217,7 @@ type SetPlacementRequest struct {
 
 func (x *SetPlacementRequest) Reset() {
 	*x = SetPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2229,7 @@ func (x *SetPlacementRequest) String() string {
 func (*SetPlacementRequest) ProtoMessage() {}
 
 func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2242,7 @@ func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SetPlacementRequest) GetPolicy() *PlacementPolicy {
@@ -2075,7 +2260,7 @@ type SetPlacementResponse struct {
 
 func (x *SetPlacementResponse) Reset() {
 	*x = SetPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2087,7 +2272,7 @@ func (x *SetPlacementResponse) String() string {
 func (*SetPlacementResponse) ProtoMessage() {}
 
 func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,7 +2285,7 @@ func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type ListPlacementRequest struct {
@@ -2111,7 +2296,7 @@ type ListPlacementRequest struct {
 
 func (x *ListPlacementRequest) Reset() {
 	*x = ListPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2308,7 @@ func (x *ListPlacementRequest) String() string {
 func (*ListPlacementRequest) ProtoMessage() {}
 
 func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2321,7 @@ func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementRequest.ProtoReflect.Descriptor instead.
 func (*ListPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ListPlacementResponse struct {
@@ -2148,7 +2333,7 @@ type ListPlacementResponse struct {
 
 func (x *ListPlacementResponse) Reset() {
 	*x = ListPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2160,7 +2345,7 @@ func (x *ListPlacementResponse) String() string {
 func (*ListPlacementResponse) ProtoMessage() {}
 
 func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2173,7 +2358,7 @@ func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementResponse.ProtoReflect.Descriptor instead.
 func (*ListPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPlacementResponse) GetPolicies() []*PlacementPolicy {
@@ -2192,7 +2377,7 @@ type PlacementProgressRequest struct {
 
 func (x *PlacementProgressRequest) Reset() {
 	*x = PlacementProgressRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2389,7 @@ func (x *PlacementProgressRequest) String() string {
 func (*PlacementProgressRequest) ProtoMessage() {}
 
 func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2402,7 @@ func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressRequest.ProtoReflect.Descriptor instead.
 func (*PlacementProgressRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *PlacementProgressRequest) GetPrefix() []byte {
@@ -2239,7 +2424,7 @@ type PlacementProgressResponse struct {
 
 func (x *PlacementProgressResponse) Reset() {
 	*x = PlacementProgressResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2251,7 +2436,7 @@ func (x *PlacementProgressResponse) String() string {
 func (*PlacementProgressResponse) ProtoMessage() {}
 
 func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2264,7 +2449,7 @@ func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressResponse.ProtoReflect.Descriptor instead.
 func (*PlacementProgressResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PlacementProgressResponse) GetRanges() uint64 {
@@ -2288,6 +2473,103 @@ func (x *PlacementProgressResponse) GetWaiting() []*RangeGroup {
 	return nil
 }
 
+type PulseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PulseRequest) Reset() {
+	*x = PulseRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PulseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PulseRequest) ProtoMessage() {}
+
+func (x *PulseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
+func (*PulseRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+}
+
+type PulseResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Vitals *NodeVitals            `protobuf:"bytes,1,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	// Of the vitals' leases, those of system ranges, and those that are not at home.
+	System        uint64 `protobuf:"varint,2,opt,name=system,proto3" json:"system,omitempty"`
+	Away          uint64 `protobuf:"varint,3,opt,name=away,proto3" json:"away,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PulseResponse) Reset() {
+	*x = PulseResponse{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PulseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PulseResponse) ProtoMessage() {}
+
+func (x *PulseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
+func (*PulseResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *PulseResponse) GetVitals() *NodeVitals {
+	if x != nil {
+		return x.Vitals
+	}
+	return nil
+}
+
+func (x *PulseResponse) GetSystem() uint64 {
+	if x != nil {
+		return x.System
+	}
+	return 0
+}
+
+func (x *PulseResponse) GetAway() uint64 {
+	if x != nil {
+		return x.Away
+	}
+	return 0
+}
+
 // SurveyRequest asks a node to sum up its replicas.
 type SurveyRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2306,7 +2588,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2318,7 +2600,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2331,7 +2613,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SurveyRequest) GetAbout() uint32 {
@@ -2386,7 +2668,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2398,7 +2680,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2411,7 +2693,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -2474,7 +2756,7 @@ type SpaceSurvey struct {
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2768,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2781,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -2544,7 +2826,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2838,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2851,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -2605,7 +2887,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2617,7 +2899,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2630,7 +2912,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -2658,7 +2940,7 @@ type SplitHeldRequest struct {
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2952,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2965,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -2717,7 +2999,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +3011,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +3024,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -2826,7 +3108,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SilentNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xc0\x04\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xf3\x04\n" +
 	"\vReplicaView\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x18\n" +
@@ -2844,7 +3126,20 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\r \x01(\x01R\x04load\x12\x18\n" +
 	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12:\n" +
 	"\tfollowers\x18\x0f \x03(\v2\x1c.leasekeeper.v1.FollowerViewR\tfollowers\x125\n" +
-	"\ahistory\x18\x10 \x03(\v2\x1b.leasekeeper.v1.LeaseChangeR\ahistory\"\x97\x01\n" +
+	"\ahistory\x18\x10 \x03(\v2\x1b.leasekeeper.v1.LeaseChangeR\ahistory\x121\n" +
+	"\atraffic\x18\x11 \x01(\v2\x17.leasekeeper.v1.TrafficR\atraffic\"u\n" +
+	"\aTraffic\x124\n" +
+	"\x06groups\x18\x01 \x03(\v2\x1c.leasekeeper.v1.GroupTrafficR\x06groups\x124\n" +
+	"\x06stages\x18\x02 \x03(\v2\x1c.leasekeeper.v1.StageTrafficR\x06stages\"@\n" +
+	"\fGroupTraffic\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\"\x86\x01\n" +
+	"\fStageTraffic\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\tR\x05stage\x12\x1a\n" +
+	"\brequests\x18\x02 \x01(\x04R\brequests\x12\x1f\n" +
+	"\vtotal_nanos\x18\x03 \x01(\x03R\n" +
+	"totalNanos\x12#\n" +
+	"\rlongest_nanos\x18\x04 \x01(\x03R\flongestNanos\"\x97\x01\n" +
 	"\fFollowerView\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x10\n" +
 	"\x03lag\x18\x02 \x01(\x04R\x03lag\x12\x18\n" +
@@ -2913,7 +3208,12 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x19PlacementProgressResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x01(\x04R\x06ranges\x12\x19\n" +
 	"\bin_place\x18\x02 \x01(\x04R\ainPlace\x124\n" +
-	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\xc6\x01\n" +
+	"\awaiting\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\awaiting\"\x0e\n" +
+	"\fPulseRequest\"o\n" +
+	"\rPulseResponse\x122\n" +
+	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x16\n" +
+	"\x06system\x18\x02 \x01(\x04R\x06system\x12\x12\n" +
+	"\x04away\x18\x03 \x01(\x04R\x04away\"\xc6\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
@@ -2977,9 +3277,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"SafeToStop\x12\x17.leasekeeper.v1.NodeRef\x1a\".leasekeeper.v1.SafeToStopResponse\x12Y\n" +
 	"\fSetPlacement\x12#.leasekeeper.v1.SetPlacementRequest\x1a$.leasekeeper.v1.SetPlacementResponse\x12\\\n" +
 	"\rListPlacement\x12$.leasekeeper.v1.ListPlacementRequest\x1a%.leasekeeper.v1.ListPlacementResponse\x12h\n" +
-	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xc9\x02\n" +
+	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\x8f\x03\n" +
 	"\n" +
-	"AdminLocal\x12G\n" +
+	"AdminLocal\x12D\n" +
+	"\x05Pulse\x12\x1c.leasekeeper.v1.PulseRequest\x1a\x1d.leasekeeper.v1.PulseResponse\x12G\n" +
 	"\x06Survey\x12\x1d.leasekeeper.v1.SurveyRequest\x1a\x1e.leasekeeper.v1.SurveyResponse\x12M\n" +
 	"\bReplicas\x12\x1f.leasekeeper.v1.ReplicasRequest\x1a .leasekeeper.v1.ReplicasResponse\x12L\n" +
 	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12U\n" +
@@ -2998,7 +3299,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -3016,36 +3317,41 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*RangesResponse)(nil),            // 13: leasekeeper.v1.RangesResponse
 	(*SilentNode)(nil),                // 14: leasekeeper.v1.SilentNode
 	(*ReplicaView)(nil),               // 15: leasekeeper.v1.ReplicaView
-	(*FollowerView)(nil),              // 16: leasekeeper.v1.FollowerView
-	(*LeaseChange)(nil),               // 17: leasekeeper.v1.LeaseChange
-	(*RangeRef)(nil),                  // 18: leasekeeper.v1.RangeRef
-	(*ExplainResponse)(nil),           // 19: leasekeeper.v1.ExplainResponse
-	(*SplitRequest)(nil),              // 20: leasekeeper.v1.SplitRequest
-	(*SplitResponse)(nil),             // 21: leasekeeper.v1.SplitResponse
-	(*TransferRequest)(nil),           // 22: leasekeeper.v1.TransferRequest
-	(*TransferResponse)(nil),          // 23: leasekeeper.v1.TransferResponse
-	(*NodeRef)(nil),                   // 24: leasekeeper.v1.NodeRef
-	(*MarkNodeRequest)(nil),           // 25: leasekeeper.v1.MarkNodeRequest
-	(*MarkNodeResponse)(nil),          // 26: leasekeeper.v1.MarkNodeResponse
-	(*RangeGroup)(nil),                // 27: leasekeeper.v1.RangeGroup
-	(*RemainingResponse)(nil),         // 28: leasekeeper.v1.RemainingResponse
-	(*SafeToStopResponse)(nil),        // 29: leasekeeper.v1.SafeToStopResponse
-	(*SetPlacementRequest)(nil),       // 30: leasekeeper.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil),      // 31: leasekeeper.v1.SetPlacementResponse
-	(*ListPlacementRequest)(nil),      // 32: leasekeeper.v1.ListPlacementRequest
-	(*ListPlacementResponse)(nil),     // 33: leasekeeper.v1.ListPlacementResponse
-	(*PlacementProgressRequest)(nil),  // 34: leasekeeper.v1.PlacementProgressRequest
-	(*PlacementProgressResponse)(nil), // 35: leasekeeper.v1.PlacementProgressResponse
-	(*SurveyRequest)(nil),             // 36: leasekeeper.v1.SurveyRequest
-	(*SurveyResponse)(nil),            // 37: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 38: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 39: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 40: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 41: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 42: leasekeeper.v1.TransferHeldRequest
-	(*NodeAddress)(nil),               // 43: leasekeeper.v1.NodeAddress
-	(Space)(0),                        // 44: leasekeeper.v1.Space
-	(*Range)(nil),                     // 45: leasekeeper.v1.Range
+	(*Traffic)(nil),                   // 16: leasekeeper.v1.Traffic
+	(*GroupTraffic)(nil),              // 17: leasekeeper.v1.GroupTraffic
+	(*StageTraffic)(nil),              // 18: leasekeeper.v1.StageTraffic
+	(*FollowerView)(nil),              // 19: leasekeeper.v1.FollowerView
+	(*LeaseChange)(nil),               // 20: leasekeeper.v1.LeaseChange
+	(*RangeRef)(nil),                  // 21: leasekeeper.v1.RangeRef
+	(*ExplainResponse)(nil),           // 22: leasekeeper.v1.ExplainResponse
+	(*SplitRequest)(nil),              // 23: leasekeeper.v1.SplitRequest
+	(*SplitResponse)(nil),             // 24: leasekeeper.v1.SplitResponse
+	(*TransferRequest)(nil),           // 25: leasekeeper.v1.TransferRequest
+	(*TransferResponse)(nil),          // 26: leasekeeper.v1.TransferResponse
+	(*NodeRef)(nil),                   // 27: leasekeeper.v1.NodeRef
+	(*MarkNodeRequest)(nil),           // 28: leasekeeper.v1.MarkNodeRequest
+	(*MarkNodeResponse)(nil),          // 29: leasekeeper.v1.MarkNodeResponse
+	(*RangeGroup)(nil),                // 30: leasekeeper.v1.RangeGroup
+	(*RemainingResponse)(nil),         // 31: leasekeeper.v1.RemainingResponse
+	(*SafeToStopResponse)(nil),        // 32: leasekeeper.v1.SafeToStopResponse
+	(*SetPlacementRequest)(nil),       // 33: leasekeeper.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),      // 34: leasekeeper.v1.SetPlacementResponse
+	(*ListPlacementRequest)(nil),      // 35: leasekeeper.v1.ListPlacementRequest
+	(*ListPlacementResponse)(nil),     // 36: leasekeeper.v1.ListPlacementResponse
+	(*PlacementProgressRequest)(nil),  // 37: leasekeeper.v1.PlacementProgressRequest
+	(*PlacementProgressResponse)(nil), // 38: leasekeeper.v1.PlacementProgressResponse
+	(*PulseRequest)(nil),              // 39: leasekeeper.v1.PulseRequest
+	(*PulseResponse)(nil),             // 40: leasekeeper.v1.PulseResponse
+	(*SurveyRequest)(nil),             // 41: leasekeeper.v1.SurveyRequest
+	(*SurveyResponse)(nil),            // 42: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 43: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 44: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 45: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 46: leasekeeper.v1.SplitHeldRequest
+	(*TransferHeldRequest)(nil),       // 47: leasekeeper.v1.TransferHeldRequest
+	(*NodeAddress)(nil),               // 48: leasekeeper.v1.NodeAddress
+	(Space)(0),                        // 49: leasekeeper.v1.Space
+	(*Range)(nil),                     // 50: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -3053,74 +3359,80 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	9,  // 2: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
 	11, // 3: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
 	11, // 4: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
-	43, // 5: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	48, // 5: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
 	0,  // 6: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
 	10, // 7: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	44, // 8: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	49, // 8: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
 	1,  // 9: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
 	15, // 10: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
 	14, // 11: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	45, // 12: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	16, // 13: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
-	17, // 14: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
-	15, // 15: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	14, // 16: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	18, // 17: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
-	0,  // 18: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 19: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 20: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	27, // 21: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	27, // 22: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	27, // 23: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
-	4,  // 24: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
-	4,  // 25: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	27, // 26: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
-	2,  // 27: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	10, // 28: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	38, // 29: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	38, // 30: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	27, // 31: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	27, // 32: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	12, // 33: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	18, // 34: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	15, // 35: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	3,  // 36: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	7,  // 37: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	12, // 38: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	18, // 39: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	20, // 40: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	22, // 41: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	25, // 42: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	24, // 43: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	24, // 44: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	30, // 45: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	32, // 46: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	34, // 47: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	36, // 48: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	39, // 49: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	41, // 50: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	42, // 51: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	6,  // 52: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	8,  // 53: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	13, // 54: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	19, // 55: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	21, // 56: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	23, // 57: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	26, // 58: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	28, // 59: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	29, // 60: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	31, // 61: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	33, // 62: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	35, // 63: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	37, // 64: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	40, // 65: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	21, // 66: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	23, // 67: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	52, // [52:68] is the sub-list for method output_type
-	36, // [36:52] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	50, // 12: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	19, // 13: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
+	20, // 14: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
+	16, // 15: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
+	17, // 16: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
+	18, // 17: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
+	15, // 18: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	14, // 19: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	21, // 20: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
+	0,  // 21: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 22: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 23: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	30, // 24: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	30, // 25: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	30, // 26: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	4,  // 27: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
+	4,  // 28: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	30, // 29: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	10, // 30: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	2,  // 31: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
+	10, // 32: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	43, // 33: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	43, // 34: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	30, // 35: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	30, // 36: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	12, // 37: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	21, // 38: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	15, // 39: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	3,  // 40: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	7,  // 41: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	12, // 42: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	21, // 43: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	23, // 44: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	25, // 45: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	28, // 46: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	27, // 47: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	27, // 48: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	33, // 49: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	35, // 50: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	37, // 51: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	39, // 52: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	41, // 53: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	44, // 54: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	46, // 55: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	47, // 56: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	6,  // 57: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	8,  // 58: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	13, // 59: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	22, // 60: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	24, // 61: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	26, // 62: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	29, // 63: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	31, // 64: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	32, // 65: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	34, // 66: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	36, // 67: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	38, // 68: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	40, // 69: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	42, // 70: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	45, // 71: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	24, // 72: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	26, // 73: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	57, // [57:74] is the sub-list for method output_type
+	40, // [40:57] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -3129,14 +3441,14 @@ func file_leasekeeper_v1_admin_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_kv_proto_init()
-	file_leasekeeper_v1_admin_proto_msgTypes[33].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   40,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -557,6 +557,7 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	AdminLocal_Pulse_FullMethodName        = "/leasekeeper.v1.AdminLocal/Pulse"
 	AdminLocal_Survey_FullMethodName       = "/leasekeeper.v1.AdminLocal/Survey"
 	AdminLocal_Replicas_FullMethodName     = "/leasekeeper.v1.AdminLocal/Replicas"
 	AdminLocal_SplitHeld_FullMethodName    = "/leasekeeper.v1.AdminLocal/SplitHeld"
@@ -569,6 +570,8 @@ const (
 //
 // AdminLocal is one node's share of Admin's work. Only nodes call it.
 type AdminLocalClient interface {
+	// Pulse is cheap enough to ask ten times a second.
+	Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseResponse, error)
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*SurveyResponse, error)
 	Replicas(ctx context.Context, in *ReplicasRequest, opts ...grpc.CallOption) (*ReplicasResponse, error)
 	SplitHeld(ctx context.Context, in *SplitHeldRequest, opts ...grpc.CallOption) (*SplitResponse, error)
@@ -581,6 +584,16 @@ type adminLocalClient struct {
 
 func NewAdminLocalClient(cc grpc.ClientConnInterface) AdminLocalClient {
 	return &adminLocalClient{cc}
+}
+
+func (c *adminLocalClient) Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PulseResponse)
+	err := c.cc.Invoke(ctx, AdminLocal_Pulse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *adminLocalClient) Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*SurveyResponse, error) {
@@ -629,6 +642,8 @@ func (c *adminLocalClient) TransferHeld(ctx context.Context, in *TransferHeldReq
 //
 // AdminLocal is one node's share of Admin's work. Only nodes call it.
 type AdminLocalServer interface {
+	// Pulse is cheap enough to ask ten times a second.
+	Pulse(context.Context, *PulseRequest) (*PulseResponse, error)
 	Survey(context.Context, *SurveyRequest) (*SurveyResponse, error)
 	Replicas(context.Context, *ReplicasRequest) (*ReplicasResponse, error)
 	SplitHeld(context.Context, *SplitHeldRequest) (*SplitResponse, error)
@@ -643,6 +658,9 @@ type AdminLocalServer interface {
 // pointer dereference when methods are called.
 type UnimplementedAdminLocalServer struct{}
 
+func (UnimplementedAdminLocalServer) Pulse(context.Context, *PulseRequest) (*PulseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Pulse not implemented")
+}
 func (UnimplementedAdminLocalServer) Survey(context.Context, *SurveyRequest) (*SurveyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
 }
@@ -674,6 +692,24 @@ func RegisterAdminLocalServer(s grpc.ServiceRegistrar, srv AdminLocalServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&AdminLocal_ServiceDesc, srv)
+}
+
+func _AdminLocal_Pulse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PulseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminLocalServer).Pulse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminLocal_Pulse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminLocalServer).Pulse(ctx, req.(*PulseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _AdminLocal_Survey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -755,6 +791,10 @@ var AdminLocal_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "leasekeeper.v1.AdminLocal",
 	HandlerType: (*AdminLocalServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Pulse",
+			Handler:    _AdminLocal_Pulse_Handler,
+		},
 		{
 			MethodName: "Survey",
 			Handler:    _AdminLocal_Survey_Handler,

@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/measure"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/placement"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -129,9 +130,21 @@ type fakeStore struct {
 	stopped, draining bool
 	// outcomes answers each Split or Transfer in turn.
 	outcomes []error
+	traffic  measure.Traffic
 }
 
 func (s *fakeStore) Status() store.Status { return store.Status{CaughtUp: true, Draining: s.draining} }
+
+func (s *fakeStore) Leases() (held []store.Held) {
+	for _, r := range s.reports {
+		if r.Serving && !s.stopped {
+			held = append(held, store.Held{Desc: r.Desc, Preferred: r.Preferred})
+		}
+	}
+	return held
+}
+
+func (s *fakeStore) Traffic(ranges.ID) measure.Traffic { return s.traffic }
 
 func (s *fakeStore) Lookup(space api.Space, key []byte, _ bool) (*ranges.Descriptor, ranges.NodeID) {
 	for _, r := range s.reports {

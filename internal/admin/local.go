@@ -12,6 +12,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/measure"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/store"
@@ -20,6 +21,8 @@ import (
 // Store is the node's *store.Store.
 type Store interface {
 	Status() store.Status
+	Leases() []store.Held
+	Traffic(ranges.ID) measure.Traffic
 	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
 	Reports(done func([]store.Report))
 	Report(id ranges.ID, done func(store.Report, bool))
@@ -116,14 +119,18 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 		}
 	}
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
+	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
+	return resp, nil
+}
+
+func vitals(now store.Status, replicas, leases int) *api.NodeVitals {
 	if now.Draining && now.CaughtUp {
 		now.NotReady = "" // It turns load balancers away, and nothing is wrong with it.
 	}
-	resp.Vitals = &api.NodeVitals{
+	return &api.NodeVitals{
 		NotReady: now.NotReady, CaughtUp: now.CaughtUp, Load: float64(now.Load), Version: Version(),
-		Replicas: uint64(len(reports)), Leases: uint64(len(resp.User.Served) + len(resp.System.Served)),
+		Replicas: uint64(replicas), Leases: uint64(leases),
 	}
-	return resp, nil
 }
 
 func selects(req *api.SurveyRequest, desc *ranges.Descriptor) bool {
@@ -170,7 +177,9 @@ func (l *Local) one(ctx context.Context, ref *api.RangeRef) (*api.ReplicasRespon
 	if r == nil {
 		return &api.ReplicasResponse{}, err
 	}
-	return &api.ReplicasResponse{Replicas: []*api.ReplicaView{newJudge(l.node, l.view()).detailed(r)}}, nil
+	view := newJudge(l.node, l.view()).detailed(r)
+	view.Traffic = encodeTraffic(l.store.Traffic(id))
+	return &api.ReplicasResponse{Replicas: []*api.ReplicaView{view}}, nil
 }
 
 // report returns nil if the node has no such replica.

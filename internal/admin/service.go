@@ -79,6 +79,10 @@ type remote struct {
 	client api.AdminLocalClient
 }
 
+func (r remote) Pulse(ctx context.Context, req *api.PulseRequest) (*api.PulseResponse, error) {
+	return r.client.Pulse(ctx, req)
+}
+
 func (r remote) Survey(ctx context.Context, req *api.SurveyRequest) (*api.SurveyResponse, error) {
 	return r.client.Survey(ctx, req)
 }
@@ -104,6 +108,10 @@ type answer[Resp any] struct {
 
 // askAll puts one question to every node. The answers are in order of node ID.
 func askAll[Req, Resp any](ctx context.Context, s *Service, method func(api.AdminLocalServer, context.Context, *Req) (*Resp, error), req *Req) []answer[Resp] {
+	return askAllWithin(ctx, s, reportTimeout, method, req)
+}
+
+func askAllWithin[Req, Resp any](ctx context.Context, s *Service, patience time.Duration, method func(api.AdminLocalServer, context.Context, *Req) (*Resp, error), req *Req) []answer[Resp] {
 	nodes := s.cfg.Members.View().Nodes
 	answers := make([]answer[Resp], len(nodes))
 	var asking errgroup.Group
@@ -115,14 +123,14 @@ func askAll[Req, Resp any](ctx context.Context, s *Service, method func(api.Admi
 			continue
 		}
 		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+			ctx, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			to, err := s.node(node.ID)
 			if err == nil {
 				a.report, err = method(to, ctx, req)
 			}
 			if err != nil {
-				a.report, a.silence = nil, whySilent(err)
+				a.report, a.silence = nil, whySilent(err, patience)
 			}
 			return nil
 		})
@@ -131,9 +139,9 @@ func askAll[Req, Resp any](ctx context.Context, s *Service, method func(api.Admi
 	return answers
 }
 
-func whySilent(err error) string {
+func whySilent(err error, waited time.Duration) string {
 	if status.Code(err) == codes.DeadlineExceeded || errors.Is(err, context.DeadlineExceeded) {
-		return fmt.Sprintf("silent for %v", reportTimeout)
+		return fmt.Sprintf("silent for %v", waited)
 	}
 	return status.Convert(err).Message()
 }

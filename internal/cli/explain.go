@@ -4,21 +4,25 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/measure"
 )
 
 // explanation is one range as all its replicas see it.
 type explanation struct {
 	rangeRow
 	// Expires is when the latest lease ends, unless it is extended.
-	Expires  time.Time       `json:"expires,omitzero"`
-	Replicas []replicaDetail `json:"replicas"`
-	History  []leaseChange   `json:"history,omitempty"`
+	Expires  time.Time           `json:"expires,omitzero"`
+	Replicas []replicaDetail     `json:"replicas"`
+	History  []admin.LeaseChange `json:"history,omitempty"`
+	// Groups and Stages cover the last measure.Window.
+	Groups []groupLoad       `json:"busiest_groups,omitempty"`
+	Stages []admin.StageTime `json:"stages,omitempty"`
 }
 
 type replicaDetail struct {
@@ -38,20 +42,19 @@ type replicaView struct {
 	Reason   string `json:"reason"`
 }
 
-type leaseChange struct {
-	Time     time.Time `json:"time"`
-	Sequence uint64    `json:"seq"`
-	Holder   uint32    `json:"holder"`
-	// Event is "acquired" or "released". A release names its Target.
-	Event  string `json:"event"`
-	Target uint32 `json:"target,omitempty"`
-	// Cause is empty if the node that made the change is silent or has restarted.
-	Cause string `json:"cause"`
+type groupLoad struct {
+	Group    blob   `json:"group"`
+	Requests uint64 `json:"requests"`
+	// Share is of the requests that the range served.
+	Share float64 `json:"share"`
 }
 
 func newExplanation(resp *api.ExplainResponse) explanation {
 	best := resp.GetReplicas()[0]
-	e := explanation{rangeRow: newRangeRow(best), History: mergeHistories(resp.GetReplicas())}
+	e := explanation{rangeRow: newRangeRow(best), History: admin.History(resp), Stages: admin.Stages(resp)}
+	for _, g := range admin.BusiestGroups(resp) {
+		e.Groups = append(e.Groups, groupLoad{g.Group, g.Requests, g.Share})
+	}
 	if expires := best.GetLeaseExpiresUnixMilli(); expires != 0 {
 		e.Expires = time.UnixMilli(expires).UTC()
 	}
@@ -61,53 +64,12 @@ func newExplanation(resp *api.ExplainResponse) explanation {
 	return e
 }
 
-// mergeHistories gives each change in the words of the replica that made it.
-func mergeHistories(views []*api.ReplicaView) (all []leaseChange) {
-	for _, v := range views {
-		for _, c := range v.GetHistory() {
-			event := "acquired"
-			if c.GetReleased() {
-				event = "released"
-			}
-			all = append(all, leaseChange{time.UnixMilli(c.GetUnixMilli()).UTC(), c.GetSequence(), c.GetHolder(), event, c.GetTarget(), c.GetCause()})
-		}
-	}
-	slices.SortFunc(all, func(a, b leaseChange) int {
-		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Event, b.Event), cmp.Compare(b.Cause, a.Cause), a.Time.Compare(b.Time))
-	})
-	return slices.CompactFunc(all, func(a, b leaseChange) bool { return a.Sequence == b.Sequence && a.Event == b.Event })
-}
-
 func newReplicaDetail(replica replicaRow, resp *api.ExplainResponse) replicaDetail {
-	d := replicaDetail{replicaRow: replica, State: "has no copy yet"}
+	d := replicaDetail{replicaRow: replica}
+	d.State, d.Lag = admin.ReplicaState(resp, d.Node)
 	for _, v := range resp.GetReplicas() {
 		if v.GetNodeId() == d.Node {
 			d.View = &replicaView{v.GetHolder(), v.GetLeader(), v.GetLeaseSequence(), v.GetApplied(), v.GetReason()}
-			d.State = "answered"
-		}
-	}
-	best := resp.GetReplicas()[0]
-	for _, f := range best.GetFollowers() {
-		if f.GetNodeId() != d.Node {
-			continue
-		}
-		switch d.Lag = new(f.GetLag()); {
-		case !f.GetHealthy():
-			d.State = "the leader finds it unhealthy"
-		case f.GetNeedsSnapshot():
-			d.State = "needs a snapshot"
-		case f.GetCaughtUp():
-			d.State = "caught up"
-		default:
-			d.State = "behind"
-		}
-	}
-	if best.GetServing() && best.GetNodeId() == d.Node {
-		d.Lag, d.State = new(uint64(0)), "serving"
-	}
-	for _, silent := range resp.GetSilent() {
-		if silent.GetNodeId() == d.Node {
-			d.State = "no answer: " + silent.GetError()
 		}
 	}
 	return d
@@ -168,5 +130,23 @@ func (e explanation) printLease(w io.Writer) {
 			c.Event += " to " + nodeName(c.Target)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%s\t%s\t%s\n", c.Time.Format(layout), c.Sequence, nodeName(c.Holder), c.Event, safeLines(cmp.Or(c.Cause, "?")))
+	}
+	e.printTraffic(w)
+}
+
+func (e explanation) printTraffic(w io.Writer) {
+	if len(e.Stages) == 0 {
+		fmt.Fprintf(w, "\nNo request was sampled in the last %v.\n", measure.Window)
+		return
+	}
+	fmt.Fprintf(w, "\nThe last %v, estimated from a sample of requests:\n\nSTAGE\tREQUESTS\tMEAN\tLONGEST\tSHARE OF TIME\n", measure.Window)
+	for _, s := range e.Stages {
+		fmt.Fprintf(w, "%s\t%d\t%.2f ms\t%.2f ms\t%.0f%%\n", s.Stage, s.Requests, s.MeanMillis, s.LongestMillis, 100*s.Share)
+	}
+	if len(e.Groups) > 0 {
+		fmt.Fprintln(w, "\nBUSIEST GROUPS\tREQUESTS\tSHARE")
+	}
+	for _, g := range e.Groups {
+		fmt.Fprintf(w, "%s\t%d\t%.0f%%\n", g.Group, g.Requests, 100*g.Share)
 	}
 }

@@ -41,8 +41,9 @@ func newExplainCommand() *cobra.Command {
 		Use:   "explain {RANGE | --key KEY}",
 		Short: "Say who holds a lease, why, and how it came to that",
 		Long: `Show a range's holder and leader, the keeper's reason, each replica's view and
-lag, and the lease's recent changes with their causes. It asks the replicas
-themselves, so it answers while the system ranges are down.`,
+lag, the lease's recent changes with their causes, where requests spend their
+time, and the busiest key groups. It asks the replicas themselves, so it answers
+while the system ranges are down.`,
 		Example: "  leasekeeper lease explain --addr 127.0.0.1:7001 --key 'east/{00000042}/balance'",
 	}, func(cmd *cobra.Command, cluster *cluster, ref *api.RangeRef) error {
 		resp, err := ask(cmd, cluster, api.AdminClient.Explain, ref)

@@ -7,22 +7,14 @@ import (
 	"strings"
 	"unicode/utf16"
 	"unicode/utf8"
+
+	"tallybrook.example/leasekeeper/internal/keys"
 )
 
 // blob is a key or value, which may be any bytes.
 type blob []byte
 
-// String returns b as it is if that cannot be misread or garble a terminal,
-// and otherwise quoted as in Go.
-func (b blob) String() string {
-	s := string(b)
-	plain := s != "" && s[0] != '"' && s == strings.TrimSpace(s) && utf8.ValidString(s) &&
-		!strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) })
-	if plain {
-		return s
-	}
-	return strconv.Quote(s)
-}
+func (b blob) String() string { return keys.Text(b) }
 
 // MarshalJSON gives a string, or {"base64": ...} for what a JSON string cannot hold.
 func (b blob) MarshalJSON() ([]byte, error) {

@@ -7,6 +7,9 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
 )
 
 // Group returns key's prefix through the first '}', or all of it if it has
@@ -40,6 +43,18 @@ func Prefix(prefix []byte) Span {
 		}
 	}
 	return Span{Start: prefix}
+}
+
+// Text returns key as it is if that cannot be misread or garble a terminal, and
+// otherwise quoted as in Go.
+func Text(key []byte) string {
+	s := string(key)
+	plain := s != "" && s[0] != '"' && s == strings.TrimSpace(s) && utf8.ValidString(s) &&
+		!strings.ContainsFunc(s, func(r rune) bool { return !strconv.IsPrint(r) })
+	if plain {
+		return s
+	}
+	return strconv.Quote(s)
 }
 
 // Span is the keys from Start up to, and not including, End. An empty End means
