@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"slices"
@@ -30,6 +31,7 @@ const clusterAhead = 3 * time.Hour
 // cluster is five real servers and routers on loopback. In place of stores they
 // share one engine, and the test says who holds each lease.
 type cluster struct {
+	id     string
 	nodes  map[ranges.NodeID]*node
 	conns  *rpc.Pool
 	engine *state.Engine
@@ -77,7 +79,7 @@ func must[T any](value T, err error) T {
 
 // newCluster has one range, on every node and held by node 1.
 func newCluster() *cluster {
-	c := &cluster{nodes: map[ranges.NodeID]*node{}, conns: rpc.NewPool(nil)}
+	c := &cluster{id: rand.Text(), nodes: map[ranges.NodeID]*node{}, conns: rpc.NewPool(nil)}
 	c.engine = must(state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 1 << 20}))
 	c.writer = c.engine.NewWriter()
 	c.ranges = []*fakeRange{{desc: &ranges.Descriptor{ID: 1, Generation: 1}}}
@@ -100,7 +102,7 @@ func (n *node) listen() {
 	n.port = must(net.FileListener(file))
 	n.cluster.ports = append(n.cluster.ports, n.port)
 	n.server = rpc.NewServer(nil, grpc.WaitForHandlers(true))
-	api.RegisterKVServer(n.server, server.New(server.Config{Store: n, Router: n.router, Locate: n.cluster.locate}))
+	api.RegisterKVServer(n.server, server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.cluster.locate}))
 	n.cluster.change(func() { n.addr = listener.Addr().String() })
 	go func(s *grpc.Server) { _ = s.Serve(listener) }(n.server)
 }

@@ -1,0 +1,81 @@
+package server_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/server"
+	"tallybrook.example/leasekeeper/internal/server/session"
+)
+
+func TestCallsForAnotherClusterAreRefusedUnread(t *testing.T) {
+	kv := serve(t, server.Config{Cluster: "ours", Store: &store{submit: func(*api.Request, func(*api.Response)) { t.Error("a request ran") }}})
+	ctx := rpc.ForCluster(t.Context(), "theirs")
+	_, doErr := kv.Do(ctx, &api.Request{})
+	_, locateErr := kv.Locate(ctx, &api.LocateRequest{})
+	stream := must(kv.Stream(ctx))
+	_ = stream.Send(&api.Requests{Requests: []*api.Request{{}}})
+	_, streamErr := stream.Recv()
+	for _, err := range []error{doErr, locateErr, streamErr} {
+		if !strings.Contains(rpc.Refusal(err).GetMessage(), `in cluster "ours", not "theirs"`) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
+func TestStreamsAreBounded(t *testing.T) {
+	kv := serve(t, server.Config{Store: &store{submit: succeed}})
+	var last api.KV_StreamClient
+	for range 4096 {
+		last = open(t, kv, 0, api.Space_SPACE_USER)
+	}
+	if _, err := must(kv.Stream(t.Context())).Recv(); !strings.Contains(rpc.Refusal(err).GetMessage(), "limit of 4096 streams") {
+		t.Fatalf("one more got %v", err)
+	}
+	must(0, last.CloseSend())
+	for _, err := last.Recv(); err == nil; _, err = last.Recv() {
+	}
+	open(t, kv, 0, api.Space_SPACE_USER)
+}
+
+func TestUnreadResponsesAreBoundedAcrossStreams(t *testing.T) {
+	const large, small = 1 << 20, 1 << 10
+	payload, answered := make([]byte, large), make(chan struct{})
+	cfg := session.Config{Budget: new(session.Budget), Store: &store{submit: func(req *api.Request, done func(*api.Response)) {
+		done(&api.Response{Result: &api.BatchResult{Results: []*api.OpResult{{Resume: payload[:req.Tag]}}}})
+		answered <- struct{}{}
+	}}}
+	ask := func(ctx context.Context, size uint64) *session.Session {
+		s := session.New(ctx, cfg)
+		must(0, s.Send(&api.Requests{Requests: []*api.Request{{Tag: size}}}))
+		<-answered
+		return s
+	}
+	refusal := func(size uint64) string {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		return must(ask(ctx, size).Recv()).Responses[0].Error.GetMessage()
+	}
+
+	idle, hangUp := context.WithCancel(t.Context())
+	defer hangUp()
+	for range 256 {
+		ask(idle, large)
+	}
+	if got := refusal(large); !strings.Contains(got, "256 MiB of unread responses on a node") {
+		t.Errorf("a large result got %q", got)
+	}
+	if got := refusal(small); got != "" {
+		t.Errorf("a small result got %q", got)
+	}
+	hangUp()
+	for deadline := time.Now().Add(time.Minute); refusal(large) != ""; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("streams that have ended still count")
+		}
+	}
+}
