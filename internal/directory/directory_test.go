@@ -126,7 +126,7 @@ func (n *node) locate(req *api.LocateRequest) string {
 			t.Errorf("range %d: holder %d is not a replica at home", desc.ID, r.Holder)
 		}
 		for _, replica := range desc.Replicas {
-			if !slices.ContainsFunc(resp.Nodes, func(a *api.NodeAddress) bool { return a.Addr == fmt.Sprintf("node%d:7000", replica.Node) }) {
+			if !slices.ContainsFunc(resp.Nodes, func(a *api.NodeAddress) bool { return a.Addr == fmt.Sprintf("host%d:7000", replica.Node) }) {
 				t.Errorf("range %d: no address for node %d", desc.ID, replica.Node)
 			}
 		}
