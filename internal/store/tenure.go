@@ -175,7 +175,11 @@ func (r *localReplica) abortMove() {
 
 // resign steps down and says so, so that followers need not wait the lease out.
 func (r *localReplica) resign() {
-	r.group.StepDown()
+	if r.group.StepDown(); r.group.Leading() {
+		// A sole voter is its own majority. It must not give its word and go on holding.
+		r.store.schedule.agenda.Set(r, r.store.pulse.next)
+		return
+	}
 	for _, member := range r.state.Desc.Replicas {
 		if member.ID != r.self {
 			r.notify(member.ID, consensus.Resign)
