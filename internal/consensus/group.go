@@ -68,7 +68,8 @@ type Group struct {
 	transferring bool
 
 	// The rest describe what has been stepped since the group was last processed.
-	queued, urgent bool
+	queued bool
+	haste  Haste
 	// repairing means that an empty append may be a probe, and must be sent.
 	repairing bool
 }
@@ -121,7 +122,7 @@ func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*
 		MaxInflightBytes: 4 << 20,
 		Logger:           quiet{},
 	})
-	g.touch(false)
+	g.touch(Lazy)
 	return g, err
 }
 
@@ -150,9 +151,12 @@ func (g *Group) Receive(m *Message) error {
 	case m.Kind == Ping && m.commit > g.storage.log.Last():
 		// Raft would panic, and take every other replica with it.
 		return fmt.Errorf("%w: range %d ends at entry %d, and its leader saw entry %d", ErrLostEntries, g.key.Range, g.storage.log.Last(), m.commit)
+	case m.Kind == AppendReply && !m.reject && g.announce <= g.storage.hard.Commit && !g.transferring:
+		// Appends that share its turn are no more urgent for that.
+		g.step(m.toRaft(), min(m.Haste, Soon))
 	case m.Kind <= TakeOver:
 		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
-		g.step(m.toRaft(), m.Urgent)
+		g.step(m.toRaft(), m.Haste)
 	}
 	return nil
 }
@@ -171,14 +175,14 @@ func (g *Group) StepDown() {
 }
 
 func (g *Group) local(kind pb.MessageType) {
-	g.step(pb.Message{Type: kind, From: raft.LocalAppendThread}, true)
+	g.step(pb.Message{Type: kind, From: raft.LocalAppendThread}, Urgent)
 }
 
-func (g *Group) step(m pb.Message, urgent bool) {
+func (g *Group) step(m pb.Message, haste Haste) {
 	g.flushProposals()
 	// The only errors are for replies from replicas that have left the range.
 	_ = g.node.Step(m)
-	g.touch(urgent)
+	g.touch(haste)
 	if m.Term != g.standing.Term || m.Type != pb.MsgAppResp && m.Type != pb.MsgStorageAppendResp {
 		g.observe()
 	}
@@ -202,8 +206,8 @@ func (g *Group) observe() {
 	g.owner.LeaderChanged(was)
 }
 
-func (g *Group) touch(urgent bool) {
-	g.urgent = g.urgent || urgent
+func (g *Group) touch(haste Haste) {
+	g.haste = max(g.haste, haste)
 	if !g.queued {
 		g.queued = true
 		g.host.ready[g.class] = append(g.host.ready[g.class], g)
@@ -215,7 +219,7 @@ func (g *Group) process() {
 		if g.flushProposals(); !g.node.HasReady() {
 			break
 		}
-		urgent, repairing, committed := g.urgent, g.repairing, g.storage.hard.Commit
+		haste, repairing, committed := g.haste, g.repairing, g.storage.hard.Commit
 		g.repairing = false
 		messages := g.node.Ready().Messages
 		for i := 0; i < len(messages) && g.node != nil; i++ {
@@ -223,23 +227,23 @@ func (g *Group) process() {
 			case m.Type == pb.MsgStorageAppend:
 				g.storage.append(m)
 				if len(m.Responses) > 0 {
-					g.host.hold(g, m.Responses, urgent)
+					g.host.hold(g, m.Responses, haste)
 				}
 			case m.Type == pb.MsgStorageApply:
 				g.apply(m)
 			case m.Type == pb.MsgVote:
 				// Raft offers this at once. Sent before the term is durable, it lets
 				// a node crash, forget the term, and win it a second time.
-				g.host.hold(g, messages[i:i+1], true)
+				g.host.hold(g, messages[i:i+1], Urgent)
 			case m.Type == pb.MsgApp && len(m.Entries) == 0 && !repairing && !g.announces(m.Commit, committed):
 				// Half of all messages only tell followers of a commit. The next
 				// entry tells them as well.
 			default:
-				g.send(m, urgent)
+				g.send(m, haste)
 			}
 		}
 	}
-	g.queued, g.urgent, g.repairing = false, false, false
+	g.queued, g.haste, g.repairing = false, Lazy, false
 }
 
 // announces reports whether a commit index is news that cannot wait, given the
@@ -248,22 +252,22 @@ func (g *Group) announces(commit, before uint64) bool {
 	return commit == g.announce || before < g.announce && g.announce < commit
 }
 
-func (g *Group) send(m *pb.Message, urgent bool) {
+func (g *Group) send(m *pb.Message, haste Haste) {
 	out := &g.host.outgoing
-	*out = fromRaft(g.key.Range, m, urgent)
+	*out = fromRaft(g.key.Range, m, haste)
 	out.commit = min(out.commit, max(g.announce, g.owner.Settled()))
 	if !g.owner.Send(out) && m.Type == pb.MsgApp {
 		// Raft then stops streaming entries to it, until it answers a ping.
-		g.step(pb.Message{Type: pb.MsgUnreachable, From: m.To}, false)
+		g.step(pb.Message{Type: pb.MsgUnreachable, From: m.To}, Lazy)
 	}
 }
 
-func (g *Group) synced(messages []pb.Message, urgent bool) {
+func (g *Group) synced(messages []pb.Message, haste Haste) {
 	for i := 0; i < len(messages) && g.node != nil; i++ {
 		if m := &messages[i]; m.To == uint64(g.key.Replica) {
-			g.step(*m, urgent)
+			g.step(*m, haste)
 		} else {
-			g.send(m, urgent)
+			g.send(m, haste)
 		}
 	}
 }

@@ -39,7 +39,7 @@ type Host struct {
 type held struct {
 	group    *Group
 	messages []pb.Message
-	urgent   bool
+	haste    Haste
 	// then is set in place of the rest by WhenSynced.
 	then func()
 }
@@ -99,7 +99,7 @@ func (h *Host) release() {
 		if held.then != nil {
 			held.then()
 		} else {
-			held.group.synced(held.messages, held.urgent)
+			held.group.synced(held.messages, held.haste)
 		}
 	}
 	clear(h.syncing)
@@ -111,7 +111,7 @@ func (h *Host) WhenSynced(then func()) {
 	h.unsynced, h.syncUrgent = append(h.unsynced, held{then: then}), true
 }
 
-func (h *Host) hold(g *Group, messages []pb.Message, urgent bool) {
-	h.unsynced = append(h.unsynced, held{group: g, messages: messages, urgent: urgent})
-	h.syncUrgent = h.syncUrgent || urgent
+func (h *Host) hold(g *Group, messages []pb.Message, haste Haste) {
+	h.unsynced = append(h.unsynced, held{group: g, messages: messages, haste: haste})
+	h.syncUrgent = h.syncUrgent || haste != Lazy
 }

@@ -11,19 +11,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/replica"
 )
 
-// Haste says who waits for a proposal.
-type Haste uint8
-
-const (
-	// Lazy entries ride in the frames and syncs that heartbeats need anyway.
-	Lazy Haste = iota
-	// Urgent entries go out at once. Followers learn of their commit with the
-	// next entry.
-	Urgent
-	// Announced entries go out at once, and so does the news of their commit.
-	Announced
-)
-
 // Propose appends data to the log, and returns where. It committed if an entry
 // with that position is applied, and never will once another takes its index.
 // The group must be leading, with no transfer under way.
@@ -40,7 +27,7 @@ func (g *Group) propose(e pb.Entry, haste Haste) replica.Position {
 	if haste == Announced {
 		g.announce = g.last
 	}
-	g.touch(haste != Lazy)
+	g.touch(min(haste, Urgent))
 	return replica.Position{Index: g.last, Term: g.standing.Term}
 }
 
@@ -69,14 +56,14 @@ func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progres
 func (g *Group) Ping() {
 	g.flushProposals()
 	g.node.Tick()
-	g.touch(true)
+	g.touch(Urgent)
 }
 
 // Transfer hands leadership to target once it has the whole log. Until that
 // happens, or Transfer names this replica, nothing may be proposed.
 func (g *Group) Transfer(target ranges.ReplicaID) {
 	g.repairing = true
-	g.step(pb.Message{Type: pb.MsgTransferLeader, From: uint64(target)}, true)
+	g.step(pb.Message{Type: pb.MsgTransferLeader, From: uint64(target)}, Urgent)
 	g.transferring = target != g.key.Replica
 }
 
@@ -90,7 +77,7 @@ func (g *Group) Installed(follower ranges.ReplicaID, index uint64) {
 // hearsay steps a reply that the follower would give if it were asked.
 func (g *Group) hearsay(kind pb.MessageType, follower ranges.ReplicaID, index uint64) {
 	g.repairing = true
-	g.step(pb.Message{Type: kind, From: uint64(follower), To: uint64(g.key.Replica), Term: g.standing.Term, Index: index}, true)
+	g.step(pb.Message{Type: kind, From: uint64(follower), To: uint64(g.key.Replica), Term: g.standing.Term, Index: index}, Urgent)
 }
 
 // Follower is what a leader knows of another replica's log.

@@ -51,15 +51,29 @@ var kinds = func() (byType [pb.MsgForgetLeader + 1]Kind) {
 	return byType
 }()
 
+// Haste says who waits for an entry or a message. The syncs and replies that it
+// causes inherit it.
+type Haste uint8
+
+const (
+	// Lazy ones ride in the frames and syncs that heartbeats need anyway.
+	Lazy Haste = iota
+	// Soon is for a write, which waits for some of its followers only. The owner
+	// may make its appends to those Urgent.
+	Soon
+	Urgent
+	// Announced is for entries alone. It is Urgent, and so is the news of the
+	// commit, which followers otherwise get with the next entry.
+	Announced
+)
+
 // Message goes from one replica of a range to another.
 type Message struct {
 	Range    ranges.ID
 	Kind     Kind
 	From, To ranges.ReplicaID
 	Term     uint64
-	// Urgent means that somebody waits for the outcome. Other messages, and the
-	// syncs and replies that they cause, wait for the node's next beat.
-	Urgent bool
+	Haste    Haste
 
 	reject                       bool
 	index, logTerm, commit, hint uint64
@@ -94,9 +108,9 @@ func (m *Message) Notice(kind Kind) Message {
 	return Message{Range: m.Range, Kind: kind, From: m.To, To: m.From, Term: m.Term}
 }
 
-func fromRaft(id ranges.ID, m *pb.Message, urgent bool) Message {
+func fromRaft(id ranges.ID, m *pb.Message, haste Haste) Message {
 	return Message{
-		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Urgent: urgent,
+		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Haste: haste,
 		reject: m.Reject, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.RejectHint, entries: m.Entries,
 	}
 }
@@ -109,17 +123,14 @@ func (m *Message) toRaft() pb.Message {
 }
 
 const (
-	kindMask   = 0x1f
-	urgentFlag = 0x20
-	rejectFlag = 0x40
+	kindMask              = 0x0f
+	hasteShift, hasteMask = 4, 0x03
+	rejectFlag            = 0x40
 )
 
 // Encode appends m to buf.
 func (m *Message) Encode(buf []byte) []byte {
-	head := byte(m.Kind)
-	if m.Urgent {
-		head |= urgentFlag
-	}
+	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
 	if m.reject {
 		head |= rejectFlag
 	}
@@ -151,7 +162,7 @@ func (m *Message) Encode(buf []byte) []byte {
 func (m *Message) Decode(r *wire.Reader) error {
 	var head uint8
 	wire.Read(r, &head)
-	*m = Message{Kind: Kind(head & kindMask), Urgent: head&urgentFlag != 0, reject: head&rejectFlag != 0}
+	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
 	wire.Read(r, &m.Range)
 	wire.Read(r, &m.From)
 	wire.Read(r, &m.To)

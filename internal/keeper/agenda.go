@@ -113,7 +113,7 @@ func (b *Budget) Refill(leases int) {
 	// all done within a third of the interval, and stay spread out afterwards.
 	b.Renewals = 32 + 3*leases/int(userTiming.Renew/health.Beat)
 	// 1,333 leases leave a draining node within three seconds.
-	b.Moves = 16 + leases/25
+	b.Moves = 48 + leases/100
 	// Several nodes may balance towards one, by counts that are a few beats old.
 	b.Balances = 1 + leases/150
 }

@@ -113,7 +113,7 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 	}
 }
 
-// sendFrames returns when a peer will next be owed an answer.
+// sendFrames returns when it will next have one to send.
 func (s *Store) sendFrames() (next clock.Mono) {
 	beat := s.pulse.framesAt != 0 && s.now.Mono >= s.pulse.framesAt
 	if beat {
@@ -122,10 +122,10 @@ func (s *Store) sendFrames() (next clock.Mono) {
 	next = clock.Never
 	for _, l := range s.links {
 		l.out.prompt = l.out.prompt || l.vouching.reply.Due(s.vouching.until) <= s.now.Mono
-		for owed := beat; owed || l.out.due(); owed = false {
+		for owed := beat; owed || l.out.due(s.now.Mono) <= s.now.Mono; owed = false {
 			s.sendFrame(l)
 		}
-		next = min(next, l.vouching.reply.Due(s.vouching.until))
+		next = min(next, l.out.due(s.now.Mono), l.vouching.reply.Due(s.vouching.until))
 	}
 	return next
 }
@@ -147,7 +147,7 @@ func (s *Store) sendFrame(l *link) {
 		h.Flags |= health.Behind
 	}
 	kind := routineFrame
-	if l.out.urgent || l.out.prompt {
+	if l.out.haste != consensus.Lazy || l.out.prompt {
 		kind = urgentFrame
 	}
 	var scratch [192]byte

@@ -19,6 +19,9 @@ const (
 	startWindow = 256 << 10
 	maxWindow   = 8 << 20
 	slowEcho    = 350 * time.Millisecond
+
+	// soon is how long a message may wait that no write is yet waiting for.
+	soon = 3*round - round/2
 )
 
 // outbox gathers the messages for one peer.
@@ -32,8 +35,10 @@ type outbox struct {
 	full    [][]byte
 	filling []byte
 	queued  int
-	// urgent means that something here should not wait for a beat.
-	urgent bool
+	// haste is the greatest of any message here.
+	haste consensus.Haste
+	// soonAt is when Soon messages must go. It is zero until a turn has ended with some here.
+	soonAt clock.Mono
 	// prompt means that the next frame's header should not wait for one either.
 	prompt bool
 
@@ -61,16 +66,26 @@ func (o *outbox) add(m *consensus.Message, system bool) bool {
 			o.full, o.filling = append(o.full, o.filling), nil
 		}
 	}
-	o.urgent = o.urgent || m.Urgent
+	o.haste = max(o.haste, m.Haste)
 	return true
 }
 
 // congested reports whether the peer gets messages later than they are sent.
 func (o *outbox) congested() bool { return o.queued > o.window }
 
-// due reports whether a frame should go now, without waiting for a beat.
-func (o *outbox) due() bool {
-	return o.prompt || o.urgent && len(o.system) > 0 || (o.urgent || len(o.full) > 0) && o.queued > 0 && o.flying < o.window
+// due returns when the next frame should go, if that is before the next beat.
+func (o *outbox) due(now clock.Mono) clock.Mono {
+	switch open := o.queued > 0 && o.flying < o.window; {
+	case o.prompt, open && len(o.full) > 0:
+		return now
+	case o.haste == consensus.Lazy, !open && len(o.system) == 0:
+		return clock.Never
+	case o.haste == consensus.Urgent:
+		return now
+	case o.soonAt == 0:
+		o.soonAt = now.Add(soon)
+	}
+	return o.soonAt
 }
 
 // frame returns header followed by as much as may go in one frame.
@@ -88,7 +103,9 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 		o.flights = append(o.flights, flight{now, len(user)})
 		o.queued, o.flying = o.queued-len(user), o.flying+len(user)
 	}
-	o.system, o.urgent, o.prompt = o.system[:0], o.urgent && o.queued > 0, false
+	if o.system, o.prompt = o.system[:0], false; o.queued == 0 {
+		o.haste, o.soonAt = consensus.Lazy, 0
+	}
 	return frame
 }
 

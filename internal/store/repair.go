@@ -46,6 +46,32 @@ type followers struct {
 	behind []ranges.ReplicaID
 	// absent says when each was first reported to have no replica.
 	absent map[ranges.ReplicaID]clock.Mono
+	// commitTrip is the round trip to the follower that completes a majority, as of
+	// the last check, or zero.
+	commitTrip time.Duration
+}
+
+// decides reports whether writes wait for a follower that is roundTrip away. One in
+// the leader's own region has time in hand, and one in the farthest is not needed,
+// so their frames can be fewer and fuller.
+func (f *followers) decides(roundTrip time.Duration) bool {
+	return f.commitTrip == 0 || roundTrip > f.commitTrip-2*(soon+round) && roundTrip < f.commitTrip+soon
+}
+
+// measureCommitTrip goes by the followers that are keeping up.
+func (r *localReplica) measureCommitTrip() {
+	f, trips := &r.tenure.followers, make([]time.Duration, 0, 8)
+	for _, member := range r.state.Desc.Replicas {
+		if member.ID != r.self && member.Votes() && !slices.Contains(f.behind, member.ID) {
+			trips = append(trips, r.store.links.find(member.Node).RoundTrip)
+		}
+	}
+	slices.Sort(trips)
+	if needed := len(r.state.Desc.Replicas) / 2; needed > 0 && needed <= len(trips) {
+		f.commitTrip = trips[needed-1]
+	} else {
+		f.commitTrip = 0
+	}
 }
 
 func (r *localReplica) watchFollowers() {
@@ -101,6 +127,7 @@ func (r *localReplica) findBehind(index uint64) (behind, reachable bool) {
 			s.wantSnapshot(r, follower.Replica)
 		}
 	}
+	r.measureCommitTrip()
 	return behind, reachable
 }
 

@@ -65,12 +65,18 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 		r.holdBack()
 	}
 	link := r.store.links.find(r.member(m.To).Node)
-	return link != nil && link.enqueue(m, r.state.Desc.System())
+	if link == nil {
+		return false
+	}
+	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.tenure != nil && r.tenure.followers.decides(link.RoundTrip) {
+		m.Haste = consensus.Urgent
+	}
+	return link.enqueue(m, r.state.Desc.System())
 }
 
 // notify sends a notice to another replica.
 func (r *localReplica) notify(to ranges.ReplicaID, kind consensus.Kind) {
-	r.Send(&consensus.Message{Range: r.state.Desc.ID, Kind: kind, From: r.self, To: to, Term: r.group.Standing().Term, Urgent: true})
+	r.Send(&consensus.Message{Range: r.state.Desc.ID, Kind: kind, From: r.self, To: to, Term: r.group.Standing().Term, Haste: consensus.Urgent})
 }
 
 // receive takes a message for this replica from the given node.

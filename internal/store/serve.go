@@ -198,7 +198,7 @@ func (r *localReplica) write(q request) {
 		q.done(refusal(api.Code_CODE_OVERLOADED, r.state.Desc, fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxWriteBacklog>>20)))
 		return
 	}
-	haste := consensus.Urgent
+	haste := consensus.Soon
 	if q.GetBackground() {
 		haste = consensus.Lazy
 	}
