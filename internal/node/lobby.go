@@ -52,7 +52,7 @@ func (p *process) openLobby() *lobby {
 	})...)
 	probe := health.NewServer()
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	registerPublic(l.servers.Clients, api.UnimplementedKVServer{}, l, probe)
+	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, l, probe)
 	peerpb.RegisterFormationServer(l.servers.Nodes, l)
 	api.RegisterKVServer(l.servers.Nodes, api.UnimplementedKVServer{})
 	api.RegisterAdminLocalServer(l.servers.Nodes, api.UnimplementedAdminLocalServer{})

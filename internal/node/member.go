@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/datadir"
 	"tallybrook.example/leasekeeper/internal/directory"
+	"tallybrook.example/leasekeeper/internal/etcdkv"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/peerpb"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -105,8 +106,9 @@ func (m *member) openStream(ctx context.Context, node ranges.NodeID, _ string) (
 }
 
 // registerPublic adds all that clients and operators may call.
-func registerPublic(s *grpc.Server, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
+func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
 	api.RegisterKVServer(s, kv)
+	etcdkv.Register(s, kv, id.Cluster, id.Node)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(s, probe)
 	reflection.Register(s)
@@ -120,7 +122,7 @@ func (m *member) newServers() *transport.Servers {
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,
 	})
-	registerPublic(s.Clients, forUsers, operators, m.probe)
+	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
