@@ -24,29 +24,37 @@ type cluster struct {
 	// unsettled has the regions whose counts say little, because a node has yet to
 	// report or repairs are filling some. Evening those out would overfill a node.
 	unsettled map[string]bool
-	// troubled means that a peer is silent or leaving.
-	troubled bool
+	// heirs has the working node that took each lost disk's place.
+	heirs map[ranges.NodeID]ranges.NodeID
 }
 
 // assess puts together the list of nodes, their heartbeats and what this node hears
 // of its peers.
 func assess(self ranges.NodeID, view *membership.View, live membership.Liveness, peers []store.PeerStatus, deadAfter time.Duration) *cluster {
-	c := &cluster{self: self, table: view.Rules.Table, nodes: map[ranges.NodeID]placement.Standing{}, unsettled: map[string]bool{}}
+	c := &cluster{
+		self: self, table: view.Rules.Table,
+		nodes: map[ranges.NodeID]placement.Standing{}, unsettled: map[string]bool{}, heirs: map[ranges.NodeID]ranges.NodeID{},
+	}
 	c.topology, _ = view.Topology()
 
 	heard := map[ranges.NodeID]bool{self: true}
 	for _, peer := range peers {
-		node, _ := view.Node(peer.Node)
 		heard[peer.Node] = peer.Healthy
-		c.troubled = c.troubled || !peer.Healthy || !node.Staying()
 	}
 	// What this node hears is fresher than any heartbeat.
 	silentFor := func(node membership.Node, d time.Duration) bool { return !heard[node.ID] && live.Silence(node) > d }
+	willing := func(node membership.Node) bool {
+		return node.Staying() && !silentFor(node, restAfter) && !node.Draining && !live.Beats[node.ID].Full
+	}
 	alive := map[string]bool{}
 	for _, node := range view.Nodes {
 		alive[node.Region] = alive[node.Region] || node.Staying() && !silentFor(node, restAfter)
 	}
 	for _, node := range view.Nodes {
+		// An heir that is not heard may have only just become a peer.
+		if heir, _ := view.Node(node.ReplacedBy); willing(heir) {
+			c.heirs[node.ID] = heir.ID
+		}
 		if !node.Staying() {
 			continue
 		}
@@ -57,7 +65,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		// spares the decommissioning of one a wait for the others.
 		case silentFor(node, deadAfter), !alive[node.Region]:
 			standing.Condition = placement.Dead
-		case silentFor(node, restAfter), peer && !healthy, node.Draining, beat.Full:
+		case !willing(node), peer && !healthy:
 			standing.Condition = placement.Resting
 		case !reported:
 			c.unsettled[node.Region] = true
@@ -77,6 +85,23 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		}
 	}
 	return c
+}
+
+// troubled reports whether a peer is silent or leaving.
+func troubled(view *membership.View, peers []store.PeerStatus) bool {
+	return slices.ContainsFunc(peers, func(peer store.PeerStatus) bool {
+		node, _ := view.Node(peer.Node)
+		return !peer.Healthy || !node.Staying()
+	})
+}
+
+// heirIn returns the heir of one of the range's nodes, or zero. Spreading those
+// replicas over its neighbours would only move them twice.
+func (c *cluster) heirIn(desc *ranges.Descriptor) (heir ranges.NodeID) {
+	for _, r := range desc.Replicas {
+		heir = max(heir, c.heirs[r.Node])
+	}
+	return heir
 }
 
 // usable reports whether the node may be given replicas.

@@ -20,8 +20,11 @@ import (
 const (
 	// A glance reads a counter. A survey takes the store's loop past every replica.
 	glanceEvery = 250 * time.Millisecond
-	busySurveys = time.Second
-	idleSurveys = 5 * time.Second
+	// Surveys are this far apart while there is work, while there are requests or
+	// troubled peers, and otherwise.
+	busySurveys    = time.Second
+	routineSurveys = 5 * time.Second
+	idleSurveys    = 20 * time.Second
 
 	// A learner is looked at after a quarter of the time that it has taken so far.
 	minWatch = 20 * time.Millisecond
@@ -45,6 +48,7 @@ type driver struct {
 	surveys    uint64
 	surveyedAt clock.Mono
 	view       *membership.View
+	requests   uint64
 	// stirred brings the next survey forward.
 	stirred      bool
 	acquisitions uint64
@@ -94,10 +98,14 @@ func (d *driver) glance() {
 	status, view, now := d.cfg.Store.Status(), d.cfg.View(), d.cfg.Clock.Now().Mono
 	acquired := status.Acquisitions != d.acquisitions
 	d.acquisitions, d.stirred = status.Acquisitions, d.stirred || acquired || view != d.view
+	requests, trouble := status.Reads+status.Writes, troubled(view, status.Peers)
 	switch age := now.Sub(d.surveyedAt); {
 	case !status.Admitted:
 		return
-	case d.surveys == 0, age >= idleSurveys, d.stirred && age >= busySurveys, acquired && d.leftJoint():
+	case d.surveys == 0, age >= idleSurveys:
+	case age >= routineSurveys && (trouble || requests != d.requests):
+	case age >= busySurveys && d.stirred:
+	case acquired && d.leftJoint():
 	default:
 		return
 	}
@@ -110,10 +118,10 @@ func (d *driver) glance() {
 		}
 	}
 	d.flow.recount(len(status.Peers)+1, beats.countedAt, now)
-	d.surveyedAt, d.view = now, view
+	d.surveyedAt, d.view, d.requests = now, view, requests
 	needy := d.survey(await(d.cfg.Store.Reports), now)
 	d.stirred = needy
-	d.heartbeats.eager.Store(needy || d.cluster.troubled)
+	d.heartbeats.eager.Store(needy || trouble)
 }
 
 // leftJoint reports whether another holder has left this one a joint configuration.

@@ -54,7 +54,7 @@ func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
 		return planLearner(r, c, f, learner, w)
 	}
 
-	move, ok := next(r, c, f, 0)
+	move, ok := next(r, c, f, c.heirIn(r.Desc))
 	switch {
 	case !ok:
 		return plan{}
