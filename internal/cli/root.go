@@ -73,6 +73,7 @@ func newRoot() *cobra.Command {
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),
+		newVerifyCommand(),
 		newVersionCommand(),
 	)
 	root.Long = root.Short + `.
