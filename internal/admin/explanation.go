@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -11,6 +12,36 @@ import (
 
 // These functions put the replicas' views in an ExplainResponse together, for the
 // command line and the console alike.
+
+// Problems names what is wrong with a range, by its best informed replica's view.
+func Problems(v *api.ReplicaView) []string {
+	problems := []string{}
+	for name, has := range map[string]bool{
+		"no-lease": !v.GetServing(), "away": v.GetServing() && !v.GetAtHome(),
+		"under-replicated": v.GetUnderReplicated(), "at-risk": v.GetAtRisk(),
+	} {
+		if has {
+			problems = append(problems, name)
+		}
+	}
+	slices.Sort(problems)
+	return problems
+}
+
+// RoleName returns a word such as "voter".
+func RoleName(role api.Role) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "ROLE_"))
+}
+
+// ViewOf returns a node's view, or nil if it gave none.
+func ViewOf(resp *api.ExplainResponse, node uint32) *api.ReplicaView {
+	for _, v := range resp.GetReplicas() {
+		if v.GetNodeId() == node {
+			return v
+		}
+	}
+	return nil
+}
 
 // LeaseChange is an acquisition or a release.
 type LeaseChange struct {
@@ -45,7 +76,7 @@ func History(resp *api.ExplainResponse) (all []LeaseChange) {
 // nil if no leader reported it.
 func ReplicaState(resp *api.ExplainResponse, node uint32) (state string, lag *uint64) {
 	state = "has no copy yet"
-	if slices.ContainsFunc(resp.GetReplicas(), func(v *api.ReplicaView) bool { return v.GetNodeId() == node }) {
+	if ViewOf(resp, node) != nil {
 		state = "answered"
 	}
 	best := resp.GetReplicas()[0]

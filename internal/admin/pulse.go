@@ -27,6 +27,11 @@ type NodePulse struct {
 	Silence string
 }
 
+// Home counts the user ranges that the node serves in their preferred region.
+func (n NodePulse) Home() uint64 {
+	return n.Pulse.GetVitals().GetLeases() - n.Pulse.GetSystem() - n.Pulse.GetAway()
+}
+
 // Pulses asks every node at once, and waits no longer than patience.
 func (s *Service) Pulses(ctx context.Context, patience time.Duration) (pulses []NodePulse) {
 	for _, a := range askAllWithin(ctx, s, patience, api.AdminLocalServer.Pulse, &api.PulseRequest{}) {

@@ -67,10 +67,8 @@ func newExplanation(resp *api.ExplainResponse) explanation {
 func newReplicaDetail(replica replicaRow, resp *api.ExplainResponse) replicaDetail {
 	d := replicaDetail{replicaRow: replica}
 	d.State, d.Lag = admin.ReplicaState(resp, d.Node)
-	for _, v := range resp.GetReplicas() {
-		if v.GetNodeId() == d.Node {
-			d.View = &replicaView{v.GetHolder(), v.GetLeader(), v.GetLeaseSequence(), v.GetApplied(), v.GetReason()}
-		}
+	if v := admin.ViewOf(resp, d.Node); v != nil {
+		d.View = &replicaView{v.GetHolder(), v.GetLeader(), v.GetLeaseSequence(), v.GetApplied(), v.GetReason()}
 	}
 	return d
 }

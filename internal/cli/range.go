@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admin"
 	"tallybrook.example/leasekeeper/internal/keys"
 )
 
@@ -50,24 +51,14 @@ func newRangeRow(v *api.ReplicaView) rangeRow {
 	row := rangeRow{
 		Range: desc.GetId(), System: desc.GetSpace() == api.Space_SPACE_SYSTEM, Start: desc.GetStart(), End: desc.GetEnd(),
 		Generation: desc.GetGeneration(), Leader: v.GetLeader(), Sequence: v.GetLeaseSequence(),
-		Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Reason: v.GetReason(), Problems: []string{},
+		Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Reason: v.GetReason(), Problems: admin.Problems(v),
 	}
 	for _, r := range desc.GetReplicas() {
-		role := strings.ToLower(strings.TrimPrefix(r.GetRole().String(), "ROLE_"))
-		row.Replicas = append(row.Replicas, replicaRow{r.GetNodeId(), r.GetRegion(), role})
+		row.Replicas = append(row.Replicas, replicaRow{r.GetNodeId(), r.GetRegion(), admin.RoleName(r.GetRole())})
 		if v.GetServing() && r.GetNodeId() == v.GetNodeId() {
 			row.Holder, row.Region = r.GetNodeId(), r.GetRegion()
 		}
 	}
-	for name, has := range map[string]bool{
-		"no-lease": !v.GetServing(), "away": v.GetServing() && !v.GetAtHome(),
-		"under-replicated": v.GetUnderReplicated(), "at-risk": v.GetAtRisk(),
-	} {
-		if has {
-			row.Problems = append(row.Problems, name)
-		}
-	}
-	slices.Sort(row.Problems)
 	return row
 }
 

@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
 	"tallybrook.example/leasekeeper/internal/allocator"
+	"tallybrook.example/leasekeeper/internal/console"
 	"tallybrook.example/leasekeeper/internal/datadir"
 	"tallybrook.example/leasekeeper/internal/directory"
 	"tallybrook.example/leasekeeper/internal/etcdkv"
@@ -114,7 +115,7 @@ func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin 
 	reflection.Register(s)
 }
 
-func (m *member) newServers() *transport.Servers {
+func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
 	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate})
 	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true})
@@ -126,7 +127,7 @@ func (m *member) newServers() *transport.Servers {
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
-	return s
+	return s, operators
 }
 
 // run serves until stop ends or something fails, and closes everything.
@@ -143,10 +144,10 @@ func (m *member) run(stop context.Context) error {
 	} {
 		work.Go(func() { duty(ctx) })
 	}
-	servers := m.newServers()
+	servers, operators := m.newServers()
 	servers.Start()
 	m.lobby.leave()
-	m.web.Serving(m.store)
+	m.web.Serving(m.store, console.New(ctx, m.id.Node, operators))
 	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
 	if m.id.Copied {
 		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: if it was only moved, start with --moved")

@@ -16,10 +16,11 @@ type collector struct{ *Server }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	var s store.Status
+	s, timings := store.Status{}, new(store.Timings)
 	if st := c.stage.Load().store; st != nil {
-		s = st.Status()
+		s, timings = st.Status(), st.Timings()
 	}
+	collectPromises(out, &s, timings)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("leasekeeper_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
 	}
@@ -33,6 +34,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("reads", "Reads served as holder.", s.Reads)
 	counter("writes", "Writes taken as holder.", s.Writes)
 	counter("overloads", "Requests refused because the node had too much to do.", s.Overloads)
+	counter("lease_waits", "Requests that were parked until a range had a holder.", s.Waits)
 	counter("splits", "Range splits.", s.Splits)
 	counter("checkpoints", "Flushes of the state that let the log be cut.", s.Checkpoints)
 	counter("snapshots_sent", "Snapshots sent.", s.SnapshotsSent)
@@ -46,7 +48,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("leasekeeper_"+name, help, nil, labels), prometheus.GaugeValue, value)
 	}
-	held := summarise(c.held())
+	held := store.CountLeases(c.held())
 	gauge("user_leases", "User ranges that this node would serve.", float64(held.User))
 	gauge("system_leases", "System ranges that this node would serve.", float64(held.System))
 	gauge("preferred_leases", "User ranges that this node would serve in their preferred region.", float64(held.Preferred))

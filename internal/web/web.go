@@ -1,4 +1,4 @@
-// Package web serves a node's leases, metrics and probes over HTTP. Every answer
+// Package web serves a node's leases, metrics, probes and console over HTTP. Every answer
 // comes from memory, so it is given while the disk is stalled or the node has no
 // cluster, and looking changes nothing.
 package web
@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tallybrook.example/leasekeeper/internal/console"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/store"
 )
@@ -27,6 +28,7 @@ import (
 type Store interface {
 	Leases() []store.Held
 	Status() store.Status
+	Timings() *store.Timings
 }
 
 // Server is safe for concurrent use.
@@ -40,8 +42,9 @@ type Server struct {
 
 // stage has a store, or says why there is none.
 type stage struct {
-	store Store
-	why   string
+	store   Store
+	console http.Handler
+	why     string
 }
 
 // New returns a server with no store. extra is served too, by ServeMux pattern.
@@ -52,6 +55,7 @@ func New(extra map[string]http.Handler, logger *slog.Logger) *Server {
 	s.registry.MustRegister(collector{s}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 
 	mux := http.NewServeMux()
+	console.Mount(mux, http.HandlerFunc(s.consoleData))
 	mux.HandleFunc("GET /v1/leases", s.leases)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
@@ -80,8 +84,18 @@ func (s *Server) Close() error { return s.http.Close() }
 // Waiting says why the node has no store.
 func (s *Server) Waiting(why string) { s.stage.Store(&stage{why: why}) }
 
-// Serving shows a store.
-func (s *Server) Serving(st Store) { s.stage.Store(&stage{store: st}) }
+// Serving shows a store, and its cluster through a console.Data.
+func (s *Server) Serving(st Store, data http.Handler) {
+	s.stage.Store(&stage{store: st, console: data})
+}
+
+func (s *Server) consoleData(w http.ResponseWriter, r *http.Request) {
+	if stage := s.stage.Load(); stage.store == nil {
+		http.Error(w, "this node is not serving: "+stage.why, http.StatusServiceUnavailable)
+	} else {
+		stage.console.ServeHTTP(w, r)
+	}
+}
 
 // CountSync counts one sync of a file or directory.
 func (s *Server) CountSync() { s.syncs.Add(1) }
@@ -126,20 +140,6 @@ func (s *Server) held() []store.Held {
 	return nil
 }
 
-func summarise(held []store.Held) (sum Summary) {
-	for _, h := range held {
-		if h.Desc.System() {
-			sum.System++
-			continue
-		}
-		sum.User++
-		if h.Preferred {
-			sum.Preferred++
-		}
-	}
-	return sum
-}
-
 func (s *Server) leases(w http.ResponseWriter, r *http.Request) {
 	summary, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("summary"), "0"))
 	if err != nil {
@@ -151,7 +151,7 @@ func (s *Server) leases(w http.ResponseWriter, r *http.Request) {
 	held, out := s.held(), json.NewEncoder(w)
 	// Encoding fails only if the caller has gone.
 	if summary {
-		_ = out.Encode(summarise(held))
+		_ = out.Encode(Summary(store.CountLeases(held)))
 		return
 	}
 	leases := make([]Lease, len(held))
