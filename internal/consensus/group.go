@@ -66,6 +66,8 @@ type Group struct {
 	announce uint64
 	// transferring means that Raft would drop proposals.
 	transferring bool
+	// gone is an outgoing voter that is known to have been destroyed, or zero.
+	gone ranges.ReplicaID
 
 	// The rest describe what has been stepped since the group was last processed.
 	queued bool
@@ -148,6 +150,8 @@ func (g *Group) Receive(m *Message) error {
 		if g.standing == (Standing{m.Term, m.From}) {
 			g.ForgetLeader()
 		}
+	case m.Kind == Gone:
+		g.noteGone(m.From)
 	case m.Kind == Ping && m.commit > g.storage.log.Last():
 		// Raft would panic, and take every other replica with it.
 		return fmt.Errorf("%w: range %d ends at entry %d, and its leader saw entry %d", ErrLostEntries, g.key.Range, g.storage.log.Last(), m.commit)
@@ -253,6 +257,10 @@ func (g *Group) announces(commit, before uint64) bool {
 }
 
 func (g *Group) send(m *pb.Message, haste Haste) {
+	if m.To == uint64(g.gone) {
+		g.answerForGone(m)
+		return
+	}
 	out := &g.host.outgoing
 	*out = fromRaft(g.key.Range, m, haste)
 	out.commit = min(out.commit, max(g.announce, g.owner.Settled()))

@@ -34,6 +34,36 @@ func (g *Group) SetMembership(next *ranges.Descriptor) {
 	g.storage.desc = next
 }
 
+// noteGone lets the group do without an outgoing voter that has been destroyed.
+//
+// That shows that leaving the joint configuration has committed, which everyone
+// else who knew may have lost or forgotten. Raft would go on needing a majority of
+// the old voters, who are now one short for good. A majority of the new ones is
+// all that safety needs, and Raft still requires that.
+func (g *Group) noteGone(id ranges.ReplicaID) {
+	if member, _ := g.storage.desc.Replica(id); member.Role == api.Role_ROLE_OUTGOING {
+		g.gone = id
+	}
+}
+
+// answerForGone agrees to whatever m asks of that voter.
+func (g *Group) answerForGone(m *pb.Message) {
+	reply := pb.Message{From: m.To, To: m.From, Term: m.Term}
+	switch m.Type {
+	case pb.MsgPreVote:
+		reply.Type = pb.MsgPreVoteResp
+	case pb.MsgVote:
+		reply.Type = pb.MsgVoteResp
+	case pb.MsgHeartbeat:
+		reply.Type, g.repairing = pb.MsgHeartbeatResp, true
+	case pb.MsgApp:
+		reply.Type, reply.Index = pb.MsgAppResp, m.Index+uint64(len(m.Entries))
+	default:
+		return
+	}
+	g.step(reply, Urgent)
+}
+
 // confChange returns the one step from old to next. The transition is explicit
 // because leaving a joint configuration is a step that only a holder may take.
 func confChange(old, next *ranges.Descriptor) (change pb.ConfChangeV2) {

@@ -30,6 +30,8 @@ const (
 	Absent
 	// Removed says that the receiver has left the range for good.
 	Removed
+	// Gone says that the sender has, and has been destroyed.
+	Gone
 	// Aside carries the owner's data about the entry that was made at some index in Term.
 	Aside
 )
@@ -87,7 +89,7 @@ func (m *Message) LeftTermsBelow() uint64 {
 	switch m.Kind {
 	case Resign:
 		return m.Term + 1
-	case PreVote, PreVoteReply, Absent, Removed, Aside:
+	case PreVote, PreVoteReply, Absent, Removed, Gone, Aside:
 		return 0 // A pre-vote names a term that nobody need have reached.
 	default:
 		return m.Term

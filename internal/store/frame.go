@@ -101,9 +101,10 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 		r = nil
 	}
 	switch {
+	case m.To <= s.tombstones[m.Range]:
+		from.answer(m, consensus.Gone)
 	case r == nil:
-		// No snapshot can bring back a replica that has been destroyed.
-		if !s.snapshots.installing(m.Range) && m.To > s.tombstones[m.Range] {
+		if !s.snapshots.installing(m.Range) {
 			from.answer(m, consensus.Absent)
 		}
 	case m.To < r.self:

@@ -138,13 +138,21 @@ func (r *localReplica) repair() {
 	r.watchFollowers()
 }
 
+// hastenSnapshot does not wait for the next check of a follower, since a new leader
+// may be unable to commit anything without it.
+func (r *localReplica) hastenSnapshot(id ranges.ReplicaID) {
+	if slices.ContainsFunc(r.followerStates(), func(f consensus.Follower) bool { return f.Replica == id && f.NeedsSnapshot }) {
+		r.store.wantSnapshot(r, id)
+	}
+}
+
 // noteAbsent follows a report that a follower's node has no such replica.
 func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 	if r.tenure == nil {
 		// A voter that skips a split, by a snapshot of the parent or by leaving it,
 		// never gets the right half. It cannot vote until it has one, so if most are
 		// like that there will never be a leader to send it.
-		if _, member := r.state.Desc.Replica(id); member && r.notes.campaigns > 1 {
+		if _, member := r.state.Desc.Replica(id); member && (r.notes.campaigns > 1 || r.state.Desc.System()) {
 			r.store.wantSnapshot(r, id)
 		}
 		return

@@ -115,6 +115,9 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
 		}
+		if r.tenure != nil && r.tenure.phase == keeper.Elected {
+			r.hastenSnapshot(m.From)
+		}
 	}
 }
 

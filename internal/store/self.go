@@ -134,6 +134,7 @@ func (s *Store) peerChanged(l *link, was health.Condition) {
 	switch {
 	case silent:
 		l.out.reset()
+		s.snapshots.forsakeAll(l.node)
 		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
 	case returned:
 		s.cfg.Logger.Info("peer is healthy", "peer", l.node)

@@ -35,10 +35,29 @@ type outgoing struct {
 	to      ranges.Replica
 	// spare is how many caught-up voters the range had when it was queued.
 	spare int
+	// forsaken means that another may be sent without waiting for this one's end.
+	forsaken bool
 }
 
 func (o *outgoing) key() raftlog.Key {
 	return raftlog.Key{Range: o.replica.state.Desc.ID, Replica: o.to.ID}
+}
+
+func (q *snapshots) forsake(o *outgoing) {
+	if !o.forsaken {
+		o.forsaken = true
+		delete(q.wanted, o.key())
+	}
+}
+
+// forsakeAll follows a node's falling silent. Those on their way there may hang for
+// long after it is back, and a range may have no majority without them.
+func (q *snapshots) forsakeAll(to ranges.NodeID) {
+	for _, o := range q.sending {
+		if o.to.Node == to {
+			q.forsake(o)
+		}
+	}
 }
 
 // wantSnapshot queues one for another replica of r's range, unless it has one coming.
@@ -99,7 +118,7 @@ func (s *Store) sendSnapshot(o *outgoing) {
 	q.sending = append(q.sending, o)
 	finish := func(err error) {
 		q.sending, q.stirred = slices.DeleteFunc(q.sending, func(other *outgoing) bool { return other == o }), true
-		delete(q.wanted, o.key())
+		q.forsake(o)
 		if err != nil {
 			s.counters.FailedSnapshots++
 			s.cfg.Logger.Debug("snapshot failed", "range", at.Desc.ID, "peer", o.to.Node, "error", err)
@@ -108,6 +127,9 @@ func (s *Store) sendSnapshot(o *outgoing) {
 		s.counters.SnapshotsSent++
 		if r.tenure != nil {
 			r.group.Installed(o.to.ID, at.Applied.Index)
+		} else if o.tenure == nil {
+			r.notes.restraint = 0 // A candidate sent it for the sake of a vote.
+			r.poke()
 		}
 	}
 	if r.tenure != nil {
