@@ -160,7 +160,6 @@ func (w *world) strike() {
 		func() { w.impair(harm{delay: 5 * time.Second}, outbound, victims, w.allBut(victims)) },
 	)()
 	w.gaps.begin(setOf(victims...))
-	w.await(userLimit+gapStep, gapStep, func() bool { return w.gaps.served() == everyGroup })
-	w.gaps.check()
+	w.gaps.awaitAll(userLimit)
 	w.tally.LongestFailover = w.gaps.longest
 }

@@ -63,7 +63,6 @@ func (l *leaseWatch) refresh(p *process) bool {
 // begin checks that a key's lease sequence never falls, and is never served by two
 // processes. The right half of a split goes on from its parent's.
 func (l *leaseWatch) begin(p *process, h store.Held, groups groupSet) {
-	l.operator.learn(h.Desc)
 	if groups&^p.serving != 0 {
 		l.note(h.Desc.ID, "%v serves lease %d", p, h.Sequence)
 	}
@@ -117,6 +116,12 @@ func (c *gapWatch) served() (groups groupSet) {
 		}
 	}
 	return groups
+}
+
+// awaitAll reports whether every group is served within limit.
+func (c *gapWatch) awaitAll(limit time.Duration) bool {
+	defer c.check()
+	return c.await(limit, gapStep, func() bool { return c.served() == everyGroup })
 }
 
 func (c *gapWatch) check() {

@@ -10,9 +10,10 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
-	seedCount = flag.Uint64("seeds", 24, "how many seeds to run, on GOMAXPROCS cores")
-	verbose   = flag.Bool("timeline", false, "print the timeline of every range, even for a seed that passes")
+	firstSeed   = flag.Uint64("seed", 1, "the first seed to run")
+	seedCount   = flag.Uint64("seeds", 24, "how many seeds to run, on GOMAXPROCS cores")
+	scriptSeeds = flag.Uint64("script-seeds", 1, "how many seeds to run each script with")
+	verbose     = flag.Bool("timeline", false, "print the timeline of every range, even for a seed that passes")
 )
 
 // maxTimelines keeps the output of a long run readable.

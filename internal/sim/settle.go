@@ -111,10 +111,11 @@ func (w *world) diverged() *violation {
 // settle follows ease. It waits for a whole, idle cluster, and then judges the history.
 func (w *world) settle() {
 	eased := w.now
+	w.insist(homeLimit, w.awayFromHome)
+	w.tally.LongestHome = w.now - eased
 	// Long enough for the last retry, and for any lease from before to have lapsed.
-	w.advance(userLimit)
-	w.insist(homeLimit-userLimit, w.awayFromHome)
-	w.tally.LongestHome = max(w.tally.LongestHome, w.now-eased)
+	w.advance(max(eased+userLimit-w.now, 0))
+	w.insist(eased+homeLimit-w.now, w.awayFromHome)
 	w.insist(repairLimit, w.unrepaired)
 	// Followers hear of the last write's commit with the next renewal.
 	w.insist(userLimit, w.diverged)

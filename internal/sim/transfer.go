@@ -11,60 +11,71 @@ import (
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
-// transferTimeout is how long a sender waits on a connection that has gone quiet.
-const transferTimeout = 5 * time.Second
+const (
+	// transferTimeout is how long the transport waits on a snapshot that makes no progress.
+	transferTimeout = 15 * time.Second
+	// firstResend is how soon TCP sends a lost packet again. The wait then doubles.
+	firstResend = 200 * time.Millisecond
+)
 
 var errConnection = errors.New("the connection broke")
 
-// transfer is a snapshot on its way.
+// transfer is a snapshot on its way, over a connection of its own.
 type transfer struct {
 	sender *process
+	to     ranges.NodeID
+	snap   *state.Snapshot
+	stream bytes.Buffer
 	// done is nil once called.
 	done func(error)
 }
 
 // SendSnapshot implements store.Network.
 func (p *process) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
-	t := &transfer{p, done}
+	t := &transfer{sender: p, to: to, snap: snap, done: done}
 	p.enlist(t)
 	p.Go(store.ChoreLane, func() {
-		var stream bytes.Buffer
-		_, err := snap.WriteTo(&stream)
+		_, err := snap.WriteTo(&t.stream)
 		must(err)
-		p.record(stream.Bytes())
+		p.record(t.stream.Bytes())
 		target := p.nodes[to-1]
 		h := p.network.route(p.machine, target)
-		if p.chance(h.loss) {
-			stream.Truncate(p.random.IntN(stream.Len()))
+		if h.loss < 1 && p.chance(h.loss) {
+			t.stream.Truncate(p.random.IntN(t.stream.Len()))
 		}
-		took := h.delay + h.jitter + h.perKilobyte*time.Duration(stream.Len())/1024
+		took := h.perKilobyte * time.Duration(t.stream.Len()) / 1024
 		p.after(took+transferTimeout, func() { t.answer(errConnection) })
-		if h.loss < 1 {
-			p.after(took, func() { t.arrive(to, snap.State.Desc.ID, snap.State.Applied.Index, &stream) })
-		}
+		p.after(took, func() { t.carry(p.machine, target, firstResend, t.arrive) })
 	})
+}
+
+// carry calls arrived once a packet has got through.
+func (t *transfer) carry(from, to *machine, resend time.Duration, arrived func()) {
+	switch h := from.network.route(from, to); {
+	case t.done == nil:
+	case from.chance(h.loss):
+		from.after(resend, func() { t.carry(from, to, 2*resend, arrived) })
+	default:
+		from.after(h.delay+from.between(0, h.jitter), arrived)
+	}
 }
 
 func (p *process) enlist(t *transfer) {
 	p.transfers = append(slices.DeleteFunc(p.transfers, func(t *transfer) bool { return t.done == nil }), t)
 }
 
-func (t *transfer) arrive(to ranges.NodeID, id ranges.ID, index uint64, stream *bytes.Buffer) {
-	sender := t.sender
-	receiver := sender.find(to)
+func (t *transfer) arrive() {
+	receiver := t.sender.find(t.to)
 	if receiver == nil {
 		t.answer(errConnection)
 		return
 	}
 	receiver.enlist(t)
 	receiver.do(func() {
-		receiver.store.ReceiveSnapshot(stream, func(err error) {
-			if receiver.dead {
-				return
-			}
-			sender.note(id, "n%d answers a snapshot at entry %d with error %v", to, index, err)
-			if h := sender.network.route(receiver.machine, sender.machine); !sender.chance(h.loss) {
-				sender.after(h.delay+h.jitter, func() { t.answer(err) })
+		receiver.store.ReceiveSnapshot(&t.stream, func(err error) {
+			if at := t.snap.State; !receiver.dead {
+				receiver.note(at.Desc.ID, "%v answers a snapshot from %v at entry %d with error %v", receiver, t.sender, at.Applied.Index, err)
+				t.carry(receiver.machine, t.sender.machine, firstResend, func() { t.answer(err) })
 			}
 		})
 	})
@@ -84,6 +95,6 @@ func (t *transfer) abort(ended *process) {
 	if ended == t.sender {
 		t.finish(errConnection) // It closes the snapshot, which the engine must outlive.
 	} else {
-		ended.after(time.Second, func() { t.answer(errConnection) })
+		t.carry(ended.machine, t.sender.machine, firstResend, func() { t.answer(errConnection) })
 	}
 }
