@@ -143,9 +143,8 @@ func (c *living) added(t *testing.T) (n int) {
 
 // awaitEven waits until every range has five replicas on the given number of nodes
 // and its lease at home, and each region's nodes have like shares of both.
-func (c *living) awaitEven(t *testing.T, staying int) {
+func (c *living) awaitEven(t *testing.T, staying int) (shares string) {
 	t.Helper()
-	var shares string
 	c.until(t, func() string {
 		status, err := c.admin.Status(c.ctx, &api.StatusRequest{})
 		if err != nil {
@@ -168,7 +167,7 @@ func (c *living) awaitEven(t *testing.T, staying int) {
 		}
 		return ""
 	})
-	t.Log(shares)
+	return shares
 }
 
 // alike reports whether each region's counts are within one part in the given number.

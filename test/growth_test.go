@@ -31,7 +31,7 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 		for _, region := range lab.Regions {
 			joined = append(joined, must(c.Add(c.ctx, region))(t))
 		}
-		c.awaitEven(t, nodes+3)
+		t.Log(c.awaitEven(t, nodes+3))
 	})
 	// Any bouncing follows the next heartbeats.
 	c.plan("staying at twelve", func() { c.hold(t, 2*membership.BeatEvery) })
@@ -47,7 +47,7 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 			before = append(before, tableBytes(n))
 			c.command(t, "node", "decommission", fmt.Sprint(c.nodeID(t, n)))
 		}
-		c.awaitEven(t, nodes)
+		t.Log(c.awaitEven(t, nodes))
 	})
 	t.Logf("%d more replicas moved", c.added(t)-moved)
 	c.plan("freeing the disks", func() {
@@ -134,7 +134,7 @@ func TestLostDisksAndDeadNodesAreRebuilt(t *testing.T) {
 	// It comes back with replicas that nobody will tell it about.
 	c.plan("the dead node's return", func() {
 		check(t, c.Start(c.ctx, dead.ID))
-		c.awaitEven(t, nodes)
+		t.Log(c.awaitEven(t, nodes))
 	})
 }
 

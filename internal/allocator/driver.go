@@ -57,7 +57,9 @@ type driver struct {
 
 type ended struct {
 	lane lane
-	desc *ranges.Descriptor
+	// extra is the places that the job took beyond the first.
+	extra int
+	desc  *ranges.Descriptor
 	// step is zero unless the job was to take one.
 	step ranges.StepKind
 	outcome
@@ -119,9 +121,11 @@ func (d *driver) glance() {
 	}
 	d.flow.recount(len(status.Peers)+1, beats.countedAt, now)
 	d.surveyedAt, d.view, d.requests = now, view, requests
-	needy := d.survey(await(d.cfg.Store.Reports), now)
-	d.stirred = needy
-	d.heartbeats.eager.Store(needy || trouble)
+	reports := await(d.cfg.Store.Reports)
+	if d.stirred = d.survey(reports, now); d.stirred {
+		d.flow.weigh(reports, d.cluster)
+	}
+	d.heartbeats.eager.Store(d.stirred || trouble)
 }
 
 // leftJoint reports whether another holder has left this one a joint configuration.
@@ -183,12 +187,16 @@ func (d *driver) advance(ctx context.Context, l lane, r *store.Report) bool {
 	if !r.Desc.Joint() {
 		d.flow.expect(id, p.move)
 	}
-	d.start(ctx, ended{lane: l, desc: r.Desc, step: p.step.Kind}, d.cfg.stepJob(r.Desc, p, min(max(w.inAll/4, minWatch), maxWatch)))
+	e := ended{lane: l, desc: r.Desc, step: p.step.Kind}
+	if l == arranging {
+		e.extra = d.flow.weight(p.move) - 1
+	}
+	d.start(ctx, e, d.cfg.stepJob(r.Desc, p, min(max(w.inAll/4, minWatch), maxWatch)))
 	return true
 }
 
 func (d *driver) start(ctx context.Context, e ended, run job) {
-	d.running[e.lane]++
+	d.running[e.lane] += 1 + e.extra
 	d.notes[e.desc.ID].busy = true
 	d.jobs.Go(func() {
 		e.outcome = run(ctx)
@@ -199,7 +207,7 @@ func (d *driver) start(ctx context.Context, e ended, run job) {
 func (d *driver) finish(ctx context.Context, e ended) {
 	id, now := e.desc.ID, d.cfg.Clock.Now().Mono
 	n := d.notes[id]
-	d.running[e.lane]--
+	d.running[e.lane] -= 1 + e.extra
 	n.busy = false
 	if e.gauge.set {
 		n.gauge = e.gauge

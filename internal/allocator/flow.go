@@ -1,12 +1,14 @@
 package allocator
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/placement"
 	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/store"
 )
 
 // redrawEvery is long enough for the moves of one draw to show in the counts.
@@ -15,11 +17,14 @@ const redrawEvery = 2 * membership.BeatEvery
 // flow corrects nodes' replica counts, which are seconds old, for the moves since.
 //
 // A holder sees only its own moves. But its peers see the same counts and decide
-// alike, so it takes each of its own for one by every holder, twice over since some
-// holders are faster. So they stop short, and the next counts show what is left.
+// alike. So if it holds an eighth of the ranges on a region's nodes, each of its
+// moves there has a weight of eight. It counts that twice, since some holders are
+// faster. They all stop short, and the next counts show what is left.
 type flow struct {
 	// holders is how many nodes may be moving replicas to or from any one.
 	holders int
+	// weights is by region, for those where the ranges held here have replicas.
+	weights map[string]int
 	// margin is the least gap between two nodes that this holder acts on. It is
 	// random, so that a gap too small for every holder to make a move is closed by
 	// a few of them.
@@ -60,6 +65,31 @@ func (f *flow) recount(holders int, countedAt func(ranges.NodeID) clock.Mono, no
 	f.moves = moves
 }
 
+// weigh works out what part of its peers' replicas this holder speaks for. With equal
+// parts, a new node would get too few of the ranges whose home it is in, since those
+// have few holders, and so too few leases.
+func (f *flow) weigh(reports []store.Report, c *cluster) {
+	held, all, seen := map[string]int{}, map[string]int{}, map[ranges.NodeID]bool{}
+	for i := range reports {
+		if !reports[i].Serving {
+			continue
+		}
+		for _, member := range reports[i].Desc.Replicas {
+			if held[member.Region]++; !seen[member.Node] {
+				all[member.Region] += c.nodes[member.Node].Replicas
+				seen[member.Node] = true
+			}
+		}
+	}
+	f.weights = map[string]int{}
+	for region, n := range held {
+		f.weights[region] = (all[region] + n - 1) / n
+	}
+}
+
+// weight returns how many moves one of this holder's stands for.
+func (f *flow) weight(move placement.Move) int { return cmp.Or(f.weights[move.Add.Region], f.holders) }
+
 // expect notes the move that a range has under way, in place of any noted before.
 // The zero Move calls that off.
 func (f *flow) expect(id ranges.ID, move placement.Move) {
@@ -71,7 +101,8 @@ func (f *flow) expect(id ranges.ID, move placement.Move) {
 			shifts = append(shifts, s)
 		}
 	}
-	for _, s := range []shift{{move.Add.ID, +1, clock.Never}, {move.Remove, -1, clock.Never}} {
+	by := 2 * f.weight(move)
+	for _, s := range []shift{{move.Add.ID, by, clock.Never}, {move.Remove, -by, clock.Never}} {
 		if s.node != 0 {
 			shifts = append(shifts, s)
 			f.net[s.node] += s.by
@@ -98,6 +129,6 @@ func (f *flow) evens(move placement.Move, c *cluster) bool {
 
 // correct returns a node's standing as it is likely to be.
 func (f *flow) correct(id ranges.NodeID, reported placement.Standing) placement.Standing {
-	reported.Replicas += 2 * f.holders * f.net[id]
+	reported.Replicas += f.net[id]
 	return reported
 }

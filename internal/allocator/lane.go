@@ -14,6 +14,8 @@ const (
 	urgent lane = iota
 	// repairing is for missing voters, and learners that another holder left.
 	repairing
+	// arranging is for other moves, which take as many places as their weight. So each
+	// holder goes at a speed in proportion to its part.
 	arranging
 	// cutting is for splits at policies' boundaries and by size.
 	cutting
@@ -31,7 +33,7 @@ var laneLimits = [lanes]struct {
 }{
 	urgent:    {32, 250 * time.Millisecond},
 	repairing: {16, time.Second},
-	arranging: {8, time.Second},
+	arranging: {64, time.Second},
 	cutting:   {4, time.Second},
 	sampling:  {2, 15 * time.Second},
 	sweeping:  {4, 5 * time.Second},

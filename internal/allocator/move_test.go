@@ -104,6 +104,21 @@ func TestPlanMove(t *testing.T) {
 	}
 }
 
+func TestWeights(t *testing.T) {
+	// Every node has 100 replicas.
+	var reports []store.Report
+	for id := range ranges.ID(20) {
+		reports = append(reports, held(id, []string{"1 4 2 5 3", "1 4 2 5 6"}[id%2]))
+	}
+	f := flow{holders: 7}
+	f.weigh(reports, newWorld(9).cluster())
+	for region, want := range map[string]int{"east": 5, "west": 10, "elsewhere": 7} {
+		if got := f.weight(placement.Move{Add: placement.Node{Region: region}}); got != want {
+			t.Errorf("%s: got %d, want %d", region, got, want)
+		}
+	}
+}
+
 func TestHolderStopsShortOfItsPartOfAGap(t *testing.T) {
 	const holders, second = 10, clock.Mono(time.Second)
 	w := newWorld(9)
