@@ -24,6 +24,10 @@ func (l *Lab) Start(ctx context.Context, id NodeID) error {
 		if n.await(grace, Dead) != nil {
 			return fmt.Errorf("node %d is already running: stop or kill it first", id)
 		}
+		// The kernel frees a dead process's lock a moment before its ports.
+		for checkPorts([]Node{n}) != nil && grace.Err() == nil {
+			time.Sleep(pollEvery)
+		}
 		return l.start(ctx, c, []Node{n})
 	})
 }
