@@ -4,10 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 )
+
+// lastingGap is longer than any failover that goes well.
+const lastingGap = 3 * time.Second
 
 // Gaps sums up the replicas in one key space that know of no valid lease. Each of
 // a range's replicas judges for itself, and one that is cut off or far behind may
@@ -84,5 +88,19 @@ func (s *Store) sumGaps() (sums [2]Gaps) {
 		}
 		return !g.listed
 	})
+	s.logGaps(sums)
 	return sums
+}
+
+// logGaps speaks once for all ranges, when a gap has lasted and when none has.
+func (s *Store) logGaps(now [2]Gaps) {
+	lasting := func(sums [2]Gaps) bool { return max(sums[0].Oldest, sums[1].Oldest) >= lastingGap }
+	switch before := s.board.status.Load(); {
+	case before == nil || s.self.stopped || lasting(before.Gaps) == lasting(now):
+	case lasting(now):
+		s.cfg.Logger.Warn("this node has known of no lease for some ranges for too long", "for", lastingGap,
+			"user", now[api.Space_SPACE_USER].Ranges, "system", now[api.Space_SPACE_SYSTEM].Ranges)
+	default:
+		s.cfg.Logger.Info("those ranges have leases again")
+	}
 }
