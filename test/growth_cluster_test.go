@@ -193,7 +193,7 @@ func (c *living) fill(t *testing.T, count, size int, key func(int) string) (veri
 	return func() {
 		each(func(key string) error {
 			found, err := c.kv.Get(c.ctx, key)
-			if err == nil && (found == nil || !slices.Equal(found.Value, value)) {
+			if err == nil && !slices.Equal(found.Value, value) {
 				return fmt.Errorf("%s has lost its value", key)
 			}
 			return err

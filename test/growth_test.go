@@ -4,6 +4,7 @@ package test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/keys"
 	"tallybrook.example/leasekeeper/internal/lab"
 	"tallybrook.example/leasekeeper/internal/membership"
@@ -276,8 +278,8 @@ func TestRangesSplitByLoad(t *testing.T) {
 				ticks := time.NewTicker(readers * time.Second / (3 * limit))
 				defer ticks.Stop()
 				for n := reader * 17; ctx.Err() == nil; n++ {
-					if _, err := c.kv.Get(c.ctx, key(n)); err != nil {
-						t.Error(err)
+					if _, err := c.kv.Get(c.ctx, key(n)); !errors.Is(err, client.ErrNotFound) {
+						t.Errorf("reading a key that was never written: %v", err)
 						return
 					}
 					<-ticks.C
