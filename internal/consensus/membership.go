@@ -32,6 +32,8 @@ func (g *Group) SetMembership(next *ranges.Descriptor) {
 		panic(fmt.Sprintf("range %d: Raft and the descriptor disagree: %v", g.key.Range, err))
 	}
 	g.storage.desc = next
+	// A follower that is sent the next change must be told that this one committed.
+	g.announce = max(g.announce, g.storage.hard.Commit)
 }
 
 // noteGone lets the group do without an outgoing voter that has been destroyed.
