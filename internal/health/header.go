@@ -20,6 +20,8 @@ const (
 	Willing
 	// Behind means that the receiver lags in some range that the sender leads.
 	Behind
+	// Strained means that the sender gets entries faster than it can apply them.
+	Strained
 )
 
 // Header opens every frame.

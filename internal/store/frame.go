@@ -19,10 +19,6 @@ const (
 	urgentFrame
 )
 
-// A follower drops user ranges' appends while this much waits for its log or its
-// engine. Their leaders send them again once it answers a ping.
-const maxFollowerBacklog = 4 * maxWriteBacklog
-
 // Deliver takes a frame from another node. One that nobody waits for does not
 // wake the loop, so an idle node wakes for its own beats only.
 func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
@@ -108,7 +104,7 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 			from.answer(m, consensus.Absent)
 		}
 	case m.To < r.self:
-	case m.Kind == consensus.Append && !r.state.Desc.System() && s.log.Buffered()+s.applier.bytes > maxFollowerBacklog:
+	case m.Kind == consensus.Append && !r.state.Desc.System() && s.backlog() > maxFollowerBacklog:
 	default:
 		r.receive(m, from)
 	}
@@ -143,6 +139,9 @@ func (s *Store) sendFrame(l *link) {
 	}
 	if s.self.willing {
 		h.Flags |= health.Willing
+	}
+	if s.backlog() > strainedBacklog {
+		h.Flags |= health.Strained
 	}
 	if l.behindAt != 0 && s.now.Mono.Sub(l.behindAt) < 2*followerCheck {
 		h.Flags |= health.Behind

@@ -24,11 +24,6 @@ const (
 	// redirectQuiet is how recently a leader must have been heard for requests to
 	// be sent its way. Between beats it is quiet for up to two.
 	redirectQuiet = 2*health.Beat + health.Beat/2
-
-	// A node refuses writes while this much waits to commit or to apply. Each
-	// counts at least writeOverhead, which makes it 16,000 of the smallest.
-	maxWriteBacklog = 32 << 20
-	writeOverhead   = 2 << 10
 )
 
 // door is the part of a replica that request goroutines use.
@@ -188,14 +183,8 @@ func (r *localReplica) hearsMajority() bool {
 
 func (r *localReplica) write(q request) {
 	s := r.store
-	switch {
-	case q.system():
-	case s.self.diskFull && q.shape.Grows:
-		q.done(refusal(api.Code_CODE_DISK_FULL, r.state.Desc, fmt.Sprintf("the disk of node %d is nearly full", s.cfg.Node)))
-		return
-	case s.admission.proposedBytes+s.applier.bytes > maxWriteBacklog:
-		s.counters.Overloads++
-		q.done(refusal(api.Code_CODE_OVERLOADED, r.state.Desc, fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxWriteBacklog>>20)))
+	if refused := r.admit(&q); refused != nil {
+		q.done(refused)
 		return
 	}
 	haste := consensus.Soon

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"runtime"
 	"sync"
 	"time"
 
@@ -12,16 +13,23 @@ const (
 	// start. It is also the longest that a response is held for company.
 	helpAfter  = time.Millisecond
 	maxWorkers = 64
+	// yieldEvery makes requests give way to the store. Go would let each worker run
+	// for 10 ms at a time, and under overload heartbeats would wait behind them all.
+	yieldEvery = 250 * time.Microsecond
 )
 
 // crew runs a session's requests. Reads run on the goroutine that submits them,
-// so one worker does everything while they are quick, and the crew doubles each
-// helpAfter while they are not.
+// so one worker does everything while they are quick. A backlog gets a few more, and
+// any number only while nothing finishes: it is then the disk that they wait for.
 type crew struct {
 	queue   fifo[job]
 	workers int  // including an idle one
 	idle    bool // one worker stays for the next frame, and keeps its grown stack
-	wake    sync.Cond
+	// busyWorkers is how many may share a backlog that is short only of CPU.
+	busyWorkers int
+	// finished means that a request has since help last looked.
+	finished bool
+	wake     sync.Cond
 	// watching means that watch is armed. Responses then wait for the queue to
 	// empty or for watch to fire, so that a frame's answers share a frame.
 	watching bool
@@ -59,7 +67,11 @@ func (s *Session) help() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	c := &s.crew
-	for range min(c.queue.len(), max(c.workers, 1)) {
+	more := max(c.workers, 1)
+	if c.finished {
+		more, c.finished = min(more, c.busyWorkers-c.workers), false
+	}
+	for range min(c.queue.len(), more) {
 		s.addWorker()
 	}
 	if c.watching = c.queue.len() > 0 && c.workers < maxWorkers; c.watching {
@@ -72,10 +84,11 @@ func (s *Session) work() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for {
-		for s.crew.queue.len() > 0 {
+		for yielded := monotonic(); s.crew.queue.len() > 0; {
 			j := s.crew.queue.pop()
 			limit := s.unreadLimit(0)
 			s.mu.Unlock()
+			began := monotonic()
 			switch {
 			case s.ctx.Err() != nil:
 				s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
@@ -84,7 +97,17 @@ func (s *Session) work() {
 			default:
 				s.run(j)
 			}
+			now := monotonic()
+			quick := now.Sub(began) < helpAfter
+			if now.Sub(yielded) > yieldEvery {
+				runtime.Gosched()
+				yielded = monotonic()
+			}
 			s.mu.Lock()
+			if s.crew.finished = true; quick && s.crew.watching && s.crew.workers > s.crew.busyWorkers {
+				s.crew.workers--
+				return
+			}
 		}
 		if s.crew.watching {
 			s.crew.watching = false

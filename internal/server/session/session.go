@@ -9,6 +9,7 @@ package session
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ type job struct {
 // New starts a session, which ends when ctx does.
 func New(ctx context.Context, cfg Config) *Session {
 	s := &Session{cfg: cfg, ctx: ctx}
-	s.crew.wake.L = &s.mu
+	s.crew.wake.L, s.crew.busyWorkers = &s.mu, max(2, runtime.GOMAXPROCS(0)/2)
 	s.outbox.ready = make(chan struct{}, 1)
 	s.outbox.room = make(chan struct{}, 1)
 	s.outbox.greet = true
