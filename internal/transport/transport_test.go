@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/internal/peerpb"
@@ -203,6 +204,17 @@ func TestForeignCallsAreRefused(t *testing.T) {
 		if err := a.sendSnapshot(c.to, []byte("x")); err == nil || !strings.Contains(err.Error(), c.want) {
 			t.Errorf("got %v, want a refusal that says %q", err, c.want)
 		}
+	}
+}
+
+func TestAnUnknownWireVersionIsRefused(t *testing.T) {
+	a, b := pair(t)
+	conn, err := a.endpoint.calls.Conn(b.addr)
+	must(t, err)
+	stream, err := peerpb.NewPeerClient(conn).Stream(metadata.AppendToOutgoingContext(t.Context(), handshakeKey, string(wire.Append(nil, wireVersion+1))))
+	must(t, err)
+	if _, err := stream.CloseAndRecv(); err == nil || !strings.Contains(err.Error(), "run matching versions") {
+		t.Errorf("got %v, want a refusal that names the versions", err)
 	}
 }
 
