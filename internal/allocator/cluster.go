@@ -15,8 +15,8 @@ const restAfter = 5 * membership.BeatEvery / 2
 
 // cluster is what this node makes of all the nodes, at one survey.
 type cluster struct {
-	self  ranges.NodeID
-	table *placement.Table
+	self ranges.NodeID
+	view *membership.View
 	// topology is nil if too few nodes are staying.
 	topology *placement.Topology
 	// nodes has those that are staying, with the counts that they last reported.
@@ -32,7 +32,7 @@ type cluster struct {
 // of its peers.
 func assess(self ranges.NodeID, view *membership.View, live membership.Liveness, peers []store.PeerStatus, deadAfter time.Duration) *cluster {
 	c := &cluster{
-		self: self, table: view.Rules.Table,
+		self: self, view: view,
 		nodes: map[ranges.NodeID]placement.Standing{}, unsettled: map[string]bool{}, heirs: map[ranges.NodeID]ranges.NodeID{},
 	}
 	c.topology, _ = view.Topology()
@@ -92,6 +92,15 @@ func troubled(view *membership.View, peers []store.PeerStatus) bool {
 	return slices.ContainsFunc(peers, func(peer store.PeerStatus) bool {
 		node, _ := view.Node(peer.Node)
 		return !peer.Healthy || !node.Staying()
+	})
+}
+
+// knows reports whether the view has a record of each of the range's nodes. One that
+// joined since would otherwise pass for one that has left.
+func (c *cluster) knows(desc *ranges.Descriptor) bool {
+	return !slices.ContainsFunc(desc.Replicas, func(r ranges.Replica) bool {
+		node, _ := c.view.Node(r.Node)
+		return node.Version == 0
 	})
 }
 

@@ -149,7 +149,7 @@ func (d *driver) dispatch(ctx context.Context) {
 			d.queues[l] = d.queues[l][1:]
 			switch n := d.notes[r.Desc.ID]; l {
 			case cutting:
-				if cut := policyCut(d.cluster.table, r.Desc); cut != nil {
+				if cut := policyCut(d.cluster.view.Rules.Table, r.Desc); cut != nil {
 					d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.splitJob(r.Desc, cut, "placement"))
 				} else {
 					d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.sizeJob(r.Desc, r.Written, n.gauge))

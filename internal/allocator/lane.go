@@ -10,9 +10,9 @@ import (
 type lane uint8
 
 const (
-	// urgent is for system ranges, and for leaving joint configurations.
+	// urgent is for repairing system ranges, and for leaving joint configurations.
 	urgent lane = iota
-	// repairing is for missing voters, and learners that another holder left.
+	// repairing is for other missing voters, and learners that another holder left.
 	repairing
 	// arranging is for other moves, which take as many places as their weight. So each
 	// holder goes at a speed in proportion to its part.

@@ -23,7 +23,7 @@ type action uint8
 const (
 	// rest means that nothing is needed, or nothing can be done from here.
 	rest action = iota
-	// postpone means that a move is wanted, and that later counts may allow it.
+	// postpone means that a move is wanted, and that later news may allow it.
 	postpone
 	// watch means that a learner is catching up.
 	watch
@@ -49,6 +49,9 @@ func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
 	}
 	if r.Desc.Joint() {
 		return plan{action: takeStep, step: ranges.Step{Kind: ranges.LeaveJoint}}
+	}
+	if !c.knows(r.Desc) {
+		return plan{action: postpone}
 	}
 	if learner, ok := learnerOf(r); ok {
 		return planLearner(r, c, f, learner, w)
@@ -91,7 +94,7 @@ func next(r *store.Report, c *cluster, f *flow, favourite ranges.NodeID) (placem
 	if c.topology == nil {
 		return placement.Move{}, false
 	}
-	return c.topology.Next(r.Desc, c.table.Preferred(r.Desc), func(id ranges.NodeID) placement.Standing {
+	return c.topology.Next(r.Desc, c.view.Rules.Table.Preferred(r.Desc), func(id ranges.NodeID) placement.Standing {
 		if id == favourite {
 			return placement.Standing{Replicas: -1 << 30}
 		}

@@ -58,6 +58,7 @@ func TestPlanMove(t *testing.T) {
 		{"a wiped disk", "1 4? 2 5 3", []change{replaced}, waited{}, "add 10 for 4"},
 		{"whose heir is fuller than its neighbour", "1 4? 2 5 3", []change{replaced, has(10, 101)}, waited{}, "add 10 for 4"},
 		{"whose heir has gone silent", "1 4? 2 5 3", []change{replaced, silent(restAfter+1, 10)}, waited{}, "add 7 for 4"},
+		{"a node that this one has not yet heard of", "1 10 2 5 3", nil, waited{}, "postpone"},
 		{"four voters", "1 2 5 3", []change{has(7, 99)}, waited{}, "add 7 for 0"},
 		{"six voters", "1 4 7 2 5 3", []change{has(7, 101)}, waited{}, "swap 0 for 7"},
 

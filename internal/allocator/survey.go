@@ -21,6 +21,8 @@ type notes struct {
 	busy   bool
 	retry  [lanes]backoff
 	gauge  gauge
+	// written is as at the last survey.
+	written uint64
 	// hotSince is zero unless the load has been high at every survey since.
 	hotSince clock.Mono
 	// watchedSince and fitAt are about a learner, and zero when there is none.
@@ -58,7 +60,10 @@ func (d *driver) survey(reports []store.Report, now clock.Mono) (needy bool) {
 			n = new(notes)
 			d.notes[r.Desc.ID] = n
 		}
-		n.survey = d.surveys
+		if r.Written < n.written {
+			n.gauge = gauge{} // A snapshot has replaced the replica.
+		}
+		n.survey, n.written = d.surveys, r.Written
 		if !r.Serving || r.Load < d.cfg.Limits.SplitLoad {
 			n.hotSince = 0
 		} else {
@@ -100,17 +105,17 @@ func (d *driver) choose(r *store.Report, n *notes, p plan, wall clock.Wall, now 
 		return sweeping, 0, forsaken(r, wall) && open(sweeping)
 	}
 	moves := arranging
-	switch {
-	case r.Desc.System() || r.Desc.Joint():
+	switch repair := midMove(r.Desc) || p.move.Reason == placement.Missing; {
+	case r.Desc.Joint(), repair && r.Desc.System():
 		moves = urgent
-	case midMove(r.Desc) || p.move.Reason == placement.Missing:
+	case repair:
 		moves = repairing
 	}
 	moving, splittable := p.action >= watch && open(moves), divisible(r.Desc) && !r.Desc.Joint()
 	switch {
 	case moving && moves != arranging:
 		return moves, spareVoters(r), true
-	case splittable && open(cutting) && policyCut(d.cluster.table, r.Desc) != nil:
+	case splittable && open(cutting) && policyCut(d.cluster.view.Rules.Table, r.Desc) != nil:
 		return cutting, 0, true
 	case splittable && open(cutting) && n.gauge.covers(r.Desc) && r.Written >= n.gauge.measureAt:
 		return cutting, 1, true
