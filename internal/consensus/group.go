@@ -68,6 +68,8 @@ type Group struct {
 	transferring bool
 	// gone is an outgoing voter that is known to have been destroyed, or zero.
 	gone ranges.ReplicaID
+	// withdrawn means that a rival has had our backing since our last pre-vote began.
+	withdrawn bool
 
 	// The rest describe what has been stepped since the group was last processed.
 	queued bool
@@ -158,15 +160,31 @@ func (g *Group) Receive(m *Message) error {
 	case m.Kind == AppendReply && !m.reject && g.announce <= g.storage.hard.Commit && !g.transferring:
 		// Appends that share its turn are no more urgent for that.
 		g.step(m.toRaft(), min(m.Haste, Soon))
+	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn:
 	case m.Kind <= TakeOver:
+		g.withdrawn = g.withdrawn || g.givesWayTo(m)
 		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
 		g.step(m.toRaft(), m.Haste)
 	}
 	return nil
 }
 
+// givesWayTo breaks the tie between two replicas whose pre-votes cross. Each would
+// back the other, both would stand, and they would split the vote.
+func (g *Group) givesWayTo(m *Message) bool {
+	if m.Kind != PreVote || m.From > g.key.Replica || m.Term <= g.standing.Term {
+		return false
+	}
+	last := g.storage.log.Last()
+	term, _ := g.storage.log.Term(last)
+	return m.logTerm > term || m.logTerm == term && m.index >= last
+}
+
 // Campaign starts an election, with a pre-vote.
-func (g *Group) Campaign() { g.local(pb.MsgHup) }
+func (g *Group) Campaign() {
+	g.withdrawn = false
+	g.local(pb.MsgHup)
+}
 
 // ForgetLeader makes a follower stop naming a leader that has gone.
 func (g *Group) ForgetLeader() { g.local(pb.MsgForgetLeader) }
