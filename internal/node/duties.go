@@ -28,8 +28,9 @@ const (
 	healthEvery = 500 * time.Millisecond
 	// saveEvery spaces the writes of the cached view.
 	saveEvery = time.Second
-	// maxReserve is the free space that deletes, compactions and the log need.
-	maxReserve = 2 << 30
+	// The reserve is the free space that deletes, compactions and the log need. Less
+	// than minReserve may not hold a flush and the compaction that follows it.
+	minReserve, maxReserve = 512 << 20, 2 << 30
 )
 
 // obeyView passes what the cluster has decided on to the store.
@@ -119,10 +120,11 @@ func (m *member) tendDisk(ctx context.Context) {
 	})
 }
 
-// nearlyFull keeps a twentieth of a small disk in reserve. A disk that was full
-// must clear the reserve by a quarter, so that the answer does not flap.
+// nearlyFull keeps a twentieth of the disk in reserve, within the bounds, and a
+// quarter at most. A disk that was full must clear the reserve by a quarter, so
+// that the answer does not flap.
 func nearlyFull(free, total uint64, wasFull bool) bool {
-	reserve := min(total/20, maxReserve)
+	reserve := min(max(total/20, minReserve), maxReserve, total/4)
 	if wasFull {
 		reserve += reserve / 4
 	}

@@ -342,8 +342,10 @@ func TestNearlyFull(t *testing.T) {
 		{2 * gib, 1000 * gib, false, false},
 		{2 * gib, 1000 * gib, true, true},
 		{5 * gib / 2, 1000 * gib, true, false},
-		{49, 1000, false, true},
-		{50, 1000, false, false},
+		{gib/2 - 1, 4 * gib, false, true},
+		{gib / 2, 4 * gib, false, false},
+		{249, 1000, false, true},
+		{250, 1000, false, false},
 	} {
 		if got := nearlyFull(c.free, c.total, c.wasFull); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
