@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -24,8 +25,7 @@ It takes about a minute, cleans up, and exits 0 only if every promise held.`,
 		Example: "  leasekeeper demo\n  leasekeeper demo --keep",
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			// A closed terminal or pipe must not leave nine nodes behind either.
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP, syscall.SIGPIPE)
+			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
 			opts.Story = cmd.ErrOrStderr()
 			opts.Colour = isTerminal(opts.Story) && os.Getenv("NO_COLOR") == ""
@@ -49,4 +49,11 @@ It takes about a minute, cleans up, and exits 0 only if every promise held.`,
 	cmd.Flags().IntVar(&opts.Port, "port", 0, "the first of 27 ports (default free ones)")
 	addJSONFlag(cmd)
 	return cmd
+}
+
+// untilHangUp keeps a closed terminal or pipe from leaving a lab's nodes behind.
+// SIGPIPE cannot end the run, since a write to a killed node's socket raises it too.
+func untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	signal.Ignore(syscall.SIGPIPE)
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }

@@ -3,9 +3,7 @@ package cli
 import (
 	"errors"
 	"math/rand/v2"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -32,11 +30,8 @@ broken, and otherwise keeps a timeline, the histories at fault and the nodes' lo
 			if !cmd.Flags().Changed("seed") {
 				opts.Seed = uint64(rand.Uint32())
 			}
-			// A closed terminal or pipe must not leave the nodes behind either. SIGPIPE
-			// cannot end the run, since a write to a killed node's socket raises it too.
-			ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+			ctx, stop := untilHangUp(cmd.Context())
 			defer stop()
-			signal.Ignore(syscall.SIGPIPE)
 			opts.Story = cmd.ErrOrStderr()
 			result, err := verify.Run(ctx, opts)
 			if err != nil {
