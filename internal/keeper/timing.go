@@ -18,10 +18,9 @@ type Timing struct {
 }
 
 var (
-	// A holder serves for Lease less lease.Stasis, in which the next renewal must come
-	// due, wait for a beat and commit. 120,000 idle ranges write about 300,000 a second.
-	userTiming   = Timing{Lease: 1000 * time.Millisecond, Renew: 300 * time.Millisecond, Grace: 1500 * time.Millisecond}
-	systemTiming = Timing{Lease: 1000 * time.Millisecond, Renew: 300 * time.Millisecond, Grace: 700 * time.Millisecond}
+	// 120,000 idle ranges then write 24,000 renewals a second.
+	userTiming   = Timing{Lease: 8 * time.Second, Renew: 5 * time.Second, Grace: 1500 * time.Millisecond}
+	systemTiming = Timing{Lease: 2 * time.Second, Renew: 500 * time.Millisecond, Grace: 700 * time.Millisecond}
 )
 
 // TimingOf returns the timing for the range.

@@ -147,7 +147,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	case keeper.Acquire:
 		r.acquire()
 	case keeper.Renew:
-		r.renew(consensus.Urgent)
+		r.renew(consensus.Lazy)
 	case keeper.Revive:
 		r.renew(consensus.Urgent)
 	case keeper.Move:

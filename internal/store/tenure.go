@@ -91,13 +91,14 @@ func (r *localReplica) free() clock.Mono {
 	if r.yielded || r.state.Lease.Holder.Replica == r.self {
 		return 0
 	}
-	return r.state.Lease.Lapses(r.leaseSeen)
+	return min(r.state.Lease.Lapses(r.leaseSeen), r.disowned())
 }
 
 // ask seeks a quicker end to the last holder's lease than its expiry: the holder's
 // own word if it can be reached, and otherwise its vouchers'.
 func (r *localReplica) ask() {
 	now, t := r.store.now.Mono, r.tenure
+	r.askVoters()
 	if l := r.store.links.find(r.subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
 		t.pingedAt = now
 		r.group.Ping()

@@ -37,8 +37,12 @@ type voucher struct {
 	streak  *vouch.Streak
 }
 
-// majority is always true: a holder serves on its lease alone.
-func (*vouchers) majority(*ranges.Descriptor, clock.Time) bool { return true }
+// majority reports whether a majority of desc's voters are sure to vouch at now.
+func (v *vouchers) majority(desc *ranges.Descriptor, now clock.Time) bool {
+	return desc.Majority(func(member ranges.Replica) bool {
+		return member.ID == v.self || slices.ContainsFunc(v.streaks, func(s voucher) bool { return s.replica == member.ID && s.streak.Counts(now) })
+	})
+}
 
 // vouchersThrough returns the range's present streaks that were learned of by the given epoch.
 func (r *localReplica) vouchersThrough(epoch vouch.Epoch) *vouchers {
@@ -102,8 +106,14 @@ func (s *Store) hearNote(l *link, h *health.Header, note *vouch.Note) {
 	}
 }
 
-// note is empty: no node vouches or asks, so no streak begins and no lease ends early.
-func (*Store) note(*link) vouch.Note { return vouch.Note{} }
+// note returns the part in vouching of the frame that is about to go over l.
+func (s *Store) note(l *link) (note vouch.Note) {
+	v := &l.vouching
+	note.Promise = v.giver.Promise(l.Latest.Process)
+	v.inquiry.Fill(&note, s.now.Mono)
+	v.reply.Fill(&note, s.vouching.until, s.now.Mono)
+	return note
+}
 
 // subject returns the process that holds the applied lease.
 func (r *localReplica) subject() vouch.Subject {
