@@ -4,7 +4,6 @@ import (
 	"context"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc/status"
 )
 
 func (*service) Compact(context.Context, *pb.CompactionRequest) (*pb.CompactionResponse, error) {
@@ -33,17 +32,22 @@ type watches struct {
 // noWatchID is what etcd gives a watch that it refuses to create.
 const noWatchID = -1
 
-// Watch cancels the first watch before it ends the stream, because etcd3 opens a
-// broken stream again for ever, whatever its code.
+// Watch cancels each watch as it is created, which is how etcd refuses one. Ending
+// the stream would not do: etcd3 opens it again for ever, whatever the code, and
+// etcd's Go client hangs if it ends just after a cancellation.
 func (w watches) Watch(stream pb.Watch_WatchServer) error {
-	if r, err := stream.Recv(); err == nil && r.GetCreateRequest() != nil {
-		reason := status.Convert(errWatch).Message()
-		err := stream.Send(&pb.WatchResponse{Header: w.header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
+	refusal := &pb.WatchResponse{Header: w.header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errWatch.Error()}
+	for {
+		r, err := stream.Recv()
 		if err != nil {
-			return err
+			return errWatch
+		}
+		if r.GetCreateRequest() != nil {
+			if err := stream.Send(refusal); err != nil {
+				return err
+			}
 		}
 	}
-	return errWatch
 }
 
 type keyLeases struct{ pb.UnimplementedLeaseServer }
