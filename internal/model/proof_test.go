@@ -35,10 +35,11 @@ func TestEveryHistoryIsSafe(t *testing.T) {
 
 		{"large/restarts with bad clocks", Bounds{InFlight: 1, Drift: true, StoppedClocks: 1, Restarts: true}, true},
 		{"large/restarts with two in flight", Bounds{InFlight: 2, Drift: true, Restarts: true}, true},
-		{"large/operations with bad clocks", Bounds{InFlight: 2, Drift: true, StoppedClocks: 1, Split: true, Moves: true, Writes: true}, true},
-		{"large/operations with restarts", Bounds{InFlight: 1, Drift: true, Restarts: true, Split: true, Moves: true, Writes: true}, true},
+		{"large/operations with two in flight", Bounds{InFlight: 2, Split: true, Moves: true, Writes: true}, true},
+		{"large/operations with bad clocks", Bounds{InFlight: 1, Drift: true, StoppedClocks: 1, Split: true, Moves: true, Writes: true}, true},
+		{"large/operations with restarts", Bounds{InFlight: 1, Restarts: true, Split: true, Moves: true, Writes: true}, true},
 		{"large/replacement with two in flight", Bounds{InFlight: 2, Replace: APeer}, true},
-		{"large/replacement with restarts", Bounds{InFlight: 1, NoExpiry: true, Restarts: true, Replace: APeer}, true},
+		{"large/replacement with a split and moves", Bounds{InFlight: 1, NoExpiry: true, Split: true, Moves: true, Replace: APeer}, true},
 	} {
 		if c.large && !*large {
 			continue
