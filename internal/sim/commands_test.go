@@ -74,9 +74,11 @@ var commands = map[string]func(s *script, args []string){
 	"holder": (*script).holder,
 	"leases": (*script).leasesAt,
 	"status": (*script).status,
-	// changes says whether any lease has been acquired since mark.
-	"mark":    func(s *script, _ []string) { s.sequences = s.sumSequences() },
-	"changes": (*script).changes,
+	// changes says whether any lease has been acquired since mark, and elections the
+	// most that any range has had.
+	"mark":      func(s *script, _ []string) { s.sequences, s.terms = s.sumSequences(), s.latestTerms() },
+	"elections": (*script).elections,
+	"changes":   (*script).changes,
 }
 
 // scriptWait bounds how long a command waits for an answer.
@@ -193,9 +195,7 @@ func (s *script) order(args []string, give func(p *process, desc *ranges.Descrip
 	case result != nil:
 		s.say("failed: %v", result)
 	default:
-		// So that the next command finds the new descriptor.
-		p.do(func() { p.store.Reports(p.takeReports) })
-		s.advance(2 * pace)
+		s.askReports(p) // So that the next command finds the new descriptor.
 	}
 }
 
@@ -288,6 +288,30 @@ func (s *script) sumSequences() (sum uint64) {
 		sum += uint64(t.sequence)
 	}
 	return sum
+}
+
+func (s *script) latestTerms() map[ranges.ID]uint64 {
+	terms := make(map[ranges.ID]uint64)
+	for _, p := range s.running() {
+		s.askReports(p)
+		for _, r := range p.reports {
+			terms[r.Desc.ID] = max(terms[r.Desc.ID], r.Term)
+		}
+	}
+	return terms
+}
+
+func (s *script) askReports(p *process) {
+	p.do(func() { p.store.Reports(p.takeReports) })
+	s.advance(2 * pace)
+}
+
+func (s *script) elections([]string) {
+	var most uint64
+	for id, term := range s.latestTerms() {
+		most = max(most, term-s.terms[id])
+	}
+	s.say("the most elections in any range: %d", most)
 }
 
 func (s *script) changes([]string) {

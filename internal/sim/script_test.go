@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
 // TestScripts runs each file in testdata. A file is a series of blocks: commands,
@@ -55,6 +57,7 @@ type script struct {
 	backup    drive
 	sent      []*call
 	sequences uint64
+	terms     map[ranges.ID]uint64
 	meddling  int
 }
 
