@@ -27,3 +27,19 @@ for 20 s. One run each, side by side on a 32-core AMD EPYC that other work kept 
 The guess that pacing saves CPU is not borne out at 2,200 requests a second a node. It
 was kept for higher loads, where it has not been measured. If it gains nothing there
 either, it should go. Setting `GOGC` turns it off.
+
+## Collecting ten times less often lost
+
+On two-core machines at 4,444 requests a second a node, marking took about 100 ms in
+every 1.2 s. The guess was that this set the p99 of reads, so f7d3b17 left room for 20 s of
+allocation, up to 1 GiB. Nine virtual machines, 12,000 ranges, profile `day`, 25 s after
+25 s of warm-up, one run each:
+
+| | Room for 20 s | At most 96 MiB |
+|---|---|---|
+| Cores a node | 0.75 to 1.11 | 0.78 to 1.04 |
+| Resident | 0.8 to 1.3 GB | 0.25 to 0.3 GB |
+| Balance p99, by region | 343, 233, 56 ms | 96, 178, 64 ms |
+
+It saved nothing, probably because these machines pay dearly for each page that they touch
+for the first time, and it was taken out again.

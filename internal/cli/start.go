@@ -19,7 +19,7 @@ func newStartCommand() *cobra.Command {
 		cfg          node.Config
 		join         addrList
 		cache        = byteSize(512 << 20)
-		headroom     = byteSize(1 << 30)
+		headroom     = byteSize(256 << 20)
 		memTable     byteSize
 		snapshotRate byteRate
 		rangeSize    = byteSize(allocator.DefaultRangeBytes)

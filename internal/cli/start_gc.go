@@ -8,13 +8,8 @@ import (
 )
 
 const (
-	// gcEvery is how often an idle node aims to collect garbage, and how often the
-	// pace is set. An idle node allocates about gcIdleBytes in that time.
-	gcEvery     = 2 * time.Second
-	gcIdleBytes = 8 << 20
-	// A busy one collects up to gcStretch times less often. Marking slows requests for
-	// about 100 ms on two cores, which must be under 1% of the time to stay out of p99.
-	gcStretch = 10
+	// gcEvery is how often a busy node aims to collect garbage.
+	gcEvery = 2 * time.Second
 	// gcStep is the least GOGC, and the step in which it moves, since each change
 	// stops the world.
 	gcStep = 50
@@ -42,12 +37,11 @@ func paceGC(ctx context.Context, headroom uint64) {
 	}
 }
 
-// gcPercent returns the GOGC that leaves room for some multiple of what was
-// allocated in the last gcEvery. The room is at least half of the live heap, and beyond that at most
+// gcPercent returns the GOGC that leaves room for what was allocated in the last
+// gcEvery. The room is at least half of the live heap, and beyond that at most
 // headroom.
 func gcPercent(allocated, live, headroom uint64) int {
 	// The runtime scales its least heap, of 4 MiB, by GOGC too.
-	room := allocated * min(max(allocated/gcIdleBytes, 1), gcStretch)
-	percent := int(100 * min(room, headroom) / max(live, 4<<20))
+	percent := int(100 * min(allocated, headroom) / max(live, 4<<20))
 	return max(percent/gcStep, 1) * gcStep
 }
