@@ -26,6 +26,10 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 	verify := c.fill(t, ballast, 32<<10, func(i int) string {
 		return fmt.Sprintf("%s/{%08d-ballast}", lab.Regions[3*i/ballast], i*c.Merchants/ballast)
 	})
+	// A few large ranges, whose space nothing but a compaction frees.
+	verifyLarge := c.fill(t, 120, 512<<10, func(i int) string {
+		return fmt.Sprintf("east/{%08d-large%d}", i%12*c.Merchants/36, i)
+	})
 	c.awaitEven(t, nodes)
 
 	var joined []lab.Node
@@ -85,6 +89,7 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 		t.Errorf("restarts moved %d replicas", more)
 	}
 	verify()
+	verifyLarge()
 }
 
 func TestLostDisksAndDeadNodesAreRebuilt(t *testing.T) {

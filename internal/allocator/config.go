@@ -1,6 +1,6 @@
 // Package allocator splits the ranges whose lease is held on this node, and moves
 // their replicas to where they belong. It also clears away local replicas that
-// were removed while the node was not listening.
+// were removed while the node was not listening, and frees removed replicas' space.
 //
 // There is no master, and nothing is saved. Each decision is a pure function of a
 // range's report and the cluster's View, so a new holder takes over a move at
@@ -79,6 +79,7 @@ type Store interface {
 type Engine interface {
 	Estimate(desc *ranges.Descriptor) (int64, error)
 	Measure(desc *ranges.Descriptor) (size int64, middle []byte, err error)
+	Compact(ctx context.Context, desc *ranges.Descriptor) error
 	Read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error)
 }
 

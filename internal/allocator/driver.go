@@ -70,6 +70,7 @@ func Run(ctx context.Context, cfg Config) {
 	d := newDriver(cfg)
 	defer d.jobs.Wait()
 	d.jobs.Go(func() { d.heartbeats.follow(ctx, cfg) })
+	d.jobs.Go(func() { reclaim(ctx, cfg) })
 	glances := time.NewTicker(glanceEvery)
 	defer glances.Stop()
 	for {

@@ -38,6 +38,7 @@ type fake struct {
 	huge      []byte
 	attempts  map[ranges.ID]int
 	measured  int
+	compacted []string
 }
 
 func newFake(w *world) *fake {
@@ -110,11 +111,11 @@ func (f *fake) Status() store.Status {
 	return store.Status{Admitted: true, Counters: store.Counters{Acquisitions: f.acquisitions}}
 }
 
-func (f *fake) Descriptors(api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID] {
+func (f *fake) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID] {
 	return func(yield func(*ranges.Descriptor, ranges.NodeID) bool) {
 		defer f.lock()()
-		for _, desc := range f.descs {
-			if !yield(desc, 1) {
+		for _, desc := range slices.SortedFunc(maps.Values(f.descs), func(a, b *ranges.Descriptor) int { return slices.Compare(a.Span.Start, b.Span.Start) }) {
+			if desc.Space == space && !yield(desc, 1) {
 				return
 			}
 		}
@@ -169,7 +170,7 @@ func (f *fake) Forget(proof *ranges.Descriptor) {
 }
 
 func (f *fake) Estimate(desc *ranges.Descriptor) (int64, error) {
-	if f.huge != nil && desc.Span.Contains(f.huge) {
+	if f.huge != nil && !desc.System() && desc.Span.Contains(f.huge) {
 		return 1 << 30, nil
 	}
 	return 0, nil
@@ -182,6 +183,12 @@ func (f *fake) Measure(desc *ranges.Descriptor) (int64, []byte, error) {
 		f.measured++
 	}
 	return size, nil, err
+}
+
+func (f *fake) Compact(_ context.Context, desc *ranges.Descriptor) error {
+	defer f.lock()()
+	f.compacted = append(f.compacted, desc.Span.String())
+	return nil
 }
 
 func (f *fake) Read(*api.Request, *ranges.Descriptor) (*api.Response, error) {
@@ -284,6 +291,24 @@ func TestForsakenReplicaGoesOnlyOnProof(t *testing.T) {
 		defer f.lock()()
 		if f.descs[id] != nil {
 			t.Error("a removed replica is still there")
+		}
+	})
+}
+
+func TestRemovedReplicasSpaceIsCompactedABoundedNumberOfTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFake(newWorld(9))
+		for range 3 {
+			f.acquire("1 4 2 5 3")
+		}
+		f.huge = []byte("00002{big}")
+		go reclaim(t.Context(), f.config())
+		time.Sleep(time.Minute)
+		f.Forget(&ranges.Descriptor{ID: 2})
+		time.Sleep(time.Hour)
+		defer f.lock()()
+		if want := slices.Repeat([]string{`["00002", "00003")`}, reclaimPasses); !slices.Equal(f.compacted, want) {
+			t.Errorf("compacted %v", f.compacted)
 		}
 	})
 }

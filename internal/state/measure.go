@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 
 	"tallybrook.example/leasekeeper/internal/keys"
@@ -58,4 +59,11 @@ func (e *Engine) Estimate(desc *ranges.Descriptor) (int64, error) {
 	x := dataExtent(extent{}, desc.Space, desc.Span)
 	size, err := e.db.EstimateDiskUsage(x.lo, x.hi)
 	return int64(size), err
+}
+
+// Compact frees the space of the deleted keys in desc's span, and changes nothing that
+// a reader sees. By itself Pebble does so only once enough else has been written.
+func (e *Engine) Compact(ctx context.Context, desc *ranges.Descriptor) error {
+	x := dataExtent(extent{}, desc.Space, desc.Span)
+	return e.db.Compact(ctx, x.lo, x.hi, false)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -35,7 +36,12 @@ func pebbleOptions(opts Options) *pebble.Options {
 		LBaseMaxBytes: 256 << 20,
 		Logger:        log,
 		EventListener: &pebble.EventListener{
-			BackgroundError: func(err error) { log.Errorf("%v", err) },
+			BackgroundError: func(err error) {
+				// Installing a snapshot cancels compactions of its keys, and Pebble tries again.
+				if !errors.Is(err, pebble.ErrCancelledCompaction) {
+					log.Errorf("%v", err)
+				}
+			},
 			// The default ends the process. The read that found it fails instead.
 			DataCorruption: func(info pebble.DataCorruptionInfo) { log.Errorf("%v", info) },
 		},
