@@ -1,7 +1,6 @@
 package etcdkv
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 
@@ -100,10 +99,7 @@ type writes struct {
 }
 
 func (w writes) touch(key string) bool {
-	return w.puts[key] || slices.ContainsFunc(w.deletes, func(s keys.Span) bool {
-		// etcd takes a span that is empty or reversed to hold its start.
-		return s.Contains([]byte(key)) || bytes.Equal(s.Start, []byte(key))
-	})
+	return w.puts[key] || slices.ContainsFunc(w.deletes, func(s keys.Span) bool { return s.Contains([]byte(key)) })
 }
 
 // writesOf reports whether no put in ops meets another write of its key. As in
