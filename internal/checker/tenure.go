@@ -48,7 +48,10 @@ type Tenure struct {
 }
 
 func (t Tenure) String() string {
-	return fmt.Sprintf("lease %d (node %d, host %d)", t.Sequence, t.Node, t.Host)
+	if t.Host == 0 {
+		return fmt.Sprintf("lease %d of node %d", t.Sequence, t.Node)
+	}
+	return fmt.Sprintf("lease %d on host %d", t.Sequence, t.Host)
 }
 
 type leaseID struct {

@@ -85,10 +85,12 @@ func plain(kind lab.Kind) func(aim) ([]lab.Fault, int) {
 	return func(a aim) ([]lab.Fault, int) { return []lab.Fault{{Kind: kind, Nodes: a.victim()}}, 1 }
 }
 
-// slowed is a hiccup that should move nothing, or else a delay that must.
+// slowed is a hiccup that should move nothing, or a delay that must, or one in
+// between, where a node may be too slow to serve and not slow enough to be replaced.
 func slowed(kind lab.Kind) func(aim) ([]lab.Fault, int) {
 	return func(a aim) ([]lab.Fault, int) {
-		by := pick(a.Rand, a.between(100*time.Millisecond, 500*time.Millisecond), a.between(500*time.Millisecond, 5*time.Second))
+		const ms = time.Millisecond
+		by := pick(a.Rand, a.between(100*ms, 400*ms), a.between(400*ms, 1200*ms), a.between(1200*ms, 5000*ms))
 		return []lab.Fault{{Kind: kind, Nodes: a.victim(), By: by}}, 1
 	}
 }
