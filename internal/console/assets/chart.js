@@ -2,7 +2,7 @@
 import { byID, clock, count, show, svg, tabs } from "./dom.js";
 
 // Each span has its length and the distance between its labels, in seconds.
-const spans = { "15 s": [15, 3], "1 min": [60, 10], "10 min": [600, 120] };
+const spans = { "30 s": [30, 5], "2 min": [120, 20], "10 min": [600, 120] };
 const kept = 600_000;
 // Samples that are further apart have a hole between them: nobody was watching.
 const maxStep = 2500;
@@ -10,7 +10,7 @@ const margin = { left: 52, right: 8, top: 26, bottom: 22 };
 
 export class Chart {
   #samples = [];
-  #span = "1 min";
+  #span = "30 s";
   #pointer = null;
   #element = byID("chart");
 
@@ -45,7 +45,7 @@ export class Chart {
 
   #draw() {
     const { width, height } = this.#element.getBoundingClientRect();
-    if (!width || !this.latest()) return;
+    if (width < 200 || !this.latest()) return;
     const [length, every] = spans[this.#span].map((seconds) => 1000 * seconds);
     const end = this.latest().at, start = end - length;
     const samples = this.#samples.filter((s) => s.at >= start);
@@ -61,7 +61,8 @@ export class Chart {
         area("away", frame, run, (s) => s.missing, (s) => s.missing + s.away),
         area("missing", frame, run, () => 0, (s) => s.missing),
       ]),
-      axes(frame, every), events(frame, samples), worstGap(frame, samples),
+      x(samples[0].at) > x(start) + 220 && svg("text", { x: x(samples[0].at) - 12, y: y(top / 4), "text-anchor": "end" }, "sampled only while somebody looks"),
+      axes(frame, every), events(frame, samples), gaps(frame, samples),
       pointed && svg("line", { class: "cursor", x1: x(pointed.at), x2: x(pointed.at), y1: y(0), y2: y(top) })));
 
     show(byID("readout"), pointed
@@ -76,7 +77,7 @@ function ceiling(samples, total) {
   if (worst === 0) return total;
   const wanted = Math.max(1.4 * worst, total / 50, 8);
   const unit = 10 ** Math.floor(Math.log10(wanted));
-  return Math.min(total, unit * [1, 2, 4, 6, 8, 10].find((n) => n * unit >= wanted));
+  return Math.min(total, unit * [1, 2, 3, 4, 6, 8, 10].find((n) => n * unit >= wanted));
 }
 
 // runs cuts samples wherever one does not belong with the one before.
@@ -100,39 +101,57 @@ function axes({ x, y, start, end, top }, every) {
     marks.push(svg("line", { class: "grid", x1: x(start), x2: x(end), y1: y(n), y2: y(n) }),
       svg("text", { x: x(start) - 8, y: y(n) + 4, "text-anchor": "end" }, count(n)));
   }
+  while (x(start + every) - x(start) < 70) every *= 2;
   for (let at = Math.ceil(start / every) * every; x(at) < x(end) - 20; at += every) {
     marks.push(svg("text", { x: x(at), y: y(0) + 17, "text-anchor": "middle" }, clock(at)));
   }
   return marks;
 }
 
-// events marks where nodes went down and came back. The later of two labels that
-// would collide is left out.
-function events({ x, y, end, top }, samples) {
-  const name = (ids) => (ids.length === 1 ? `node ${ids[0]}` : `${ids.length} nodes`);
+// shelf returns a function that finds room for a label in one row. It gives the
+// label's middle, or nothing if an earlier label is in the way.
+function shelf({ x, start, end }) {
+  const placed = [];
+  return (label, at) => {
+    const half = 3.6 * label.length, middle = Math.max(x(start) + half, Math.min(x(at), x(end) - half));
+    if (placed.some((other) => Math.abs(other.middle - middle) < other.half + half)) return null;
+    placed.push({ middle, half });
+    return { middle, half };
+  };
+}
+
+// events marks where nodes went down and came back. Where labels collide, a failure
+// wins over a return, and then the later over the earlier.
+function events(frame, samples) {
+  const { x, y, top } = frame, place = shelf(frame);
   const only = (a, b) => (a.down ?? []).filter((id) => !b.down?.includes(id));
-  let free = 0;
-  return samples.slice(1).map((s, i) => {
-    const went = only(s, samples[i]), came = only(samples[i], s);
-    if (!went.length && !came.length) return null;
-    const label = went.length ? `${name(went)} down` : `${name(came)} back`;
-    const left = Math.min(x(s.at) - 4, x(end) - 6.6 * label.length), fits = left >= free;
-    if (fits) free = left + 7 * label.length;
-    return [svg("line", { class: "event", x1: x(s.at), x2: x(s.at), y1: y(0), y2: y(top) - 6 }),
-      fits && svg("text", { class: "note", x: left, y: y(top) - 11 }, label)];
+  const changes = (word, nodes) => samples.slice(1).map((s, i) => ({ word, at: s.at, ids: nodes(samples[i], s) })).filter((e) => e.ids.length).reverse();
+  return [...changes("down", (before, s) => only(s, before)), ...changes("back", only)].map(({ word, at, ids }) => {
+    const label = `${ids.length === 1 ? `node ${ids[0]}` : `${ids.length} nodes`} ${word}`, room = place(label, at);
+    return [svg("line", { class: "event", x1: x(at), x2: x(at), y1: y(0), y2: y(top) - 6 }),
+      room && svg("text", { class: "note", x: room.middle, y: y(top) - 11, "text-anchor": "middle" }, label)];
   });
 }
 
-// worstGap labels the highest peak of missing leases with how long it lasted. Leases
-// that are merely moving would stretch it, so it ends when 98% are back.
-function worstGap({ x, y, start, end }, samples) {
-  const peak = Math.max(0, ...samples.map((s) => s.missing));
-  const high = (s) => s.missing > peak / 50;
-  const run = runs(samples, (s, before) => high(s) && high(before) && s.at - before.at <= maxStep).find((r) => r.some((s) => s.missing === peak));
-  if (!peak || run.length < 5) return null;
-  const after = samples[samples.indexOf(run.at(-1)) + 1];
-  const until = after && !high(after) ? after.at : run.at(-1).at;
-  const onLeft = until > (start + 3 * end) / 4;
-  return svg("text", { class: "peak", x: onLeft ? x(run[0].at) - 10 : x(until) + 8, y: y(peak) + 12, "text-anchor": onLeft ? "end" : "start" },
-    `${count(peak)} missing for ${((until - run[0].at) / 1000).toFixed(1)} s${after ? "" : " so far"}`);
+// gaps labels the larger runs of missing leases with how long they lasted. Leases that
+// are merely moving would stretch a run, so a twentieth of the peak counts as none.
+function gaps(frame, samples) {
+  const { x, y } = frame, place = shelf(frame);
+  const peak = (run) => Math.max(0, ...run.map((s) => s.missing));
+  const floor = Math.max(peak(samples) / 20, (samples.at(-1)?.of ?? 0) / 500);
+  const high = (s) => s.missing > floor;
+  return runs(samples, (s, before) => high(s) && high(before) && s.at - before.at <= maxStep)
+    .filter((run) => run.length >= 3)
+    .sort((a, b) => peak(b) - peak(a))
+    .map((run) => {
+      const next = samples[samples.indexOf(run.at(-1)) + 1];
+      const over = next && !high(next), until = over ? next.at : run.at(-1).at;
+      const whole = over && run[0] !== samples[0];
+      const label = `${count(peak(run))} missing${whole ? ` for ${((until - run[0].at) / 1000).toFixed(1)} s` : ""}`;
+      const room = place(label, (run[0].at + until) / 2);
+      if (!room) return null;
+      const { middle, half } = room;
+      const below = samples.filter((s) => Math.abs(x(s.at) - middle) < half);
+      return svg("text", { class: "peak", x: middle, y: y(Math.max(peak(run), ...below.map((s) => s.missing + s.away))) - 7, "text-anchor": "middle" }, label);
+    });
 }

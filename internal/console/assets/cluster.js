@@ -27,10 +27,12 @@ export function showCluster(overview, now) {
 function verdict({ system, counts }, now) {
   const down = now.down?.length ?? 0;
   const nodes = down ? ` · ${counted(down, "node")} down` : "";
-  if (now.system < system) return ["missing", `${counted(system - now.system, "system range")} without a lease${nodes}`];
-  if (now.missing) return ["missing", `${counted(now.missing, "range")} without a lease${nodes}`];
+  const missing = now.missing + Math.max(0, system - now.system);
+  // A lease on the move is missing from one sample, and from no survey.
+  if (missing && (down || counts["no-lease"])) return ["missing", `${counted(missing, "range")} without a lease${nodes}`];
   if (counts["at-risk"]) return ["away", `${counted(counts["at-risk"], "range")} one failure from unavailable${nodes}`];
   if (now.away) return ["away", `${counted(now.away, "lease")} away from home${nodes}`];
+  if (missing) return ["plain", `${counted(missing, "lease")} changing hands`];
   return [down ? "away" : "home", `Every lease is at home${nodes}`];
 }
 
@@ -58,11 +60,13 @@ function row(n, most) {
   const tone = tones[n.state] ?? "away";
   return html("div", { class: `node ${tone}`, title: describe(n) },
     html("span", { class: "label" }, `Node ${n.id}`),
-    html("div", { class: "state" },
-      n.state !== "serving" && pill(tone, n.state),
-      n.why ? html("span", { class: "why" }, n.why) : leaseBar(n, most)),
-    html("span", { class: "system", title: "System leases" }, n.system > 0 && `+${n.system} sys`),
-    html("b", {}, n.state === "silent" ? "?" : count(n.home + n.away)));
+    n.why
+      ? html("div", { class: "state wide" }, pill(tone, n.state), html("span", { class: "why" }, n.state === "silent" ? `no answer from ${n.addr}` : n.why))
+      : [
+        html("div", { class: "state" }, n.state !== "serving" && pill(tone, n.state), leaseBar(n, most)),
+        html("span", { class: "system", title: "System leases" }, n.system > 0 && `+${n.system} sys`),
+        html("b", {}, count(n.home + n.away)),
+      ]);
 }
 
 const tile = (n, most) =>

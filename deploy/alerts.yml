@@ -1,0 +1,145 @@
+# Prometheus alert rules for one leasekeeper cluster, scraped as job "leasekeeper".
+# docs/monitoring.md says what to do about each. alerts_test.yml tests them.
+groups:
+  - name: leasekeeper-promises
+    rules:
+      # A node that is cut off, stalled or far behind cannot tell who holds a lease,
+      # so only one that has caught up is believed.
+      - alert: LeasekeeperRangesWithoutLease
+        expr: |
+          max by (class) (
+            leasekeeper_ranges_without_lease
+            and (leasekeeper_oldest_lease_gap_seconds{class="user"} > 10 or leasekeeper_oldest_lease_gap_seconds{class="system"} > 3)
+            and on (instance) leasekeeper_caught_up == 1
+          )
+        labels: {severity: page}
+        annotations:
+          summary: "At least {{ $value }} {{ $labels.class }} ranges have no lease. Run: leasekeeper status"
+
+      - alert: LeasekeeperSlowRecovery
+        expr: |
+          sum by (class) (increase(leasekeeper_lease_recovery_seconds_count[10m]))
+          - sum by (class) (
+            increase(leasekeeper_lease_recovery_seconds_bucket{class="user", le=~"10(\\.0)?"}[10m])
+            or increase(leasekeeper_lease_recovery_seconds_bucket{class="system", le=~"3(\\.0)?"}[10m])
+          ) > 0.5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some {{ $labels.class }} ranges took longer than promised to get a lease again."
+
+      - alert: LeasekeeperLeasesAway
+        expr: sum(leasekeeper_preferred_leases) / sum(leasekeeper_user_leases) < 0.99
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of leases are at home. Run: leasekeeper lease list --only away"
+
+      # A busy range renews with its writes, so no renewals at all is no fault. Too many is.
+      - alert: LeasekeeperRenewingTooOften
+        expr: rate(leasekeeper_lease_renewal_entries_total[5m]) > 0.4 * leasekeeper_user_leases + 4 * leasekeeper_system_leases + 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} renews its leases over twice as often as it should need to."
+
+      - alert: LeasekeeperLeasesKeepFailingOver
+        expr: sum(increase(leasekeeper_lease_recovery_seconds_count[5m])) > 0
+        for: 20m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Leases have been lost and recovered again and again for 20 minutes."
+
+      - alert: LeasekeeperMovesRefused
+        expr: rate(leasekeeper_lease_refused_moves_total{reason="lagging"}[5m]) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move leases, because their targets do not catch up."
+
+  - name: leasekeeper-requests
+    rules:
+      - alert: LeasekeeperSlowReads
+        expr: histogram_quantile(0.99, rate(leasekeeper_request_seconds_bucket{kind="read"}[5m])) > 0.01
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of reads on {{ $labels.instance }} is over 10 ms."
+
+      # Set this to the round trip between your regions, plus 15 ms.
+      - alert: LeasekeeperSlowWrites
+        expr: histogram_quantile(0.99, rate(leasekeeper_request_seconds_bucket{kind="write"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of writes on {{ $labels.instance }} is over 100 ms."
+
+      - alert: LeasekeeperOverloaded
+        expr: rate(leasekeeper_overloads_total[1m]) > 0
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests because it has too much to do."
+
+  - name: leasekeeper-nodes
+    rules:
+      - alert: LeasekeeperNodeDown
+        expr: up{job="leasekeeper"} == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+
+      # With no node to believe, LeasekeeperRangesWithoutLease stays silent.
+      - alert: LeasekeeperMostNodesNotReady
+        expr: (sum(leasekeeper_ready) or vector(0)) < count(up{job="leasekeeper"}) / 2
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} nodes can serve."
+
+      - alert: LeasekeeperNodeNotReady
+        expr: leasekeeper_ready == 0 unless leasekeeper_draining == 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} runs but cannot serve. Its /readyz says why."
+
+      - alert: LeasekeeperSlowSyncs
+        expr: histogram_quantile(0.99, rate(leasekeeper_log_sync_seconds_bucket[5m])) > 0.05
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 of syncs on {{ $labels.instance }} is over 50 ms."
+
+      - alert: LeasekeeperDiskFull
+        expr: leasekeeper_disk_full == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} is nearly out of disk space, and refuses writes that add data."
+
+      - alert: LeasekeeperClockOffset
+        expr: abs(leasekeeper_clock_offset_seconds) > 0.25
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is over 250 ms from the cluster's."
+
+      - alert: LeasekeeperSnapshotsStuck
+        expr: leasekeeper_snapshots_queued > 0 and increase(leasekeeper_snapshots_sent_total[10m]) == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has snapshots queued, and sends none."
+
+      - alert: LeasekeeperCertificateExpiring
+        expr: leasekeeper_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.certificate }} certificate of {{ $labels.instance }} expires within 14 days."
+
+      - alert: LeasekeeperCertificateReloadFailing
+        expr: leasekeeper_certificate_reload_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its certificate files, and would not restart."

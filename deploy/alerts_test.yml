@@ -1,0 +1,262 @@
+# Run with: promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 1m
+
+tests:
+  - name: a gap pages past its class's limit, unless only a lagging node sees it
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x2'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '9 9 11'}
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="system"}', values: '2x2'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="system"}', values: '2 4 0'}
+      - {series: 'leasekeeper_caught_up{instance="a"}', values: '1x2'}
+      - {series: 'leasekeeper_ranges_without_lease{instance="behind", class="user"}', values: '500x2'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="behind", class="user"}', values: '99x2'}
+      - {series: 'leasekeeper_caught_up{instance="behind"}', values: '0x2'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: system}
+            exp_annotations: {summary: "At least 2 system ranges have no lease. Run: leasekeeper status"}
+      - eval_time: 2m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+
+  - name: one slow recovery among many is reported, however le is spelled
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_lease_recovery_seconds_count{instance="a", class="user"}', values: '0 0 100 100 101'}
+      - {series: 'leasekeeper_lease_recovery_seconds_bucket{instance="a", class="user", le="10.0"}', values: '0 0 100 100 100'}
+      - {series: 'leasekeeper_lease_recovery_seconds_count{instance="a", class="system"}', values: '0 0 1 1 1'}
+      - {series: 'leasekeeper_lease_recovery_seconds_bucket{instance="a", class="system", le="3"}', values: '0 0 1 1 1'}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: LeasekeeperSlowRecovery, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LeasekeeperSlowRecovery
+        exp_alerts:
+          - exp_labels: {severity: ticket, class: user}
+            exp_annotations: {summary: "Some user ranges took longer than promised to get a lease again."}
+
+  - name: leases may be away for a while
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_user_leases{instance="a"}', values: '100x10'}
+      - {series: 'leasekeeper_preferred_leases{instance="a"}', values: '100 90x9'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LeasekeeperLeasesAway, exp_alerts: []}
+      - eval_time: 6m
+        alertname: LeasekeeperLeasesAway
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Only 90% of leases are at home. Run: leasekeeper lease list --only away"}
+
+  - name: an idle lease is renewed every 5 s
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_lease_renewal_entries_total{instance="idle"}', values: '0+12000x20'}
+      - {series: 'leasekeeper_user_leases{instance="idle"}', values: '1000x20'}
+      - {series: 'leasekeeper_system_leases{instance="idle"}', values: '0x20'}
+      - {series: 'leasekeeper_lease_renewal_entries_total{instance="a"}', values: '0+36000x20'}
+      - {series: 'leasekeeper_user_leases{instance="a"}', values: '1000x20'}
+      - {series: 'leasekeeper_system_leases{instance="a"}', values: '0x20'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LeasekeeperRenewingTooOften
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a renews its leases over twice as often as it should need to."}
+
+  - name: one failover is not churn
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_lease_recovery_seconds_count{instance="a", class="user"}', values: '0 100x24 100+10x30'}
+    alert_rule_test:
+      - {eval_time: 24m, alertname: LeasekeeperLeasesKeepFailingOver, exp_alerts: []}
+      - eval_time: 50m
+        alertname: LeasekeeperLeasesKeepFailingOver
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Leases have been lost and recovered again and again for 20 minutes."}
+
+  - name: a target that stays behind is reported, and one that is down is left to NodeDown
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_lease_refused_moves_total{instance="a", reason="lagging"}', values: '0+10x40'}
+      - {series: 'leasekeeper_lease_refused_moves_total{instance="b", reason="unfit"}', values: '0+10x40'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LeasekeeperMovesRefused, exp_alerts: []}
+      - eval_time: 40m
+        alertname: LeasekeeperMovesRefused
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, reason: lagging}
+            exp_annotations: {summary: "a cannot move leases, because their targets do not catch up."}
+
+  - name: slow reads
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="read", le="0.01"}', values: '0+900x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="read", le="0.025"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="read", le="+Inf"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="read", le="0.01"}', values: '0+995x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="read", le="0.025"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="read", le="+Inf"}', values: '0+1000x30'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LeasekeeperSlowReads
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, kind: read}
+            exp_annotations: {summary: "The p99 of reads on a is over 10 ms."}
+
+  - name: slow writes
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="write", le="0.1"}', values: '0+900x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="write", le="0.2"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="a", kind="write", le="+Inf"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="write", le="0.1"}', values: '0+995x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="write", le="0.2"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_request_seconds_bucket{instance="fast", kind="write", le="+Inf"}', values: '0+1000x30'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LeasekeeperSlowWrites
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, kind: write}
+            exp_annotations: {summary: "The p99 of writes on a is over 100 ms."}
+
+  - name: slow syncs
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="a", le="0.05"}', values: '0+900x30'}
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="a", le="0.1"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="a", le="+Inf"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="fast", le="0.05"}', values: '0+995x30'}
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="fast", le="0.1"}', values: '0+1000x30'}
+      - {series: 'leasekeeper_log_sync_seconds_bucket{instance="fast", le="+Inf"}', values: '0+1000x30'}
+    alert_rule_test:
+      - eval_time: 20m
+        alertname: LeasekeeperSlowSyncs
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "The p99 of syncs on a is over 50 ms."}
+
+  - name: a burst of refusals does not page
+    interval: 30s
+    input_series:
+      - {series: 'leasekeeper_overloads_total{instance="a"}', values: '0+50x20'}
+      - {series: 'leasekeeper_overloads_total{instance="burst"}', values: '0x18 50 50'}
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: LeasekeeperOverloaded
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a refuses requests because it has too much to do."}
+
+  - name: a restart is not an outage
+    interval: 1m
+    input_series:
+      - {series: 'up{job="leasekeeper", instance="a"}', values: '1 0 0 0'}
+      - {series: 'up{job="leasekeeper", instance="restarted"}', values: '1 1 0 1'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: LeasekeeperNodeDown, exp_alerts: []}
+      - eval_time: 3m
+        alertname: LeasekeeperNodeDown
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, job: leasekeeper}
+            exp_annotations: {summary: "a does not answer."}
+
+  - name: one region of three may go, and a cluster that exports nothing pages
+    interval: 1m
+    input_series:
+      - {series: 'up{job="leasekeeper", instance="a"}', values: '1 1 1 0 0'}
+      - {series: 'up{job="leasekeeper", instance="b"}', values: '1 1 1 0 0'}
+      - {series: 'up{job="leasekeeper", instance="c"}', values: '0x4'}
+      - {series: 'leasekeeper_ready{instance="a"}', values: '1 1 1 stale'}
+      - {series: 'leasekeeper_ready{instance="b"}', values: '1 1 1 stale'}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: LeasekeeperMostNodesNotReady, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LeasekeeperMostNodesNotReady
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "Only 0 nodes can serve."}
+
+  - name: a draining node is not ready on purpose
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_ready{instance="a"}', values: '0x3'}
+      - {series: 'leasekeeper_draining{instance="a"}', values: '0x3'}
+      - {series: 'leasekeeper_ready{instance="b"}', values: '0x3'}
+      - {series: 'leasekeeper_draining{instance="b"}', values: '1x3'}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: LeasekeeperNodeNotReady
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a runs but cannot serve. Its /readyz says why."}
+
+  - name: a full disk pages at once
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_disk_full{instance="a"}', values: '0 1'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperDiskFull, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekeeperDiskFull
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a is nearly out of disk space, and refuses writes that add data."}
+
+  - name: a clock may be wrong either way
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_clock_offset_seconds{instance="a"}', values: '-0.3x3'}
+      - {series: 'leasekeeper_clock_offset_seconds{instance="b"}', values: '0.2x3'}
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: LeasekeeperClockOffset
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "The clock of a is over 250 ms from the cluster's."}
+
+  - name: a long queue is fine while it moves
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_snapshots_queued{instance="a"}', values: '5x15'}
+      - {series: 'leasekeeper_snapshots_sent_total{instance="a"}', values: '3x15'}
+      - {series: 'leasekeeper_snapshots_queued{instance="b"}', values: '900x15'}
+      - {series: 'leasekeeper_snapshots_sent_total{instance="b"}', values: '0+60x15'}
+    alert_rule_test:
+      - eval_time: 15m
+        alertname: LeasekeeperSnapshotsStuck
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a has snapshots queued, and sends none."}
+
+  - name: certificates that end in 13 and 15 days
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_certificate_expiry_timestamp_seconds{instance="a", certificate="node"}', values: '1123200'}
+      - {series: 'leasekeeper_certificate_expiry_timestamp_seconds{instance="a", certificate="ca"}', values: '1296000'}
+    alert_rule_test:
+      - eval_time: 0m
+        alertname: LeasekeeperCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a, certificate: node}
+            exp_annotations: {summary: "The node certificate of a expires within 14 days."}
+
+  - name: files may be unreadable while they are replaced
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_certificate_reload_failing{instance="a"}', values: '1x5'}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: LeasekeeperCertificateReloadFailing, exp_alerts: []}
+      - eval_time: 5m
+        alertname: LeasekeeperCertificateReloadFailing
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a cannot load its certificate files, and would not restart."}
