@@ -24,6 +24,12 @@ const (
 	// seconds late keep coming in order, and prove nothing about the present.
 	staleEcho = Silence + slowRoundTrip
 
+	// Over a round trip longer than usableTrip, vouching runs out before it can be
+	// renewed. A peer is Distant after distantAfter with no quicker one, which is
+	// Silence and the round trip that ends a hiccup.
+	usableTrip   = 400 * time.Millisecond
+	distantAfter = Silence + 250*time.Millisecond
+
 	// A peer gets leases again after minProbation of heartbeats. The wait doubles
 	// each time it falls silent within flapWindow of the time before.
 	minProbation = 2 * time.Second
@@ -46,6 +52,8 @@ type Peer struct {
 
 	// echoed and progressed are the latest frames to bring each half of a heartbeat.
 	echoed, progressed passage
+	// usableAt is when a round trip last took less than usableTrip.
+	usableAt clock.Mono
 	// wallAhead is the peer's wall clock less our monotonic one, so that a step of
 	// our own wall clock does not move it. It is zero until measured.
 	wallAhead time.Duration
@@ -69,6 +77,9 @@ type Condition uint8
 const (
 	// Silent nodes have sent no heartbeat for Silence.
 	Silent Condition = iota
+	// Distant nodes send heartbeats over a link too congested to hold a lease by.
+	// They are sent entries, and are otherwise taken for silent.
+	Distant
 	// Healthy nodes keep the leases that they have.
 	Healthy
 	// Fit nodes may be given more.
@@ -92,6 +103,9 @@ func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
 		p.RoundTrip = at.Sub(h.Echo) - h.EchoHeld
 		if at.Sub(h.Echo) < staleEcho {
 			p.echoed = passage{h.Sent, at}
+		}
+		if p.RoundTrip < usableTrip {
+			p.usableAt = at
 		}
 		if p.RoundTrip < slowRoundTrip {
 			p.wallAhead = time.Duration(h.Sent.Wall) + p.RoundTrip/2 - time.Duration(at)
@@ -118,8 +132,11 @@ func (p *Peer) Heartbeat() (sent clock.Time, arrived clock.Mono) {
 // Heard returns when that heartbeat arrived.
 func (p *Peer) Heard() clock.Mono { return min(p.echoed.arrived, p.progressed.arrived) }
 
-// Quiet returns how long ago the peer's last heartbeat was.
-func (p *Peer) Quiet(now clock.Mono) time.Duration { return since(p.Heard(), now) }
+// Quiet returns how long ago the peer's last heartbeat was. For a Distant peer it
+// is Silence or more.
+func (p *Peer) Quiet(now clock.Mono) time.Duration {
+	return max(since(p.Heard(), now), since(p.usableAt, now)-(distantAfter-Silence))
+}
 
 // Condition returns what Judge last found.
 func (p *Peer) Condition() Condition { return p.condition }
@@ -129,15 +146,17 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 	was = p.condition
 	switch {
 	case p.Quiet(now) >= Silence:
-		if was != Silent {
+		if was >= Healthy {
 			p.probation = min(2*max(p.probation, minProbation), maxProbation)
 			if since(p.silencedAt, now) > flapWindow {
 				p.probation = minProbation
 			}
 			p.silencedAt = now
 		}
-		p.condition = Silent
-	case was == Silent:
+		if p.condition = Distant; since(p.Heard(), now) >= Silence {
+			p.condition = Silent
+		}
+	case was < Healthy:
 		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
 	case p.RoundTrip >= slowRoundTrip:
 		p.condition, p.steadyFrom = Healthy, max(p.steadyFrom, now.Add(minProbation))

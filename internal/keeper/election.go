@@ -21,7 +21,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(Learning, clock.Never)
 	case r.Leader.ID == 0:
 		vacant, reason = r.Since, NoLeader
-	case leader.Condition == health.Silent:
+	case leader.Condition < health.Healthy:
 		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
 	default:
 		// This catches a single stuck range on a node whose heartbeats are fine.

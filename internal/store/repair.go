@@ -175,7 +175,7 @@ func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 func (r *localReplica) caughtUp(f consensus.Follower) bool {
 	t := r.tenure
 	return f.Replicating && f.Match >= t.acquired && r.group.Last()-f.Match <= maxTakeOverLag &&
-		!slices.Contains(t.followers.behind, f.Replica) && r.store.node(r.member(f.Replica).Node).Condition != health.Silent
+		!slices.Contains(t.followers.behind, f.Replica) && r.store.node(r.member(f.Replica).Node).Condition >= health.Healthy
 }
 
 // mayTakeOver reports whether a lease sent to the follower would be served at once.

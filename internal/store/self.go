@@ -130,13 +130,15 @@ func (s *Store) judge() (next clock.Mono) {
 
 // peerChanged is the only time that the keeper looks at many replicas at once.
 func (s *Store) peerChanged(l *link, was health.Condition) {
-	silent, returned := l.Condition() == health.Silent, was == health.Silent
+	returned, turned := was == health.Silent, (was < health.Healthy) != (l.Condition() < health.Healthy)
 	switch {
-	case silent:
+	case l.Condition() == health.Silent:
 		l.out.reset()
 		s.snapshots.forsakeAll(l.node)
 		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
-	case returned:
+	case l.Condition() == health.Distant:
+		s.cfg.Logger.Warn("peer is heard too late to hold leases", "peer", l.node, "round_trip", l.RoundTrip)
+	case turned:
 		s.cfg.Logger.Info("peer is healthy", "peer", l.node)
 	case l.Condition() != health.Fit:
 		return
@@ -149,7 +151,7 @@ func (s *Store) peerChanged(l *link, was health.Condition) {
 		if r.tenure != nil && returned {
 			r.repair()
 		}
-		if r.tenure != nil || silent || returned {
+		if r.tenure != nil || turned {
 			r.poke()
 		}
 	}

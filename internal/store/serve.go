@@ -48,6 +48,12 @@ func (g *grant) valid(now clock.Time) bool {
 	return g != nil && now.Before(g.until) && g.vouchers.majority(g.desc, now)
 }
 
+// stillGrants is the check that follows a read which began under before.
+func (d *door) stillGrants(before *grant, c clock.Clock) bool {
+	after := d.grant.Load()
+	return after.valid(c.Now()) && after.sequence == before.sequence && after.desc == before.desc
+}
+
 // request is one attempt on its way through the store.
 type request struct {
 	*api.Request
@@ -125,8 +131,7 @@ func (s *Store) read(q *request) *api.Response {
 		s.inbox.post(func() { s.fail(err) }, nil)
 		return refusal(api.Code_CODE_UNAVAILABLE, before.desc, err.Error())
 	}
-	after := door.grant.Load()
-	if !after.valid(s.cfg.Clock.Now()) || after.sequence != before.sequence || after.desc != before.desc {
+	if !door.stillGrants(before, s.cfg.Clock) {
 		return nil
 	}
 	door.requests.Add(1)
@@ -178,7 +183,7 @@ func (s *Store) route(q request) {
 }
 
 func (r *localReplica) hearsMajority() bool {
-	return r.state.Desc.Majority(func(member ranges.Replica) bool { return r.store.node(member.Node).Condition != health.Silent })
+	return r.state.Desc.Majority(func(member ranges.Replica) bool { return r.store.node(member.Node).Condition >= health.Healthy })
 }
 
 func (r *localReplica) write(q request) {
