@@ -45,8 +45,8 @@ type Range struct {
 	Free clock.Mono
 	// RenewAt is when a held lease is due for renewal, and Lapses when it runs out.
 	RenewAt, Lapses clock.Mono
-	// Unvouched means that the lease cannot be served until it has been renewed.
-	Unvouched bool
+	// Unservable means that the lease cannot be served until it has been renewed.
+	Unservable bool
 	// SettledAt is the earliest time to move the lease for balance alone. While
 	// Moving it is when to give the move up.
 	SettledAt clock.Mono
@@ -152,7 +152,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(DiskStalled, onBeat(now.Add(retryEvery)))
 	case !hearsMajority(r, nodes, health.Silence):
 		return wait(NoMajority, onBeat(now.Add(retryEvery)))
-	case r.Unvouched:
+	case r.Unservable:
 		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
 	case now >= r.RenewAt:
 		// Before the next renewal is due, or the lease would never be placed.

@@ -196,8 +196,10 @@ func (r *localReplica) facts() *keeper.Range {
 	switch facts.Tenure, facts.RenewAt = t.phase, t.renewAt; {
 	case t.phase == keeper.Vacant:
 		facts.Free = r.free()
+	case t.phase == keeper.Holding && t.extendedAt < s.self.steppedAt:
+		facts.Unservable = true
 	case t.phase == keeper.Holding && r.uncounted():
-		facts.RenewAt, facts.Unvouched = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
+		facts.RenewAt, facts.Unservable = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
 	}
 	facts.Lapses, facts.SettledAt = t.serveUntil.Mono.Add(lease.Stasis), t.settledAt
 	facts.Busy, facts.CaughtUp = t.changingRange, r.mayTakeOver

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/lease"
 	"tallybrook.example/leasekeeper/internal/raftlog"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
@@ -31,6 +32,10 @@ type self struct {
 	disk      health.Disk
 	time      health.Agreement
 	condition health.Condition
+	// wallLead is the wall clock less the monotonic one at the last beat, and
+	// steppedAt is when it last jumped.
+	wallLead  time.Duration
+	steppedAt clock.Mono
 
 	draining, diskFull bool
 	// leaving means that the node should give its leases away, and willing that it
@@ -66,6 +71,14 @@ func (s *Store) examineSelf() {
 	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
 	me.load.read(finished+s.counters.Writes, now)
 	s.timings.Requests.SetLoad(me.load.rate)
+
+	// A step forward ends leases early, as far as their holder can tell.
+	lead := time.Duration(s.now.Wall) - time.Duration(now)
+	if me.wallLead != 0 && (lead-me.wallLead).Abs() > lease.Stasis {
+		me.steppedAt = now
+		s.pokeAll()
+	}
+	me.wallLead = lead
 
 	var walls []clock.Wall
 	for _, l := range s.links {
