@@ -117,10 +117,13 @@ func (s *Store) share(desc *ranges.Descriptor, delta int) {
 	}
 }
 
+// wanted reports whether either end has lately had a range with a replica at the other.
+func (l *link) wanted(now clock.Mono) bool { return l.shared > 0 || now.Sub(l.wantedAt) <= linkLinger }
+
 func (s *Store) pruneLinks() {
 	now := s.now.Mono
 	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
-		return l.shared == 0 && now.Sub(l.wantedAt) > linkLinger && l.vouching.giver.Idle(now)
+		return !l.wanted(now) && l.vouching.giver.Idle(now)
 	})
 	s.schedule.givenLoad = 0
 	for _, l := range s.links {

@@ -81,7 +81,8 @@ func (s *Store) vouchedUntil(about vouch.Subject) clock.Mono {
 // hearNote takes a frame's part in vouching. The link has heard its header.
 func (s *Store) hearNote(l *link, h *health.Header, note *vouch.Note) {
 	v := &l.vouching
-	if sent, arrived := l.Heartbeat(); arrived != 0 {
+	// Vouching keeps a link, so two nodes that share nothing would never part.
+	if sent, arrived := l.Heartbeat(); arrived != 0 && l.wanted(s.now.Mono) {
 		v.giver.Heartbeat(h.Process, sent, arrived, s.now.Mono)
 	}
 	v.reply.Hear(note)
