@@ -46,14 +46,7 @@ func (r *localReplica) watchGap() {
 	s, g := r.store, &r.notes.gap
 	switch leased := r.leased(); {
 	case leased:
-		if g.since != 0 && g.timed && r.tenure != nil {
-			histograms := &s.timings.Recoveries
-			if r.handedOver(g.since) {
-				histograms = &s.timings.Handovers
-			}
-			histograms[r.state.Desc.Space].Add(s.now.Mono.Sub(g.since), 1)
-		}
-		g.since, g.timed = 0, true
+		r.closeGap()
 	case g.since == 0:
 		g.since = s.now.Mono
 		// Clients have been waiting since the holder fell quiet, not since we noticed.
@@ -66,6 +59,19 @@ func (r *localReplica) watchGap() {
 			g.listed, s.gaps = true, append(s.gaps, r)
 		}
 	}
+}
+
+// closeGap notes that the range has a lease. Only its holder times the gap.
+func (r *localReplica) closeGap() {
+	s, g := r.store, &r.notes.gap
+	if g.since != 0 && g.timed && r.tenure != nil {
+		histograms := &s.timings.Recoveries
+		if r.handedOver(g.since) {
+			histograms = &s.timings.Handovers
+		}
+		histograms[r.state.Desc.Space].Add(s.now.Mono.Sub(g.since), 1)
+	}
+	g.since, g.timed = 0, true
 }
 
 // handedOver reports whether the lease was acquired after the given time, from a

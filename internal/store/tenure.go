@@ -150,6 +150,7 @@ func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p prop
 // to win an election to acquire it, which a replica that is behind cannot.
 func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 	s := r.store
+	r.closeGap() // A lease may be sent home in the turn that recovered it.
 	r.setPhase(keeper.Moving)
 	r.propose(&replica.Command{Kind: replica.Release, Target: target.ID}, consensus.Announced, proposal{})
 	r.group.Transfer(target.ID)
