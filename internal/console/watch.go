@@ -15,9 +15,9 @@ import (
 
 const (
 	// pulseEvery gives a failover a dozen samples. pulsePerNode slows that down from
-	// 100 nodes on, so that watching never takes over 1,000 calls a second.
+	// 50 nodes on, so that watching never takes over 500 calls a second.
 	pulseEvery   = 100 * time.Millisecond
-	pulsePerNode = time.Millisecond
+	pulsePerNode = 2 * time.Millisecond
 	// patience is how long a sample waits for a node. Later samples do not wait for
 	// it to finish, so a silent node delays the chart and leaves no hole in it.
 	patience = 500 * time.Millisecond
