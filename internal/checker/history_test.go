@@ -23,8 +23,8 @@ func get(sent, returned time.Duration, value, version int64) Op {
 	return op(sent, returned, Step{Verb: Get}, Done, Result{Found: State{{value, version}}})
 }
 
-func marked(o Op, m Mark) Op {
-	o.Request.Mark = m
+func marked(o Op) Op {
+	o.Request.Mark = 1
 	return o
 }
 
@@ -61,9 +61,9 @@ func TestHistories(t *testing.T) {
 		{name: "an unknown write never happens", legal: true, ops: []Op{put(1, 2, 7, Unknown), get(3, 4, 0, 0)}},
 		{name: "an unknown write happens late", legal: true, ops: []Op{put(1, 2, 7, Unknown), get(3, 4, 0, 0), get(5, 6, 7, 1)}},
 		{name: "an unknown write happens twice", ops: []Op{put(1, 2, 7, Unknown), get(3, 4, 7, 1), get(5, 6, 7, 2)}},
-		{name: "an unknown write comes with its mark", legal: true, marks: Marks{1: 1}, ops: []Op{marked(put(1, 2, 7, Unknown), 1), get(3, 4, 7, 1)}},
-		{name: "an unknown write comes without its mark", marks: Marks{}, ops: []Op{marked(put(1, 2, 7, Unknown), 1), get(3, 4, 7, 1)}},
-		{name: "marks were not read", legal: true, ops: []Op{marked(put(1, 2, 7, Unknown), 1), get(3, 4, 7, 1)}},
+		{name: "an unknown write comes with its mark", legal: true, marks: Marks{1: 1}, ops: []Op{marked(put(1, 2, 7, Unknown)), get(3, 4, 7, 1)}},
+		{name: "an unknown write comes without its mark", marks: Marks{}, ops: []Op{marked(put(1, 2, 7, Unknown)), get(3, 4, 7, 1)}},
+		{name: "marks were not read", legal: true, ops: []Op{marked(put(1, 2, 7, Unknown)), get(3, 4, 7, 1)}},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			err := History{Ops: c.ops, Marks: c.marks}.Check(0)
@@ -158,7 +158,7 @@ func TestMarks(t *testing.T) {
 		{Refused, 0, nil}, {Refused, 1, ErrHappened},
 		{Undone, 0, nil}, {Undone, 1, ErrHappened},
 	} {
-		told := History{Ops: []Op{marked(put(1, 2, 7, c.told), 1)}}.Told()
+		told := History{Ops: []Op{marked(put(1, 2, 7, c.told))}}.Told()
 		if got := errors.Join(told.Check("g", Marks{1: c.applied})...); !errors.Is(got, c.want) {
 			t.Errorf("told %s and applied %d times: got %v, want %v", c.told, c.applied, got, c.want)
 		}
