@@ -40,6 +40,9 @@ type Options struct {
 	// MemTableBytes is the size of one write buffer, 32 MiB if zero. Two are
 	// usually in use, on top of the cache.
 	MemTableBytes int64
+	// SpareBytes is the free disk space below which a compaction starts no new table.
+	// If it is not zero, FS must report its usage.
+	SpareBytes uint64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -103,6 +106,7 @@ func (e *Engine) checkFormat() error {
 		if err := c.it.Error(); err != nil {
 			return err
 		}
+		e.commits.Add(1) // Or Flush would let an ingest become durable without it.
 		return e.db.Set(formatKey, []byte(formatVersion), pebble.NoSync)
 	})
 }
