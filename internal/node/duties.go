@@ -31,6 +31,8 @@ const (
 	// The reserve is the free space that deletes, compactions and the log need. Less
 	// than minReserve may not hold a flush and the compaction that follows it.
 	minReserve, maxReserve = 512 << 20, 2 << 30
+	// reclaimEvery spaces a full node's attempts to free space.
+	reclaimEvery = 5 * time.Second
 )
 
 // obeyView passes what the cluster has decided on to the store.
@@ -120,11 +122,31 @@ func (m *member) tendDisk(ctx context.Context) {
 	})
 }
 
-// nearlyFull keeps a twentieth of the disk in reserve, within the bounds, and a
-// quarter at most. A disk that was full must clear the reserve by a quarter, so
-// that the answer does not flap.
+// reclaim lets deletes free space on a full node. It has no deadline, since one
+// compaction may take minutes.
+func (m *member) reclaim(ctx context.Context) {
+	for system.Pause(ctx, reclaimEvery) {
+		// With no room to compact, its flushes would only pile up until writes stall.
+		usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir)
+		if err == nil && m.store.Status().DiskFull && usage.AvailBytes >= logReserve(usage.TotalBytes) {
+			err = m.engine.Reclaim(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			m.log.Warn("cannot free the space of deleted keys", "error", err)
+		}
+	}
+}
+
+// diskReserve is a twentieth of the disk, within the bounds, and a quarter at most.
+func diskReserve(total uint64) uint64 { return min(max(total/20, minReserve), maxReserve, total/4) }
+
+// logReserve is the part of the reserve that compactions must leave.
+func logReserve(total uint64) uint64 { return diskReserve(total) / 3 }
+
+// nearlyFull has a disk that was full clear the reserve by a quarter, so that the
+// answer does not flap.
 func nearlyFull(free, total uint64, wasFull bool) bool {
-	reserve := min(max(total/20, minReserve), maxReserve, total/4)
+	reserve := diskReserve(total)
 	if wasFull {
 		reserve += reserve / 4
 	}

@@ -169,5 +169,12 @@ func (p *process) live(ctx context.Context, lobby *lobby) error {
 }
 
 func (p *process) openEngine() (*state.Engine, error) {
-	return state.Open(state.Options{FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.MemTableBytes, Logger: p.log})
+	usage, err := p.cfg.FS.GetDiskUsage(p.cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	return state.Open(state.Options{
+		FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.MemTableBytes,
+		SpareBytes: logReserve(usage.TotalBytes), Logger: p.log,
+	})
 }

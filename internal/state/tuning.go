@@ -46,10 +46,18 @@ func pebbleOptions(opts Options) *pebble.Options {
 			DataCorruption: func(info pebble.DataCorruptionInfo) { log.Errorf("%v", info) },
 		},
 	}
+	if opts.SpareBytes > 0 {
+		o.FS = sparingFS{opts.FS, opts.SpareBytes}
+	}
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.FileCacheShards = 2
-	o.TargetFileSizes[0] = 8 << 20
+	o.MaxOpenFiles = 16_000 // every table of 500 GiB
+	// A compaction rewrites one table and about ten below it. Pebble would double
+	// their size at each level, to 512 MiB.
+	for level := range o.TargetFileSizes {
+		o.TargetFileSizes[level] = min(int64(8<<20)<<level, tableBytes)
+	}
 	// Large enough for one index block a table, which saves a lookup in each level.
 	o.Levels[0].IndexBlockSize = 256 << 10
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

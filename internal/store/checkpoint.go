@@ -62,7 +62,8 @@ func (s *Store) keep() LogSize {
 	if needed {
 		c.extendedUntil = now.Add(extendedFor)
 	}
-	if now < c.extendedUntil {
+	// On a full disk the log is the only thing that can give way.
+	if now < c.extendedUntil && !s.self.diskFull {
 		return s.cfg.Retention.Extended
 	}
 	return s.cfg.Retention.Usual
