@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/consensus"
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
@@ -154,6 +155,12 @@ func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 		// like that there will never be a leader to send it.
 		if _, member := r.state.Desc.Replica(id); member && (r.notes.campaigns > 1 || r.state.Desc.System()) {
 			r.store.wantSnapshot(r, id)
+			if r.state.Desc.System() {
+				// It is refused until the parent has caught up there, and only the
+				// next campaign sends another.
+				r.notes.restraint = min(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime))
+				r.poke()
+			}
 		}
 		return
 	}
