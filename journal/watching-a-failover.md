@@ -23,7 +23,7 @@ At 90 nodes and 120,000 ranges only the listing was timed, with canned store rep
 
 - The page turned red whenever leases were being balanced, since some are always between holders. It now calls them "changing hands" unless a node is down or a survey agrees.
 - Of two labels that collided, the earlier won. A node's return then hid the next failure for 30 s, which the browser test met as a 30 s stall.
-- A recovery was timed when the keeper next saw its new holder serving. A holder that sent the lease home in the turn that it acquired it was never seen so, and a whole outage could go uncounted. The outage test failed in 2 of 61 runs.
+- A recovery was timed when the keeper next saw its new holder serving. A holder that sent the lease home in the turn that it acquired it was never seen so, and a whole outage could go uncounted. The outage test failed in 2 of 61 runs, and in none of 160 after the fix.
 
 ## Requests
 
