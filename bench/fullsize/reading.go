@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
+	"tallybrook.example/leasekeeper/internal/lab"
+)
+
+type metric string
+
+const (
+	resident     metric = "process_resident_memory_bytes"
+	acquisitions metric = "leasekeeper_lease_acquisitions_total"
+	moves        metric = "leasekeeper_lease_moves_total"
+	failedMoves  metric = "leasekeeper_lease_failed_moves_total"
+	splits       metric = "leasekeeper_splits_total"
+	queued       metric = "leasekeeper_snapshots_queued"
+	installed    metric = "leasekeeper_snapshots_installed_total"
+	failed       metric = "leasekeeper_snapshots_failed_total"
+	logBytes     metric = "leasekeeper_log_bytes"
+	caughtUp     metric = "leasekeeper_caught_up"
+)
+
+var allMetrics = []metric{resident, acquisitions, moves, failedMoves, splits, queued, installed, failed, logBytes, caughtUp}
+
+// reading is the metrics of some nodes at about one instant.
+type reading map[lab.NodeID]map[metric]float64
+
+func (r reading) sum(m metric) (total int) {
+	for _, node := range r {
+		total += int(node[m])
+	}
+	return total
+}
+
+func (r reading) most(m metric) (most int) {
+	for _, node := range r {
+		most = max(most, int(node[m]))
+	}
+	return most
+}
+
+// takeovers counts the leases that were acquired without being handed over. It is
+// too low while a move is under way.
+func (r reading) takeovers() int { return r.sum(acquisitions) - r.sum(moves) }
+
+// read takes in every node but those given.
+func (c *cluster) read(ctx context.Context, but ...lab.NodeID) (reading, error) {
+	r := reading{}
+	for _, id := range c.layout.IDs(but...) {
+		n, err := c.layout.Node(id)
+		if err == nil {
+			r[id], err = scrape(ctx, n)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("reading node %d's metrics: %w", id, err)
+		}
+	}
+	return r, nil
+}
+
+var web = http.Client{Transport: &http.Transport{}, Timeout: 5 * time.Second}
+
+func scrape(ctx context.Context, n lab.Node) (map[metric]float64, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := web.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	values := map[metric]float64{}
+	for _, name := range allMetrics {
+		series := families[string(name)].GetMetric()
+		if len(series) != 1 {
+			return nil, fmt.Errorf("%s has %d series", name, len(series))
+		}
+		values[name] = series[0].GetCounter().GetValue() + series[0].GetGauge().GetValue()
+	}
+	return values, nil
+}
+
+// diskBytes returns the size of the files under dir.
+func diskBytes(dir string) (total int, err error) {
+	err = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			total += int(info.Size())
+		} else if errors.Is(err, fs.ErrNotExist) {
+			return nil // A compaction has just deleted it.
+		}
+		return err
+	})
+	return total, err
+}
+
+// loadAverage tells the reader how busy the machine was over the last minute.
+func loadAverage() string {
+	text, err := os.ReadFile("/proc/loadavg")
+	if err != nil {
+		return "unknown"
+	}
+	average, _, _ := strings.Cut(string(text), " ")
+	return average
+}
