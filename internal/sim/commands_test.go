@@ -13,7 +13,7 @@ import (
 // commands is the language of scripts. NODES is as in script.some, and GROUP is a
 // key group such as east/{00}, or the range that has it.
 var commands = map[string]func(s *script, args []string){
-	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] starts one, and lets it come to rest.
+	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] starts one, and lets it come to rest.
 	"cluster": (*script).cluster,
 	// name NAME holder GROUP, name NAME replica GROUP REGION or name NAME spare GROUP REGION.
 	"name":    (*script).name,
@@ -30,12 +30,13 @@ var commands = map[string]func(s *script, args []string){
 	"starve":    func(s *script, args []string) { s.starve(duration(args[1]), s.some(args[0])...) },
 	"skew":      func(s *script, args []string) { s.skewClock(duration(args[1]), s.some(args[0])...) },
 	// These take NODES, one of -> <- <->, and NODES or "others".
-	"cut":      func(s *script, args []string) { s.links(cut, args) },
-	"delay":    func(s *script, args []string) { s.links(harm{delay: duration(args[3])}, args) },
-	"jumble":   func(s *script, args []string) { s.links(harm{duplication: 0.5, jitter: duration(args[3])}, args) },
-	"throttle": func(s *script, args []string) { s.links(harm{perKilobyte: duration(args[3])}, args) },
-	"lift":     func(s *script, _ []string) { s.lift(s.faults[len(s.faults)-1]) },
-	"heal":     func(s *script, _ []string) { s.heal() },
+	"cut":            func(s *script, args []string) { s.links(cut, args) },
+	"delay":          func(s *script, args []string) { s.links(harm{delay: duration(args[3])}, args) },
+	"jumble":         func(s *script, args []string) { s.links(harm{duplication: 0.5, jitter: duration(args[3])}, args) },
+	"throttle":       func(s *script, args []string) { s.links(harm{perKilobyte: duration(args[3])}, args) },
+	"lose-snapshots": func(s *script, args []string) { s.loseSnapshots(s.some(args[0])...) },
+	"lift":           func(s *script, _ []string) { s.lift(s.faults[len(s.faults)-1]) },
+	"heal":           func(s *script, _ []string) { s.heal() },
 
 	"wipe":   func(s *script, args []string) { s.one(args[0]).replace() },
 	"backup": func(s *script, args []string) { s.backup = s.one(args[0]).disk.synced() },
@@ -88,6 +89,7 @@ func (s *script) cluster(args []string) {
 	s.found(layout{
 		machines: number(setting(args, "machines", "6")), rangesPerRegion: number(setting(args, "ranges", "2")),
 		systemRanges: 2, delay: 30 * time.Millisecond, logEntries: number(setting(args, "log", "2000")),
+		ballast: setting(args, "ballast", "") == "yes",
 	})
 	s.advance(15*time.Second + s.between(0, 5*time.Second))
 	s.insist(homeLimit, s.awayFromHome)

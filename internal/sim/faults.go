@@ -144,6 +144,14 @@ func (w *world) slowDisk(by time.Duration, machines ...*machine) *fault {
 	})
 }
 
+// loseSnapshots breaks the connection of each one that the machines send.
+func (w *world) loseSnapshots(machines ...*machine) *fault {
+	return w.inflict("break the snapshots of", machines, func(m *machine) func() {
+		m.losingSnapshots = true
+		return func() { m.losingSnapshots = false }
+	})
+}
+
 func (w *world) drain(machines ...*machine) *fault {
 	return w.inflict("drain", machines, func(m *machine) func() {
 		set := func(draining bool) {

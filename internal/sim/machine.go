@@ -25,9 +25,9 @@ type machine struct {
 	// skew is the wall clock less the true time.
 	skew time.Duration
 	// stalls counts the faults that hold each lane's jobs, and slowness is added to every job.
-	stalls   [store.ChoreLane + 1]int
-	slowness time.Duration
-	draining bool
+	stalls                    [store.ChoreLane + 1]int
+	slowness                  time.Duration
+	draining, losingSnapshots bool
 }
 
 func (m *machine) String() string { return fmt.Sprintf("n%d", m.node) }

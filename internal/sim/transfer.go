@@ -40,7 +40,7 @@ func (p *process) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func
 		p.record(t.stream.Bytes())
 		target := p.nodes[to-1]
 		h := p.network.route(p.machine, target)
-		if h.loss < 1 && p.chance(h.loss) {
+		if p.losingSnapshots || h.loss < 1 && p.chance(h.loss) {
 			t.stream.Truncate(p.random.IntN(t.stream.Len()))
 		}
 		took := h.perKilobyte * time.Duration(t.stream.Len()) / 1024

@@ -1,0 +1,24 @@
+# Bugs found, and how
+
+Each has a script in `internal/sim/testdata` that fails when its fix is taken out (the one for
+`bug_skipped_system_split` on one seed in three). Seed numbers are not given,
+because any change to the store's timing gives a seed a different run.
+
+## By the simulation
+
+All were failures to recover or to restart. No seed has shown a stale read, a lost write or overlapping leases.
+
+| Script | What went wrong | How it showed | Fix |
+|---|---|---|---|
+| `bug_skipped_split` | A voter that gets a snapshot of the parent from after a split, or leaves the parent before applying it, never has the right half. Only leaders sent snapshots, and without those votes there was no leader. **The range was unavailable for good.** | The most common failure in the first 300 seeds: no lease 10 s after faults eased | A node answers a pre-vote for a replica that it lacks, and the candidate sends its committed state |
+| `bug_forgotten_leave` | Leaving a joint configuration committed, and the outgoing replica destroyed itself. The holder was then lost, and the others had not saved the commit index. They needed three of the old voters and had two. **Unavailable for good** if those disks were gone, or else until they returned. | 1 of 1,200 seeds | The outgoing replica's node answers from its tombstone. That proves the commit, so the group counts that voter as agreeing. It still needs a majority of the new voters |
+| `bug_system_lease_never_placed` | After a renewal the keeper looked again in 500 ms, which is when a system range's next renewal is due. It never got as far as placement, so the lease stayed on an outgoing or draining replica for ever unless the first try worked. | 3 of 500 seeds never left a joint configuration | Look again on the next beat |
+| `bug_stalled_leader_pings` | A leader answers a pre-vote with a ping, to remind a follower of itself. A leader with a stalled disk did so too, and each ping turned the candidate back into a follower until the leader resigned. | One stalled disk in an idle cluster left a system range without a lease for over 3 s, in 1 of 500 seeds | Only a leader that can serve pings |
+| `bug_leader_removes_itself` | A new leader inherited its own removal, committed it and vanished. Its node stayed healthy, so followers waited for the lease in their logs to lapse. | 1 of 500 seeds: no lease for 10 s | It announces that commit, and resigns |
+| `bug_hung_snapshot` | A snapshot that a partition left hanging blocked the next until the transport gave up, while a system range had no majority without it. | 2 of 1,200 seeds missed the 3 s limit | Snapshots to a peer that falls silent stop blocking others. A new leader sends one as soon as a follower turns out to need it |
+| `bug_split_votes` | Two candidates whose pre-votes crossed backed each other and both stood. With a bare majority that splits the vote, and it could happen twice running. | 1 of 1,200 seeds missed the 3 s limit | The one with the higher replica ID withdraws, if the other's log is as good |
+| `bug_skipped_system_split` | The right half's snapshot is refused until the parent has caught up on that node, and only the next campaign sent another, after a back-off of up to 4.8 s. | Seeds with two disks lost missed the 3 s limit, under 1 in 1,000 | A system range's candidate does not back off while a voter lacks its replica |
+| `bug_first_snapshot_large` | The engine's format mark was not counted as a commit, so the flush before an ingest skipped it. A new node whose first write was a snapshot of over 1 MiB, and which then crashed, **could never start again**. | 1 of 10,000 seeds: "this is not a leasekeeper store". Only one seed in 20 has a range that large, and nearly every real range is | Count it |
+
+One more was in the simulation itself. It took `Held.Desc` for a committed descriptor, but while a split is in the
+log that is the left half as proposed, with the generation already raised.

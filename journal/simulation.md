@@ -1,0 +1,74 @@
+# Simulating the store
+
+The store's faults lie in orderings: a split that a follower skips, a vote that crosses another. Real processes reach
+a few of those a minute and cannot replay them. So `internal/sim` runs the real store, log and engine on one goroutine
+and on virtual time, from a seed.
+
+```
+go test ./internal/sim                                     # 24 seeds, every script, and the checks' own tests
+go test ./internal/sim -run Seeds -seeds 10000 -timeout 0  # on GOMAXPROCS cores
+go test ./internal/sim -run Seeds -seed 7 -seeds 1 -timeline -v
+go test ./internal/sim -run Scripts -script-seeds 20
+```
+
+## A seed
+
+It draws 5 to 9 nodes in three regions, 6 to 24 user ranges that may split into 57, a log of 40 to 600 entries, and a
+subset of the kinds of fault. Faults, traffic, splits, transfers and replica moves then run together for 10 to 40 s.
+Once they ease, with no traffic, every range must have a lease within 3 s or 10 s, be home within 60 s, and get back to
+five replicas with the same data. Last, one node or region of the idle cluster fails, under the same limits.
+
+## Decisions
+
+- **Every write files an entry that names its attempt**, under a counter that it raises. The data then says which
+  attempts applied and in what order. That checks "once", "not lost" and "did not happen" directly, and leaves Porcupine
+  no write of unknown outcome to search over.
+- **Overlap is checked at every turn, not sampled.** A process can begin to serve only in a turn or when its wall clock
+  steps. Ranges split only between 64 known key groups, so what a node serves is one word, and the check is an AND.
+- **Pebble keeps its own goroutines.** Compactions do not change what it holds, and its memtable is too large to flush
+  unasked, so runs still repeat. A test compares a checksum of every frame and answer between two runs of a seed.
+- **Torn writes are our own.** `CrashClone` can keep part of what was not synced, but it draws its lots in map order. The
+  simulation clones what was synced and tears the log's tail itself.
+- **Snapshots are carried as TCP would.** At first a partition simply lost them. They now wait and resend with a doubling
+  pause, until the transport's 15 s.
+- **Scripts name nodes by role** (the holder, its neighbour) and print only the claim. They hold for any seed, and
+  survive changes to the store's timing. There is at least one for each kind of fault that has taken down a store of
+  this design, and one for [each bug found](bugs-found.md).
+
+## Can it fail?
+
+Bugs were planted one at a time, and each run against 100 seeds and the scripts.
+
+| Planted | Seeds that failed | A script failed |
+|---|---|---|
+| Serving 500 ms past the expiration, with no stasis | 61 | yes |
+| Serving on the monotonic clock alone | 22 | yes |
+| Serving on the wall clock alone | 0 | only one written afterwards |
+| Serving after a release | 87 | yes |
+| Serving before earlier writes have applied | 2 | no |
+| Serving the right half while a split is in the log | 4 | yes |
+| Serving without vouchers | 64 | yes |
+| Acquiring without waiting for the last holder | 3 | no |
+| Acknowledging without a sync | 68 | yes |
+| Truncating entries that the engine has not flushed | 2 | no |
+| Not recording request IDs | 66 | yes |
+| Calling an unknown outcome a refusal | 50 | yes |
+| An expiration that can fall | 4 | no |
+| Ignoring witnesses of an old disk | 0 | yes |
+| No sequence check at apply | 0 | **no** |
+| Asking for votes before the term is synced | 0 | **no** |
+| Counting a streak that began after the entry was proposed | 0 | **no** |
+
+The simulation gives no evidence for the last three rules. An attempt to script the last one failed: a returning holder
+pings its followers, and learns of its successor before a new streak reaches it.
+
+## What it leaves out
+
+- Only the store runs. The transport, the router, the directory and the allocator are stand-ins, and CPU costs nothing
+  unless a fault says so. Scale and overload need real processes.
+- A turn, a read and a disk job are each atomic, except that a process can die at any sync of its log. Races between a
+  read's goroutine and the loop are for the race detector and the lab.
+- At most two disks are lost in a run, and one clock is far off. That node is never also frozen: no lease is safe when
+  both of its holder's clocks fail at once.
+- Random runs restore old disks only as marked copies. An unmarked image is in a script, with a witness in reach.
+- No disk fills up, returns errors or corrupts what it synced.
