@@ -198,7 +198,9 @@ type InitRequest struct {
 	// They decide which region is nearest to which.
 	RoundTrips []*RegionRoundTrip `protobuf:"bytes,3,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
 	// Wait until this many nodes are present. 0 takes the nodes named by --join.
-	Nodes         uint32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes uint32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// If set, the cluster refuses clients until Backup.FinishRestore.
+	Restore       *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,67 @@ func (x *InitRequest) GetNodes() uint32 {
 	return 0
 }
 
+func (x *InitRequest) GetRestore() *RestoreSource {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// RestoreSource is the backup that a new cluster is to hold.
+type RestoreSource struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BackupId string                 `protobuf:"bytes,1,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
+	// Every write to the new cluster has a higher revision than this.
+	Revision      int64 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreSource) Reset() {
+	*x = RestoreSource{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreSource) ProtoMessage() {}
+
+func (x *RestoreSource) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreSource.ProtoReflect.Descriptor instead.
+func (*RestoreSource) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoreSource) GetBackupId() string {
+	if x != nil {
+		return x.BackupId
+	}
+	return ""
+}
+
+func (x *RestoreSource) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // PlacementPolicy says where the ranges under a prefix belong. The longest
 // prefix wins.
 type PlacementPolicy struct {
@@ -274,7 +337,7 @@ type PlacementPolicy struct {
 
 func (x *PlacementPolicy) Reset() {
 	*x = PlacementPolicy{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[1]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +349,7 @@ func (x *PlacementPolicy) String() string {
 func (*PlacementPolicy) ProtoMessage() {}
 
 func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[1]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +362,7 @@ func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementPolicy.ProtoReflect.Descriptor instead.
 func (*PlacementPolicy) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{1}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PlacementPolicy) GetPrefix() []byte {
@@ -327,7 +390,7 @@ type RegionRoundTrip struct {
 
 func (x *RegionRoundTrip) Reset() {
 	*x = RegionRoundTrip{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +402,7 @@ func (x *RegionRoundTrip) String() string {
 func (*RegionRoundTrip) ProtoMessage() {}
 
 func (x *RegionRoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +415,7 @@ func (x *RegionRoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegionRoundTrip.ProtoReflect.Descriptor instead.
 func (*RegionRoundTrip) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegionRoundTrip) GetA() string {
@@ -390,7 +453,7 @@ type InitResponse struct {
 
 func (x *InitResponse) Reset() {
 	*x = InitResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +465,7 @@ func (x *InitResponse) String() string {
 func (*InitResponse) ProtoMessage() {}
 
 func (x *InitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +478,7 @@ func (x *InitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResponse.ProtoReflect.Descriptor instead.
 func (*InitResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *InitResponse) GetExisted() bool {
@@ -454,7 +517,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -466,7 +529,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -479,7 +542,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 type StatusResponse struct {
@@ -493,7 +556,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +568,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +581,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StatusResponse) GetNodes() []*NodeSummary {
@@ -555,7 +618,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +630,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +643,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeSummary) GetNode() *NodeAddress {
@@ -627,7 +690,7 @@ type NodeVitals struct {
 
 func (x *NodeVitals) Reset() {
 	*x = NodeVitals{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +702,7 @@ func (x *NodeVitals) String() string {
 func (*NodeVitals) ProtoMessage() {}
 
 func (x *NodeVitals) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +715,7 @@ func (x *NodeVitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVitals.ProtoReflect.Descriptor instead.
 func (*NodeVitals) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeVitals) GetNotReady() string {
@@ -714,7 +777,7 @@ type RangeCounts struct {
 
 func (x *RangeCounts) Reset() {
 	*x = RangeCounts{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +789,7 @@ func (x *RangeCounts) String() string {
 func (*RangeCounts) ProtoMessage() {}
 
 func (x *RangeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +802,7 @@ func (x *RangeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCounts.ProtoReflect.Descriptor instead.
 func (*RangeCounts) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RangeCounts) GetTotal() uint64 {
@@ -799,7 +862,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +874,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +887,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangesRequest) GetSpace() Space {
@@ -897,7 +960,7 @@ type RangesResponse struct {
 
 func (x *RangesResponse) Reset() {
 	*x = RangesResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +972,7 @@ func (x *RangesResponse) String() string {
 func (*RangesResponse) ProtoMessage() {}
 
 func (x *RangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +985,7 @@ func (x *RangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesResponse.ProtoReflect.Descriptor instead.
 func (*RangesResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangesResponse) GetRanges() []*ReplicaView {
@@ -957,7 +1020,7 @@ type SilentNode struct {
 
 func (x *SilentNode) Reset() {
 	*x = SilentNode{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1032,7 @@ func (x *SilentNode) String() string {
 func (*SilentNode) ProtoMessage() {}
 
 func (x *SilentNode) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1045,7 @@ func (x *SilentNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentNode.ProtoReflect.Descriptor instead.
 func (*SilentNode) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SilentNode) GetNodeId() uint32 {
@@ -1032,7 +1095,7 @@ type ReplicaView struct {
 
 func (x *ReplicaView) Reset() {
 	*x = ReplicaView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1107,7 @@ func (x *ReplicaView) String() string {
 func (*ReplicaView) ProtoMessage() {}
 
 func (x *ReplicaView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1120,7 @@ func (x *ReplicaView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaView.ProtoReflect.Descriptor instead.
 func (*ReplicaView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaView) GetNodeId() uint32 {
@@ -1191,7 +1254,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1266,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1279,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Traffic) GetGroups() []*GroupTraffic {
@@ -1244,7 +1307,7 @@ type GroupTraffic struct {
 
 func (x *GroupTraffic) Reset() {
 	*x = GroupTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1319,7 @@ func (x *GroupTraffic) String() string {
 func (*GroupTraffic) ProtoMessage() {}
 
 func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1332,7 @@ func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupTraffic.ProtoReflect.Descriptor instead.
 func (*GroupTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupTraffic) GetGroup() []byte {
@@ -1300,7 +1363,7 @@ type StageTraffic struct {
 
 func (x *StageTraffic) Reset() {
 	*x = StageTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1375,7 @@ func (x *StageTraffic) String() string {
 func (*StageTraffic) ProtoMessage() {}
 
 func (x *StageTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1388,7 @@ func (x *StageTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTraffic.ProtoReflect.Descriptor instead.
 func (*StageTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StageTraffic) GetStage() string {
@@ -1370,7 +1433,7 @@ type FollowerView struct {
 
 func (x *FollowerView) Reset() {
 	*x = FollowerView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1445,7 @@ func (x *FollowerView) String() string {
 func (*FollowerView) ProtoMessage() {}
 
 func (x *FollowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1458,7 @@ func (x *FollowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerView.ProtoReflect.Descriptor instead.
 func (*FollowerView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FollowerView) GetNodeId() uint32 {
@@ -1449,7 +1512,7 @@ type LeaseChange struct {
 
 func (x *LeaseChange) Reset() {
 	*x = LeaseChange{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1524,7 @@ func (x *LeaseChange) String() string {
 func (*LeaseChange) ProtoMessage() {}
 
 func (x *LeaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1537,7 @@ func (x *LeaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseChange.ProtoReflect.Descriptor instead.
 func (*LeaseChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LeaseChange) GetUnixMilli() int64 {
@@ -1530,7 +1593,7 @@ type RangeRef struct {
 
 func (x *RangeRef) Reset() {
 	*x = RangeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1605,7 @@ func (x *RangeRef) String() string {
 func (*RangeRef) ProtoMessage() {}
 
 func (x *RangeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1618,7 @@ func (x *RangeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRef.ProtoReflect.Descriptor instead.
 func (*RangeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RangeRef) GetId() uint64 {
@@ -1584,7 +1647,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1659,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1672,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExplainResponse) GetReplicas() []*ReplicaView {
@@ -1636,7 +1699,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1711,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1724,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -1683,7 +1746,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1758,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1771,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1735,7 +1798,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1810,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1823,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferRequest) GetRange() *RangeRef {
@@ -1787,7 +1850,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +1862,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +1875,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferResponse) GetRangeId() uint64 {
@@ -1838,7 +1901,7 @@ type NodeRef struct {
 
 func (x *NodeRef) Reset() {
 	*x = NodeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1913,7 @@ func (x *NodeRef) String() string {
 func (*NodeRef) ProtoMessage() {}
 
 func (x *NodeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1926,7 @@ func (x *NodeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRef.ProtoReflect.Descriptor instead.
 func (*NodeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeRef) GetNodeId() uint32 {
@@ -1885,7 +1948,7 @@ type MarkNodeRequest struct {
 
 func (x *MarkNodeRequest) Reset() {
 	*x = MarkNodeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1960,7 @@ func (x *MarkNodeRequest) String() string {
 func (*MarkNodeRequest) ProtoMessage() {}
 
 func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1973,7 @@ func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *MarkNodeRequest) GetNodeId() uint32 {
@@ -1946,7 +2009,7 @@ type MarkNodeResponse struct {
 
 func (x *MarkNodeResponse) Reset() {
 	*x = MarkNodeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1958,7 +2021,7 @@ func (x *MarkNodeResponse) String() string {
 func (*MarkNodeResponse) ProtoMessage() {}
 
 func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1971,7 +2034,7 @@ func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkNodeResponse) GetMark() NodeMark {
@@ -2001,7 +2064,7 @@ type RangeGroup struct {
 
 func (x *RangeGroup) Reset() {
 	*x = RangeGroup{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2076,7 @@ func (x *RangeGroup) String() string {
 func (*RangeGroup) ProtoMessage() {}
 
 func (x *RangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2089,7 @@ func (x *RangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeGroup.ProtoReflect.Descriptor instead.
 func (*RangeGroup) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RangeGroup) GetReason() string {
@@ -2068,7 +2131,7 @@ type RemainingResponse struct {
 
 func (x *RemainingResponse) Reset() {
 	*x = RemainingResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +2143,7 @@ func (x *RemainingResponse) String() string {
 func (*RemainingResponse) ProtoMessage() {}
 
 func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +2156,7 @@ func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingResponse.ProtoReflect.Descriptor instead.
 func (*RemainingResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RemainingResponse) GetMark() NodeMark {
@@ -2158,7 +2221,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2170,7 +2233,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2183,7 +2246,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SafeToStopResponse) GetSafe() bool {
@@ -2217,7 +2280,7 @@ type SetPlacementRequest struct {
 
 func (x *SetPlacementRequest) Reset() {
 	*x = SetPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2292,7 @@ func (x *SetPlacementRequest) String() string {
 func (*SetPlacementRequest) ProtoMessage() {}
 
 func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2305,7 @@ func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetPlacementRequest) GetPolicy() *PlacementPolicy {
@@ -2260,7 +2323,7 @@ type SetPlacementResponse struct {
 
 func (x *SetPlacementResponse) Reset() {
 	*x = SetPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2272,7 +2335,7 @@ func (x *SetPlacementResponse) String() string {
 func (*SetPlacementResponse) ProtoMessage() {}
 
 func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2285,7 +2348,7 @@ func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 type ListPlacementRequest struct {
@@ -2296,7 +2359,7 @@ type ListPlacementRequest struct {
 
 func (x *ListPlacementRequest) Reset() {
 	*x = ListPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2371,7 @@ func (x *ListPlacementRequest) String() string {
 func (*ListPlacementRequest) ProtoMessage() {}
 
 func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2384,7 @@ func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementRequest.ProtoReflect.Descriptor instead.
 func (*ListPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListPlacementResponse struct {
@@ -2333,7 +2396,7 @@ type ListPlacementResponse struct {
 
 func (x *ListPlacementResponse) Reset() {
 	*x = ListPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2408,7 @@ func (x *ListPlacementResponse) String() string {
 func (*ListPlacementResponse) ProtoMessage() {}
 
 func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2421,7 @@ func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementResponse.ProtoReflect.Descriptor instead.
 func (*ListPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ListPlacementResponse) GetPolicies() []*PlacementPolicy {
@@ -2377,7 +2440,7 @@ type PlacementProgressRequest struct {
 
 func (x *PlacementProgressRequest) Reset() {
 	*x = PlacementProgressRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2452,7 @@ func (x *PlacementProgressRequest) String() string {
 func (*PlacementProgressRequest) ProtoMessage() {}
 
 func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2465,7 @@ func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressRequest.ProtoReflect.Descriptor instead.
 func (*PlacementProgressRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PlacementProgressRequest) GetPrefix() []byte {
@@ -2424,7 +2487,7 @@ type PlacementProgressResponse struct {
 
 func (x *PlacementProgressResponse) Reset() {
 	*x = PlacementProgressResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2499,7 @@ func (x *PlacementProgressResponse) String() string {
 func (*PlacementProgressResponse) ProtoMessage() {}
 
 func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2512,7 @@ func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressResponse.ProtoReflect.Descriptor instead.
 func (*PlacementProgressResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PlacementProgressResponse) GetRanges() uint64 {
@@ -2481,7 +2544,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2493,7 +2556,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2506,7 +2569,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type PulseResponse struct {
@@ -2521,7 +2584,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2596,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2609,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *PulseResponse) GetVitals() *NodeVitals {
@@ -2588,7 +2651,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2663,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2676,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SurveyRequest) GetAbout() uint32 {
@@ -2668,7 +2731,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2680,7 +2743,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2693,7 +2756,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -2756,7 +2819,7 @@ type SpaceSurvey struct {
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2831,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2844,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -2826,7 +2889,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2838,7 +2901,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2851,7 +2914,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -2887,7 +2950,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2962,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +2975,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -2940,7 +3003,7 @@ type SplitHeldRequest struct {
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3015,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3028,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -2999,7 +3062,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +3074,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +3087,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -3045,14 +3108,18 @@ var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x17leasekeeper/v1/kv.proto\"\xc1\x01\n" +
+	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x17leasekeeper/v1/kv.proto\"\xfa\x01\n" +
 	"\vInitRequest\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x01 \x03(\fR\tsplitKeys\x12;\n" +
 	"\bpolicies\x18\x02 \x03(\v2\x1f.leasekeeper.v1.PlacementPolicyR\bpolicies\x12@\n" +
 	"\vround_trips\x18\x03 \x03(\v2\x1f.leasekeeper.v1.RegionRoundTripR\n" +
 	"roundTrips\x12\x14\n" +
-	"\x05nodes\x18\x04 \x01(\rR\x05nodes\"C\n" +
+	"\x05nodes\x18\x04 \x01(\rR\x05nodes\x127\n" +
+	"\arestore\x18\x05 \x01(\v2\x1d.leasekeeper.v1.RestoreSourceR\arestore\"H\n" +
+	"\rRestoreSource\x12\x1b\n" +
+	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"C\n" +
 	"\x0fPlacementPolicy\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\"C\n" +
@@ -3299,140 +3366,142 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
 	(SurveyQuestion)(0),               // 2: leasekeeper.v1.SurveyQuestion
 	(*InitRequest)(nil),               // 3: leasekeeper.v1.InitRequest
-	(*PlacementPolicy)(nil),           // 4: leasekeeper.v1.PlacementPolicy
-	(*RegionRoundTrip)(nil),           // 5: leasekeeper.v1.RegionRoundTrip
-	(*InitResponse)(nil),              // 6: leasekeeper.v1.InitResponse
-	(*StatusRequest)(nil),             // 7: leasekeeper.v1.StatusRequest
-	(*StatusResponse)(nil),            // 8: leasekeeper.v1.StatusResponse
-	(*NodeSummary)(nil),               // 9: leasekeeper.v1.NodeSummary
-	(*NodeVitals)(nil),                // 10: leasekeeper.v1.NodeVitals
-	(*RangeCounts)(nil),               // 11: leasekeeper.v1.RangeCounts
-	(*RangesRequest)(nil),             // 12: leasekeeper.v1.RangesRequest
-	(*RangesResponse)(nil),            // 13: leasekeeper.v1.RangesResponse
-	(*SilentNode)(nil),                // 14: leasekeeper.v1.SilentNode
-	(*ReplicaView)(nil),               // 15: leasekeeper.v1.ReplicaView
-	(*Traffic)(nil),                   // 16: leasekeeper.v1.Traffic
-	(*GroupTraffic)(nil),              // 17: leasekeeper.v1.GroupTraffic
-	(*StageTraffic)(nil),              // 18: leasekeeper.v1.StageTraffic
-	(*FollowerView)(nil),              // 19: leasekeeper.v1.FollowerView
-	(*LeaseChange)(nil),               // 20: leasekeeper.v1.LeaseChange
-	(*RangeRef)(nil),                  // 21: leasekeeper.v1.RangeRef
-	(*ExplainResponse)(nil),           // 22: leasekeeper.v1.ExplainResponse
-	(*SplitRequest)(nil),              // 23: leasekeeper.v1.SplitRequest
-	(*SplitResponse)(nil),             // 24: leasekeeper.v1.SplitResponse
-	(*TransferRequest)(nil),           // 25: leasekeeper.v1.TransferRequest
-	(*TransferResponse)(nil),          // 26: leasekeeper.v1.TransferResponse
-	(*NodeRef)(nil),                   // 27: leasekeeper.v1.NodeRef
-	(*MarkNodeRequest)(nil),           // 28: leasekeeper.v1.MarkNodeRequest
-	(*MarkNodeResponse)(nil),          // 29: leasekeeper.v1.MarkNodeResponse
-	(*RangeGroup)(nil),                // 30: leasekeeper.v1.RangeGroup
-	(*RemainingResponse)(nil),         // 31: leasekeeper.v1.RemainingResponse
-	(*SafeToStopResponse)(nil),        // 32: leasekeeper.v1.SafeToStopResponse
-	(*SetPlacementRequest)(nil),       // 33: leasekeeper.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil),      // 34: leasekeeper.v1.SetPlacementResponse
-	(*ListPlacementRequest)(nil),      // 35: leasekeeper.v1.ListPlacementRequest
-	(*ListPlacementResponse)(nil),     // 36: leasekeeper.v1.ListPlacementResponse
-	(*PlacementProgressRequest)(nil),  // 37: leasekeeper.v1.PlacementProgressRequest
-	(*PlacementProgressResponse)(nil), // 38: leasekeeper.v1.PlacementProgressResponse
-	(*PulseRequest)(nil),              // 39: leasekeeper.v1.PulseRequest
-	(*PulseResponse)(nil),             // 40: leasekeeper.v1.PulseResponse
-	(*SurveyRequest)(nil),             // 41: leasekeeper.v1.SurveyRequest
-	(*SurveyResponse)(nil),            // 42: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 43: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 44: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 45: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 46: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 47: leasekeeper.v1.TransferHeldRequest
-	(*NodeAddress)(nil),               // 48: leasekeeper.v1.NodeAddress
-	(Space)(0),                        // 49: leasekeeper.v1.Space
-	(*Range)(nil),                     // 50: leasekeeper.v1.Range
+	(*RestoreSource)(nil),             // 4: leasekeeper.v1.RestoreSource
+	(*PlacementPolicy)(nil),           // 5: leasekeeper.v1.PlacementPolicy
+	(*RegionRoundTrip)(nil),           // 6: leasekeeper.v1.RegionRoundTrip
+	(*InitResponse)(nil),              // 7: leasekeeper.v1.InitResponse
+	(*StatusRequest)(nil),             // 8: leasekeeper.v1.StatusRequest
+	(*StatusResponse)(nil),            // 9: leasekeeper.v1.StatusResponse
+	(*NodeSummary)(nil),               // 10: leasekeeper.v1.NodeSummary
+	(*NodeVitals)(nil),                // 11: leasekeeper.v1.NodeVitals
+	(*RangeCounts)(nil),               // 12: leasekeeper.v1.RangeCounts
+	(*RangesRequest)(nil),             // 13: leasekeeper.v1.RangesRequest
+	(*RangesResponse)(nil),            // 14: leasekeeper.v1.RangesResponse
+	(*SilentNode)(nil),                // 15: leasekeeper.v1.SilentNode
+	(*ReplicaView)(nil),               // 16: leasekeeper.v1.ReplicaView
+	(*Traffic)(nil),                   // 17: leasekeeper.v1.Traffic
+	(*GroupTraffic)(nil),              // 18: leasekeeper.v1.GroupTraffic
+	(*StageTraffic)(nil),              // 19: leasekeeper.v1.StageTraffic
+	(*FollowerView)(nil),              // 20: leasekeeper.v1.FollowerView
+	(*LeaseChange)(nil),               // 21: leasekeeper.v1.LeaseChange
+	(*RangeRef)(nil),                  // 22: leasekeeper.v1.RangeRef
+	(*ExplainResponse)(nil),           // 23: leasekeeper.v1.ExplainResponse
+	(*SplitRequest)(nil),              // 24: leasekeeper.v1.SplitRequest
+	(*SplitResponse)(nil),             // 25: leasekeeper.v1.SplitResponse
+	(*TransferRequest)(nil),           // 26: leasekeeper.v1.TransferRequest
+	(*TransferResponse)(nil),          // 27: leasekeeper.v1.TransferResponse
+	(*NodeRef)(nil),                   // 28: leasekeeper.v1.NodeRef
+	(*MarkNodeRequest)(nil),           // 29: leasekeeper.v1.MarkNodeRequest
+	(*MarkNodeResponse)(nil),          // 30: leasekeeper.v1.MarkNodeResponse
+	(*RangeGroup)(nil),                // 31: leasekeeper.v1.RangeGroup
+	(*RemainingResponse)(nil),         // 32: leasekeeper.v1.RemainingResponse
+	(*SafeToStopResponse)(nil),        // 33: leasekeeper.v1.SafeToStopResponse
+	(*SetPlacementRequest)(nil),       // 34: leasekeeper.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),      // 35: leasekeeper.v1.SetPlacementResponse
+	(*ListPlacementRequest)(nil),      // 36: leasekeeper.v1.ListPlacementRequest
+	(*ListPlacementResponse)(nil),     // 37: leasekeeper.v1.ListPlacementResponse
+	(*PlacementProgressRequest)(nil),  // 38: leasekeeper.v1.PlacementProgressRequest
+	(*PlacementProgressResponse)(nil), // 39: leasekeeper.v1.PlacementProgressResponse
+	(*PulseRequest)(nil),              // 40: leasekeeper.v1.PulseRequest
+	(*PulseResponse)(nil),             // 41: leasekeeper.v1.PulseResponse
+	(*SurveyRequest)(nil),             // 42: leasekeeper.v1.SurveyRequest
+	(*SurveyResponse)(nil),            // 43: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 44: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 45: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 46: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 47: leasekeeper.v1.SplitHeldRequest
+	(*TransferHeldRequest)(nil),       // 48: leasekeeper.v1.TransferHeldRequest
+	(*NodeAddress)(nil),               // 49: leasekeeper.v1.NodeAddress
+	(Space)(0),                        // 50: leasekeeper.v1.Space
+	(*Range)(nil),                     // 51: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	5,  // 1: leasekeeper.v1.InitRequest.round_trips:type_name -> leasekeeper.v1.RegionRoundTrip
-	9,  // 2: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
-	11, // 3: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
-	11, // 4: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
-	48, // 5: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
-	0,  // 6: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
-	10, // 7: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	49, // 8: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
-	1,  // 9: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
-	15, // 10: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
-	14, // 11: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	50, // 12: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	19, // 13: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
-	20, // 14: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
-	16, // 15: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
-	17, // 16: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
-	18, // 17: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
-	15, // 18: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	14, // 19: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	21, // 20: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
-	0,  // 21: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 22: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 23: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	30, // 24: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	30, // 25: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	30, // 26: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
-	4,  // 27: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
-	4,  // 28: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	30, // 29: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
-	10, // 30: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	2,  // 31: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	10, // 32: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	43, // 33: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	43, // 34: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	30, // 35: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	30, // 36: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	12, // 37: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	21, // 38: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	15, // 39: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	3,  // 40: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	7,  // 41: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	12, // 42: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	21, // 43: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	23, // 44: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	25, // 45: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	28, // 46: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	27, // 47: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	27, // 48: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	33, // 49: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	35, // 50: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	37, // 51: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	39, // 52: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	41, // 53: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	44, // 54: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	46, // 55: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	47, // 56: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	6,  // 57: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	8,  // 58: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	13, // 59: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	22, // 60: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	24, // 61: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	26, // 62: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	29, // 63: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	31, // 64: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	32, // 65: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	34, // 66: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	36, // 67: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	38, // 68: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	40, // 69: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	42, // 70: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	45, // 71: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	24, // 72: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	26, // 73: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	57, // [57:74] is the sub-list for method output_type
-	40, // [40:57] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	6,  // 1: leasekeeper.v1.InitRequest.round_trips:type_name -> leasekeeper.v1.RegionRoundTrip
+	4,  // 2: leasekeeper.v1.InitRequest.restore:type_name -> leasekeeper.v1.RestoreSource
+	10, // 3: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
+	12, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
+	12, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
+	49, // 6: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	0,  // 7: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
+	11, // 8: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
+	50, // 9: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	1,  // 10: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
+	16, // 11: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
+	15, // 12: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	51, // 13: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	20, // 14: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
+	21, // 15: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
+	17, // 16: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
+	18, // 17: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
+	19, // 18: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
+	16, // 19: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	15, // 20: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	22, // 21: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
+	0,  // 22: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 23: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 24: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	31, // 25: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	31, // 26: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	31, // 27: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	5,  // 28: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
+	5,  // 29: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	31, // 30: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	11, // 31: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	2,  // 32: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
+	11, // 33: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	44, // 34: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	44, // 35: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	31, // 36: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	31, // 37: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	13, // 38: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	22, // 39: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	16, // 40: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	3,  // 41: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 42: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	13, // 43: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	22, // 44: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	24, // 45: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	26, // 46: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	29, // 47: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	28, // 48: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	28, // 49: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	34, // 50: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	36, // 51: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	38, // 52: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	40, // 53: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	42, // 54: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	45, // 55: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	47, // 56: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	48, // 57: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	7,  // 58: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 59: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	14, // 60: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	23, // 61: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	25, // 62: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	27, // 63: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	30, // 64: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	32, // 65: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	33, // 66: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	35, // 67: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	37, // 68: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	39, // 69: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	41, // 70: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	43, // 71: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	46, // 72: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	25, // 73: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	27, // 74: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	58, // [58:75] is the sub-list for method output_type
+	41, // [41:58] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -3441,14 +3510,14 @@ func file_leasekeeper_v1_admin_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_kv_proto_init()
-	file_leasekeeper_v1_admin_proto_msgTypes[38].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   45,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

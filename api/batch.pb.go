@@ -295,6 +295,7 @@ type Op struct {
 	//	*Op_DeleteRange
 	//	*Op_Add
 	//	*Op_Batch
+	//	*Op_Import
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -400,6 +401,15 @@ func (x *Op) GetBatch() *Batch {
 	return nil
 }
 
+func (x *Op) GetImport() *Import {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Import); ok {
+			return x.Import
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -434,6 +444,10 @@ type Op_Batch struct {
 	Batch *Batch `protobuf:"bytes,7,opt,name=batch,proto3,oneof"`
 }
 
+type Op_Import struct {
+	Import *Import `protobuf:"bytes,8,opt,name=import,proto3,oneof"`
+}
+
 func (*Op_Get) isOp_Op() {}
 
 func (*Op_Scan) isOp_Op() {}
@@ -448,6 +462,56 @@ func (*Op_Add) isOp_Op() {}
 
 func (*Op_Batch) isOp_Op() {}
 
+func (*Op_Import) isOp_Op() {}
+
+// Import stores keys with the versions and revisions given. Only a restore sends
+// it, and clients may not. It is alone in its batch, may cross groups, and stops
+// where its range ends. Its result's number counts the keys stored.
+type Import struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Kvs           []*KeyValue `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Import) Reset() {
+	*x = Import{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Import) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Import) ProtoMessage() {}
+
+func (x *Import) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Import.ProtoReflect.Descriptor instead.
+func (*Import) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Import) GetKvs() []*KeyValue {
+	if x != nil {
+		return x.Kvs
+	}
+	return nil
+}
+
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -458,7 +522,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +534,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +547,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Get) GetKey() []byte {
@@ -519,7 +583,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +595,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +608,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -611,7 +675,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +687,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +700,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Put) GetKey() []byte {
@@ -691,7 +755,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +767,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +780,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -747,7 +811,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -759,7 +823,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -772,7 +836,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -810,7 +874,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +886,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +899,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Add) GetKey() []byte {
@@ -882,7 +946,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +958,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +971,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -945,7 +1009,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +1021,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +1034,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -1014,7 +1078,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1090,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1103,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -1092,7 +1156,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1168,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1181,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1174,7 +1238,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"comparison\x18\x04 \x01(\x0e2\x1a.leasekeeper.v1.ComparisonR\n" +
 	"comparison\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x03R\x06number\"\xd4\x02\n" +
+	"\x06number\x18\x06 \x01(\x03R\x06number\"\x86\x03\n" +
 	"\x02Op\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.leasekeeper.v1.GetH\x00R\x03get\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x14.leasekeeper.v1.ScanH\x00R\x04scan\x12'\n" +
@@ -1182,8 +1246,11 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x06delete\x18\x04 \x01(\v2\x16.leasekeeper.v1.DeleteH\x00R\x06delete\x12@\n" +
 	"\fdelete_range\x18\x05 \x01(\v2\x1b.leasekeeper.v1.DeleteRangeH\x00R\vdeleteRange\x12'\n" +
 	"\x03add\x18\x06 \x01(\v2\x13.leasekeeper.v1.AddH\x00R\x03add\x12-\n" +
-	"\x05batch\x18\a \x01(\v2\x15.leasekeeper.v1.BatchH\x00R\x05batchB\x04\n" +
-	"\x02op\"P\n" +
+	"\x05batch\x18\a \x01(\v2\x15.leasekeeper.v1.BatchH\x00R\x05batch\x120\n" +
+	"\x06import\x18\b \x01(\v2\x16.leasekeeper.v1.ImportH\x00R\x06importB\x04\n" +
+	"\x02op\"4\n" +
+	"\x06Import\x12*\n" +
+	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\"P\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x127\n" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
@@ -1264,23 +1331,24 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),         // 0: leasekeeper.v1.Target
 	(Comparison)(0),     // 1: leasekeeper.v1.Comparison
 	(*Batch)(nil),       // 2: leasekeeper.v1.Batch
 	(*Condition)(nil),   // 3: leasekeeper.v1.Condition
 	(*Op)(nil),          // 4: leasekeeper.v1.Op
-	(*Get)(nil),         // 5: leasekeeper.v1.Get
-	(*Scan)(nil),        // 6: leasekeeper.v1.Scan
-	(*Put)(nil),         // 7: leasekeeper.v1.Put
-	(*Delete)(nil),      // 8: leasekeeper.v1.Delete
-	(*DeleteRange)(nil), // 9: leasekeeper.v1.DeleteRange
-	(*Add)(nil),         // 10: leasekeeper.v1.Add
-	(*Splice)(nil),      // 11: leasekeeper.v1.Splice
-	(*BatchResult)(nil), // 12: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),    // 13: leasekeeper.v1.OpResult
-	(*KeyValue)(nil),    // 14: leasekeeper.v1.KeyValue
+	(*Import)(nil),      // 5: leasekeeper.v1.Import
+	(*Get)(nil),         // 6: leasekeeper.v1.Get
+	(*Scan)(nil),        // 7: leasekeeper.v1.Scan
+	(*Put)(nil),         // 8: leasekeeper.v1.Put
+	(*Delete)(nil),      // 9: leasekeeper.v1.Delete
+	(*DeleteRange)(nil), // 10: leasekeeper.v1.DeleteRange
+	(*Add)(nil),         // 11: leasekeeper.v1.Add
+	(*Splice)(nil),      // 12: leasekeeper.v1.Splice
+	(*BatchResult)(nil), // 13: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),    // 14: leasekeeper.v1.OpResult
+	(*KeyValue)(nil),    // 15: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -1288,24 +1356,26 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
 	0,  // 3: leasekeeper.v1.Condition.target:type_name -> leasekeeper.v1.Target
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
-	5,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
-	6,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	7,  // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	8,  // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	9,  // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	10, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	6,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
+	7,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
+	8,  // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	9,  // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	10, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	11, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
 	2,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
-	11, // 12: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	11, // 13: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	11, // 14: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	13, // 15: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	14, // 16: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	12, // 17: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
+	15, // 13: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	12, // 14: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	12, // 15: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	12, // 16: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	14, // 17: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	15, // 18: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	13, // 19: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -1321,15 +1391,16 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_DeleteRange)(nil),
 		(*Op_Add)(nil),
 		(*Op_Batch)(nil),
+		(*Op_Import)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[8].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,7 +25,7 @@ func SendInit(ctx context.Context, to api.AdminClient, req *api.InitRequest) (*a
 	if err != nil {
 		return nil, err
 	}
-	chunk, size := &api.InitRequest{RoundTrips: req.GetRoundTrips(), Nodes: req.GetNodes()}, 0
+	chunk, size := &api.InitRequest{RoundTrips: req.GetRoundTrips(), Nodes: req.GetNodes(), Restore: req.GetRestore()}, 0
 	// A failed Send is followed by the real error from CloseAndRecv.
 	sendIfFull := func(added int) {
 		if size += added; size >= initChunkBytes {

@@ -47,7 +47,13 @@ func Check(req *api.Request) (Shape, error) {
 		return Shape{}, err
 	}
 	c := checker{shape: Shape{Spans: lone(b)}}
-	if err := c.batch(b, 1); err != nil {
+	var err error
+	if imported := Imported(b); imported != nil {
+		err = c.imported(imported.Kvs)
+	} else {
+		err = c.batch(b, 1)
+	}
+	if err != nil {
 		return Shape{}, err
 	}
 	if size := b.SizeVT(); size > MaxRequestBytes {
@@ -147,6 +153,8 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		return c.span(op.GetDeleteRange().Start, op.GetDeleteRange().End, false)
 	case op.GetBatch() != nil:
 		return c.batch(op.GetBatch(), depth+1)
+	case op.GetImport() != nil:
+		return errors.New("an import must be alone in its batch")
 	}
 	return errors.New("it is empty, or of a kind that this version does not know")
 }

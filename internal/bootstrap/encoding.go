@@ -25,12 +25,13 @@ type planHeader struct {
 	Nodes    []Node
 	Policies []placement.Policy
 	Nearness placement.Nearness
+	Source   Source `json:",omitzero"`
 }
 
 // Encode returns p compressed and checksummed. Each split key is written as its
 // difference from the last.
 func (p *Plan) Encode() []byte {
-	header, headerErr := json.Marshal(planHeader{p.cluster, p.nodes, p.rules.Table.Policies(), p.rules.Nearness})
+	header, headerErr := json.Marshal(planHeader{p.cluster, p.nodes, p.rules.Table.Policies(), p.rules.Nearness, p.source})
 	plain := wire.Append(wire.AppendBytes(nil, header), len(p.splits))
 	var last []byte
 	for _, key := range p.splits {
@@ -58,7 +59,7 @@ func Decode(data []byte) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the plan is damaged: %w", ErrInvalid, err)
 	}
-	return NewPlan(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness})
+	return NewPlan(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source})
 }
 
 func decode(data []byte) (header planHeader, splits [][]byte, err error) {

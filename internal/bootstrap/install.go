@@ -23,13 +23,15 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 		return fmt.Errorf("%w: node %d is not in the plan", ErrInvalid, node)
 	}
 	w, view := engine.NewWriter(), plan.View()
+	origin := replica.Origin
+	origin.Index = max(origin.Index, uint64(plan.source.Revision))
 	keeps := func(desc *ranges.Descriptor) bool {
 		_, on := desc.On(node)
 		return on
 	}
 	seed := func(key, value []byte) {
 		if keeps(view.SystemRange(key, false)) {
-			w.Put(api.Space_SPACE_SYSTEM, key, value, int64(replica.Origin.Index))
+			w.Put(api.Space_SPACE_SYSTEM, key, value, int64(origin.Index))
 		}
 	}
 	if err := view.Seed(seed, ranges.ID(len(view.System)+plan.UserRanges())); err != nil {
@@ -39,7 +41,7 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 	for desc := range plan.Descriptors() {
 		if keeps(desc) {
 			w.SaveDescriptor(desc)
-			w.SaveProgress(&replica.State{Desc: desc, Applied: replica.Origin})
+			w.SaveProgress(&replica.State{Desc: desc, Applied: origin, Importing: plan.rules.Restore.Unfinished && !desc.System()})
 		}
 		if keepsDirectory && !desc.System() {
 			directory.Seed(seed, desc)

@@ -25,11 +25,29 @@ type Layout struct {
 	Splits   [][]byte
 	Policies []placement.Policy
 	Nearness placement.Nearness
+	Source   Source
+}
+
+// Source is the backup that a cluster is to hold. It is zero for an empty cluster.
+type Source struct {
+	Backup string
+	// Revision is where the logs begin, so that every write has a higher one.
+	Revision int64
+}
+
+// maxRevision leaves a log more room than it can use.
+const maxRevision = 1 << 62
+
+func (s Source) check() error {
+	if s != (Source{}) && (s.Backup == "" || s.Revision < 1 || s.Revision > maxRevision) {
+		return fmt.Errorf("a restore needs a backup's ID and a revision from 1 to %d, not %q and %d", maxRevision, s.Backup, s.Revision)
+	}
+	return nil
 }
 
 // LayoutFromProto shares req's keys.
 func LayoutFromProto(req *api.InitRequest) Layout {
-	l := Layout{Splits: req.GetSplitKeys()}
+	l := Layout{Splits: req.GetSplitKeys(), Source: Source{req.GetRestore().GetBackupId(), req.GetRestore().GetRevision()}}
 	for _, p := range req.GetPolicies() {
 		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions()})
 	}
@@ -42,6 +60,9 @@ func LayoutFromProto(req *api.InitRequest) Layout {
 // Proto is the inverse of LayoutFromProto.
 func (l Layout) Proto() *api.InitRequest {
 	req := &api.InitRequest{SplitKeys: l.Splits}
+	if l.Source != (Source{}) {
+		req.Restore = &api.RestoreSource{BackupId: l.Source.Backup, Revision: l.Source.Revision}
+	}
 	for _, p := range l.Policies {
 		req.Policies = append(req.Policies, &api.PlacementPolicy{Prefix: p.Prefix, Regions: p.Regions})
 	}

@@ -37,6 +37,7 @@ type Plan struct {
 	nodes    []Node   // by ID
 	splits   [][]byte // sorted
 	rules    placement.Rules
+	source   Source
 	topology *placement.Topology
 }
 
@@ -62,7 +63,11 @@ func (p *Plan) lay(layout Layout) (err error) {
 	if err := checkNodes(p.nodes); err != nil {
 		return err
 	}
-	p.rules = placement.Rules{Version: 1, Nearness: layout.Nearness}
+	if err := layout.Source.check(); err != nil {
+		return err
+	}
+	p.source = layout.Source
+	p.rules = placement.Rules{Version: 1, Nearness: layout.Nearness, Restore: placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != ""}}
 	if p.rules.Table, err = placement.NewTable(layout.Policies); err != nil {
 		return err
 	}

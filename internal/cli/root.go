@@ -70,6 +70,8 @@ func newRoot() *cobra.Command {
 		newLeaseCommand(),
 		newPlacementCommand(),
 		newCertCommand(),
+		newBackupCommand(),
+		newRestoreCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),

@@ -53,6 +53,7 @@ func (p *process) openLobby() *lobby {
 	probe := health.NewServer()
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, l, probe)
+	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})
 	peerpb.RegisterFormationServer(l.servers.Nodes, l)
 	api.RegisterKVServer(l.servers.Nodes, api.UnimplementedKVServer{})
 	api.RegisterAdminLocalServer(l.servers.Nodes, api.UnimplementedAdminLocalServer{})

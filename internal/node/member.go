@@ -122,13 +122,14 @@ func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin 
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
 	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true})
-	local := admin.NewLocal(m.id.Node, m.store, m.tracker.View)
+	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,
 	})
 	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
+	api.RegisterBackupServer(s.Clients, m.newBackupService())
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
@@ -145,14 +146,14 @@ func (m *member) run(stop context.Context) error {
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
-		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.tendDisk, m.reportHealth,
+		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.tendDisk, m.reclaim, m.reportHealth,
 	} {
 		work.Go(func() { duty(ctx) })
 	}
 	servers, operators := m.newServers()
 	servers.Start()
 	m.lobby.leave()
-	m.web.Serving(m.store, console.New(ctx, m.id.Node, operators))
+	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))
 	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
 	if m.id.Copied {
 		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: if it was only moved, start with --moved")

@@ -31,6 +31,7 @@ type Rules struct {
 	Version  uint64
 	Table    *Table
 	Nearness Nearness
+	Restore  Restore `json:",omitzero"`
 }
 
 // Seed writes r as a new cluster's.
@@ -44,7 +45,7 @@ func (r Rules) Seed(seed system.Seed) error {
 		seed(p.record())
 	}
 	seed([]byte(versionKey), strconv.AppendUint(nil, r.Version, 10))
-	return nil
+	return r.Restore.seed(seed)
 }
 
 func (p Policy) record() (key, value []byte) {
@@ -77,6 +78,10 @@ func (r Rules) Refresh(ctx context.Context, do system.Do) (Rules, error) {
 		} else if string(kv.Key) == nearnessKey {
 			if err := json.Unmarshal(kv.Value, &next.Nearness); err != nil {
 				return r, fmt.Errorf("the placement range's round trips: %w", err)
+			}
+		} else if string(kv.Key) == restoreKey {
+			if err := json.Unmarshal(kv.Value, &next.Restore); err != nil {
+				return r, fmt.Errorf("the placement range's record of a restore: %w", err)
 			}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
@@ -50,9 +52,16 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		out.Right, out.Refused = s.split(c.Data, c.Right)
 	case Reconfigure:
 		out.Refused = s.reconfigure(c.Generation, c.Step)
-	case Nothing, Acquire, Renew, Write:
+	case Write:
+		s.Importing = s.Importing && imports(c.Data)
+	case Nothing, Acquire, Renew:
 	}
 	return out
+}
+
+func imports(request []byte) bool {
+	var req api.Request
+	return req.UnmarshalVTUnsafe(request) == nil && batch.Imported(req.Batch) != nil
 }
 
 func (s *State) split(key []byte, id ranges.ID) (*State, error) {
@@ -63,7 +72,7 @@ func (s *State) split(key []byte, id ranges.ID) (*State, error) {
 	s.Desc = left
 	// The holder stopped serving the right half's keys before it proposed the
 	// split, so that half starts released, for the same replica to take up.
-	return &State{Desc: right, Applied: s.Applied, Lease: s.Lease.Release(s.Lease.Holder.Replica), Mark: s.Mark}, nil
+	return &State{Desc: right, Applied: s.Applied, Lease: s.Lease.Release(s.Lease.Holder.Replica), Mark: s.Mark, Importing: s.Importing}, nil
 }
 
 func (s *State) reconfigure(generation uint64, step ranges.Step) error {

@@ -19,7 +19,7 @@ type Position struct {
 	Index, Term uint64
 }
 
-// Origin is where a new cluster's logs begin.
+// Origin is where a new cluster's logs begin, unless it is restored from a backup.
 var Origin = Position{Index: 1, Term: 1}
 
 // State is the same on every replica that has applied the same entries.
@@ -32,12 +32,19 @@ type State struct {
 	Lease   lease.Lease
 	// Mark only rises. Request IDs from before it are refused and may be forgotten.
 	Mark clock.Wall
+	// Importing is set on a restored range until its first other write. An import
+	// that was held up must not undo that write, whichever node proposes it.
+	Importing bool
 }
 
 // AppendProgress encodes all of s but its descriptor, which seldom changes.
 func (s *State) AppendProgress(buf []byte) []byte {
 	buf = wire.Append(wire.Append(buf, s.Applied.Index), s.Applied.Term)
-	return wire.Append(appendLease(buf, s.Lease), s.Mark)
+	buf = wire.Append(appendLease(buf, s.Lease), s.Mark)
+	if s.Importing {
+		buf = append(buf, 1)
+	}
+	return buf
 }
 
 // DecodeProgress is the inverse of AppendProgress. It leaves s.Desc alone.
@@ -47,6 +54,7 @@ func (s *State) DecodeProgress(data []byte) error {
 	wire.Read(&r, &s.Applied.Term)
 	s.Lease = readLease(&r)
 	wire.Read(&r, &s.Mark)
+	s.Importing = r.More()
 	return r.Err()
 }
 

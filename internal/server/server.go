@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/router"
 	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server/session"
@@ -42,6 +43,8 @@ type Config struct {
 	// System admits requests for the system space. Only the instance that other
 	// nodes talk to sets it.
 	System bool
+	// Closed, if set, says why users must be kept out for now, or "" if they need not.
+	Closed func() string
 }
 
 // Server implements api.KVServer. Each instance has its own bound on requests
@@ -56,17 +59,36 @@ type Server struct {
 // New returns a server. It needs no closing.
 func New(cfg Config) *Server {
 	if !cfg.System {
-		cfg.Store = userStore{cfg.Store}
+		cfg.Store = userStore{cfg.Store, cfg.Closed}
 	}
 	return &Server{cfg: cfg}
 }
 
-// userStore keeps users out of the system space.
-type userStore struct{ Store }
+// userStore keeps users to what is open to them.
+type userStore struct {
+	Store
+	closed func() string
+}
+
+// refusal returns nil if a user may send req.
+func (u userStore) refusal(req *api.Request) *api.Response {
+	switch {
+	case req.Space != api.Space_SPACE_USER:
+		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
+	case batch.Imported(req.Batch) != nil:
+		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may import keys")
+	case u.closed == nil:
+		return nil
+	}
+	if why := u.closed(); why != "" {
+		return session.Refusal(api.Code_CODE_UNAVAILABLE, why)
+	}
+	return nil
+}
 
 func (u userStore) Submit(req *api.Request, done func(*api.Response)) {
-	if req.Space != api.Space_SPACE_USER {
-		done(session.Refusal(api.Code_CODE_INVALID, usersOnly))
+	if refused := u.refusal(req); refused != nil {
+		done(refused)
 		return
 	}
 	u.Store.Submit(req, done)
@@ -87,8 +109,10 @@ func (s *Server) Do(ctx context.Context, req *api.Request) (*api.Response, error
 }
 
 func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
-	if !s.admits(req.Space) {
-		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
+	if users, ok := s.cfg.Store.(userStore); ok {
+		if refused := users.refusal(req); refused != nil {
+			return refused
+		}
 	}
 	size := req.SizeVT()
 	if !s.budget.Take(size) {

@@ -108,6 +108,10 @@ func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *a
 	if shape, resp.Error = admit(&req, at.Desc); resp.Error != nil {
 		return nil
 	}
+	if imported := batch.Imported(req.Batch); imported != nil {
+		w.importKeys(imported.Kvs, at, resp)
+		return nil
+	}
 	if req.Id != nil {
 		w.id = idKey(w.id[:0], req.Space, keys.Group(shape.Key), req.Id)
 	}

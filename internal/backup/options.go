@@ -1,0 +1,93 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tallybrook.example/leasekeeper/internal/rpc"
+)
+
+// Options say which cluster to work with, and how hard.
+type Options struct {
+	// Addrs are any of its nodes.
+	Addrs    []string
+	Security rpc.Security
+	// Timeout is how long one node may be silent, and Patience how long one step may
+	// fail at every node.
+	Timeout, Patience time.Duration
+	// Parallel, from 1 to MaxParallel, is how many ranges are worked on at once.
+	Parallel int
+	// BytesPerSecond is for all of them together. Zero is no limit.
+	BytesPerSecond int64
+}
+
+// Progress may be read while the work goes on.
+type Progress struct {
+	// Ranges counts those that are done, of Total.
+	Ranges, Total atomic.Int64
+	// Bytes counts what has been read, again if a range had to start again.
+	Bytes atomic.Int64
+}
+
+// burstBytes is the most that is read at once.
+const burstBytes = 64 << 10
+
+// meter paces and counts the bytes of any number of readers.
+type meter struct {
+	limit    *rate.Limiter
+	progress *Progress
+}
+
+func newMeter(bytesPerSecond int64, progress *Progress) meter {
+	limit := rate.Inf
+	if bytesPerSecond > 0 {
+		limit = rate.Limit(bytesPerSecond)
+	}
+	return meter{rate.NewLimiter(limit, burstBytes), progress}
+}
+
+type meteredReader struct {
+	meter
+	ctx  context.Context
+	from io.Reader
+}
+
+func (r meteredReader) Read(p []byte) (int, error) {
+	n, err := r.from.Read(p[:min(len(p), burstBytes)])
+	r.progress.Bytes.Add(int64(n))
+	if err != nil {
+		return n, err
+	}
+	if err := r.limit.WaitN(r.ctx, n); err != nil {
+		return 0, err
+	}
+	return n, nil
+}
+
+// spread has workers share the ranges numbered below total, until one fails.
+func spread(ctx context.Context, workers, total int, progress *Progress, work func(ctx context.Context, worker, i int) error) error {
+	progress.Total.Store(int64(total))
+	group, ctx := errgroup.WithContext(ctx)
+	// Neighbouring ranges share a home region, so those in hand are taken from far apart.
+	var taken atomic.Int64
+	stride := (total + workers - 1) / workers
+	for worker := range workers {
+		group.Go(func() error {
+			for turn := int(taken.Add(1) - 1); turn < stride*workers; turn = int(taken.Add(1) - 1) {
+				if i := turn%workers*stride + turn/workers; i < total {
+					if err := work(ctx, worker, i); err != nil {
+						return err
+					}
+					progress.Ranges.Add(1)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/internal/backup"
+)
+
+func newRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore DIR",
+		Short: "Create a cluster from a backup",
+		Long: `Create a cluster from the backup in DIR, in place of init: start the nodes on
+empty directories first. The whole backup is checked before any node is asked
+anything. The cluster refuses clients until it has all of it. If the command
+stops, repeat it to go on. A cluster that exists already is never changed.`,
+		Example: `  leasekeeper restore --addr 127.0.0.1:7001 /backups/monday
+  leasekeeper restore --check /backups/monday`,
+		Args: arguments(1, 1),
+	}
+	flags := addCopyFlags(cmd, 0)
+	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
+	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
+	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
+	explicit(cmd.Flags(), "check", "no-placement")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		opts, err := flags.options(cmd)
+		if err != nil {
+			return err
+		}
+		began := time.Now()
+		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
+			return backup.Verify(cmd.Context(), args[0], opts.Parallel, p)
+		})
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was changed", err)
+		}
+		if *check {
+			result := newBackupResult(source.Manifest, source.Cluster, began)
+			return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "%v is whole\n", result) })
+		}
+
+		layout := source.Layout()
+		if *noPlacement {
+			layout.Policies, layout.Nearness = nil, nil
+		}
+		req := layout.Proto()
+		req.Nodes = *nodes
+		if _, err := sendInit(cmd, flags.cluster, req, flags.maxWait); err != nil {
+			return fmt.Errorf("%w\nRepeat restore, and do not run init. If the nodes' regions are not the backup's, add --no-placement", err)
+		}
+		outcome, err := showCopying(cmd, "restored", func(p *backup.Progress) (backup.Outcome, error) { return source.Restore(cmd.Context(), opts, p) })
+		if err != nil {
+			return err
+		}
+		result := newBackupResult(source.Manifest, outcome.Cluster, began)
+		result.Repeated = outcome.Repeated
+		return printResult(cmd, result, func(w io.Writer) {
+			if result.Repeated {
+				fmt.Fprintf(w, "cluster %s was restored from this backup already, and was not changed\n", result.Cluster)
+			} else {
+				fmt.Fprintf(w, "restored %v, as cluster %s\n", result, result.Cluster)
+			}
+		})
+	}
+	return cmd
+}
