@@ -16,6 +16,9 @@ const (
 	placeEvery = 5 * time.Second
 	// minLoadGap is the least difference in requests a second that is worth a move.
 	minLoadGap = 500
+	// dwell lets the requests that waited for a new lease be served before it goes
+	// home. Otherwise they would wait for a split or a failover, and then for the move.
+	dwell = 200 * time.Millisecond
 )
 
 // place decides whether a held lease should move.
@@ -24,6 +27,9 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 	stay := wait(AtHome, now.Add(placeEvery))
 	if here > 0 {
 		stay.Reason = NoFitTarget
+		if served := r.SettledAt.Add(dwell - Settle); now < served {
+			return wait(GoingHome, served)
+		}
 	}
 	if r.Busy {
 		return wait(Committing, now.Add(health.Beat))
