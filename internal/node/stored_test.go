@@ -1,0 +1,158 @@
+package node
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/admin"
+)
+
+var storeAs = flag.String("store", "", "write a cluster's directories to this file under testdata")
+
+// storedPort is below the kernel's ports and above freeAddr's. Nodes opened from a
+// stored directory call their old addresses, where no other test must be listening.
+const storedPort = 32600
+
+func stopAll(nodes []*testNode) {
+	var stopping sync.WaitGroup
+	for _, n := range nodes {
+		stopping.Go(n.stop)
+	}
+	stopping.Wait()
+}
+
+func nodesIn(t *testing.T, dir string) (nodes []*testNode) {
+	for i := range 5 {
+		n := newNode(t)
+		n.cfg.Dir, n.cfg.Moved = filepath.Join(dir, fmt.Sprint(i+1)), true
+		nodes = append(nodes, n)
+	}
+	return nodes
+}
+
+func dialAll(t *testing.T, nodes []*testNode) *client.Client {
+	for _, n := range nodes {
+		n.awaitPage("/readyz", "200 OK")
+	}
+	kv, err := client.Dial(t.Context(), []string{nodes[0].cfg.Addr}, client.Options{})
+	must(t, err)
+	t.Cleanup(func() { kv.Close() })
+	return kv
+}
+
+// listing has every key, value, version and revision.
+func listing(t *testing.T, kv *client.Client) string {
+	var text strings.Builder
+	for found, err := range kv.All(t.Context(), client.Span{}, client.ScanOptions{}) {
+		must(t, err)
+		fmt.Fprintf(&text, "%q %q %d %d %d\n", found.Key, found.Value, found.Version, found.CreateRevision, found.ModRevision)
+	}
+	return text.String()
+}
+
+// Each file under testdata is what some release left on five nodes' disks.
+func TestStoredDirectoriesAreServed(t *testing.T) {
+	if *storeAs != "" {
+		storeCluster(t, filepath.Join("testdata", *storeAs))
+	}
+	t.Parallel()
+	archives, _ := filepath.Glob("testdata/*.zip")
+	if len(archives) == 0 {
+		t.Fatal("no cluster is stored")
+	}
+	for _, path := range archives {
+		t.Run(filepath.Base(path), func(t *testing.T) { serveStored(t, path) })
+	}
+}
+
+func serveStored(t *testing.T, path string) {
+	archive, err := zip.OpenReader(path)
+	must(t, err)
+	defer archive.Close()
+	dir := t.TempDir()
+	must(t, os.CopyFS(dir, archive))
+	want, err := os.ReadFile(filepath.Join(dir, "keys"))
+	must(t, err)
+
+	nodes := nodesIn(t, dir)
+	startAll(nodes)
+	kv := dialAll(t, nodes)
+	if got := listing(t, kv); got != string(want) {
+		t.Errorf("the cluster has\n%s\nand had\n%s", got, want)
+	}
+	for _, key := range []string{"a", "m{1}/count", "z"} {
+		must(t, kv.Put(t.Context(), key, nil))
+	}
+	policies, err := api.NewAdminClient(nodes[0].conn()).ListPlacement(t.Context(), &api.ListPlacementRequest{})
+	if err != nil || len(policies.Policies) != 1 {
+		t.Errorf("the policies are %v, %v", policies, err)
+	}
+	// Four nodes could hide that the fifth had set its files aside, or lost its cache.
+	for _, n := range nodes {
+		if log := n.logged(); strings.Contains(log, "level=ERROR") || strings.Contains(log, "cannot read") {
+			t.Errorf("the node in %s did not open whole", n.cfg.Dir)
+		}
+	}
+}
+
+// storeCluster leaves the directories as a crash would: some writes and a split are
+// only in the log.
+func storeCluster(t *testing.T, path string) {
+	ctx, dir, flushed := t.Context(), t.TempDir(), t.TempDir()
+	nodes := nodesIn(t, dir)
+	for i, n := range nodes {
+		n.cfg.Addr = fmt.Sprintf("127.0.0.1:%d", storedPort+i)
+	}
+	write := func(kv *client.Client, round string) {
+		for _, key := range []string{"a", "\x00\xff", "gone " + round, "z", "z " + round} {
+			must(t, kv.Put(ctx, key, []byte(round)))
+		}
+		_, err := kv.Do(ctx, client.Batch{If: []client.Condition{client.Missing("m{1}/" + round)}, Then: []client.Op{
+			client.Add("m{1}/count", 7), client.Put("m{1}/"+round, []byte("#"), client.InValue(0, 1, 4)),
+		}})
+		must(t, err)
+		_, err = kv.DeleteRange(ctx, client.Prefix("gone"))
+		must(t, err)
+	}
+
+	startAll(nodes)
+	nodes[0].awaitPage("/readyz", "init")
+	_, err := admin.SendInit(ctx, api.NewAdminClient(nodes[0].conn()), &api.InitRequest{
+		Nodes: 5, SplitKeys: [][]byte{[]byte("m")}, Policies: []*api.PlacementPolicy{{Prefix: []byte("m"), Regions: []string{"east"}}},
+	})
+	must(t, err)
+	write(dialAll(t, nodes), "flushed")
+	stopAll(nodes)
+	must(t, os.CopyFS(flushed, os.DirFS(dir)))
+
+	startAll(nodes)
+	kv := dialAll(t, nodes)
+	write(kv, "logged")
+	eventually(t, func() error {
+		_, err := api.NewAdminClient(nodes[0].conn()).Split(ctx, &api.SplitRequest{Key: []byte("y")})
+		return err
+	})
+	write(kv, "split")
+	must(t, os.WriteFile(filepath.Join(dir, "keys"), []byte(listing(t, kv)), 0o600))
+	stopAll(nodes)
+	for _, n := range nodes {
+		engine := filepath.Join(filepath.Base(n.cfg.Dir), "state")
+		must(t, os.RemoveAll(filepath.Join(dir, engine)))
+		must(t, os.Rename(filepath.Join(flushed, engine), filepath.Join(dir, engine)))
+	}
+
+	var archive bytes.Buffer
+	w := zip.NewWriter(&archive)
+	must(t, errors.Join(w.AddFS(os.DirFS(dir)), w.Close(), os.MkdirAll("testdata", 0o755)))
+	must(t, os.WriteFile(path, archive.Bytes(), 0o644))
+}
