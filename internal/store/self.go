@@ -148,6 +148,7 @@ func (s *Store) peerChanged(l *link, was health.Condition) {
 	case l.Condition() == health.Silent:
 		l.out.reset()
 		s.snapshots.forsakeAll(l.node)
+		l.quickSnapshots = false
 		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
 	case l.Condition() == health.Distant:
 		s.cfg.Logger.Warn("peer is heard too late to hold leases", "peer", l.node, "round_trip", l.RoundTrip)

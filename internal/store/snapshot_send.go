@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/raftlog"
@@ -14,6 +15,9 @@ import (
 const (
 	maxSnapshotsOut    = 12
 	maxSnapshotsToPeer = 4
+	// Until one has reached a peer within quickSnapshot, they go there singly. Several
+	// on a slow link all finish late, and bury the urgent ones that come after them.
+	quickSnapshot = 2 * time.Second
 )
 
 // snapshots tracks those on their way in and out.
@@ -56,6 +60,7 @@ func (q *snapshots) forsakeAll(to ranges.NodeID) {
 	for _, o := range q.sending {
 		if o.to.Node == to {
 			q.forsake(o)
+			q.stirred = true
 		}
 	}
 }
@@ -95,13 +100,7 @@ func (s *Store) startSnapshots() {
 			delete(q.wanted, o.key())
 			return true
 		}
-		toPeer := 0
-		for _, other := range q.sending {
-			if other.to.Node == o.to.Node {
-				toPeer++
-			}
-		}
-		if o.spare >= 0 && (len(q.sending) >= maxSnapshotsOut || toPeer >= maxSnapshotsToPeer) {
+		if !s.hasRoomFor(o) {
 			return false
 		}
 		if s.node(o.to.Node).Condition == health.Silent {
@@ -113,12 +112,31 @@ func (s *Store) startSnapshots() {
 	})
 }
 
+// hasRoomFor reports whether o may go beside those that are being sent.
+func (s *Store) hasRoomFor(o *outgoing) bool {
+	desc, toPeer, awaited := o.replica.state.Desc, 0, 0
+	for _, other := range s.snapshots.sending {
+		if other.to.Node == o.to.Node {
+			if toPeer++; !other.forsaken {
+				awaited++
+			}
+		}
+	}
+	// A range with no majority cannot wait for the end of a large one.
+	urgent, l := o.spare < len(desc.Replicas)/2, s.links.find(o.to.Node)
+	return desc.System() || len(s.snapshots.sending) < maxSnapshotsOut && toPeer < maxSnapshotsToPeer &&
+		(awaited == 0 || urgent || l != nil && l.quickSnapshots)
+}
+
 func (s *Store) sendSnapshot(o *outgoing) {
-	q, r, at := &s.snapshots, o.replica, o.replica.state
+	q, r, at, began := &s.snapshots, o.replica, o.replica.state, s.now.Mono
 	q.sending = append(q.sending, o)
 	finish := func(err error) {
 		q.sending, q.stirred = slices.DeleteFunc(q.sending, func(other *outgoing) bool { return other == o }), true
 		q.forsake(o)
+		if l := s.links.find(o.to.Node); l != nil && !at.Desc.System() {
+			l.quickSnapshots = err == nil && s.now.Mono.Sub(began) < quickSnapshot
+		}
 		if err != nil {
 			s.counters.FailedSnapshots++
 			s.cfg.Logger.Debug("snapshot failed", "range", at.Desc.ID, "peer", o.to.Node, "error", err)

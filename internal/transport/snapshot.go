@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -21,9 +20,12 @@ const (
 	// progressTimeout frees a snapshot's slot, at both ends, when the other end or
 	// the link has stopped. It also bounds the install, which moves no data.
 	progressTimeout = 15 * time.Second
+	// drainTimeout is the wait for the answer. A whole window may still be on its way
+	// by then, which takes this long at 70 KB/s.
+	drainTimeout = time.Minute
 )
 
-var errNoProgress = fmt.Errorf("snapshot made no progress for %v", progressTimeout)
+var errNoProgress = errors.New("the snapshot has stopped making progress")
 
 // SendSnapshot streams snap from a new goroutine. It calls done once it has
 // finished with snap, with nil if the receiver installed it.
@@ -63,6 +65,7 @@ func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.
 	}
 	// Send gives io.EOF when the receiver has answered early.
 	if err == nil || errors.Is(err, io.EOF) {
+		stuck.Reset(drainTimeout)
 		_, err = stream.CloseAndRecv()
 	}
 	return err
