@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -66,7 +67,7 @@ func checkGroup(g group, history []*operation, final []*api.KeyValue) error {
 	last := step{&operation{verb: scanOne}, contentsIn(final, g)}
 	steps = append(steps, porcupine.Operation{Input: last, Call: math.MaxInt64, Return: math.MaxInt64})
 
-	verdict := porcupine.CheckOperationsTimeout(groupModel, steps, checkTimeout)
+	verdict := porcupine.CheckOperationsTimeout(groupModel, withoutImplied(steps), checkTimeout)
 	if verdict == porcupine.Ok {
 		return nil
 	}
@@ -75,6 +76,23 @@ func checkGroup(g group, history []*operation, final []*api.KeyValue) error {
 		story += fmt.Sprintf("\n\t%v", s.Input.(step).operation)
 	}
 	return errors.New(story)
+}
+
+// withoutImplied leaves out each read that spans another which saw the same. It
+// fits wherever that one does, so the verdict is unchanged. Reads pile up in an
+// outage, and Porcupine would try every subset of them.
+func withoutImplied(steps []porcupine.Operation) (kept []porcupine.Operation) {
+	for _, outer := range steps {
+		read := outer.Input.(step)
+		if read.verb.writes() || !slices.ContainsFunc(steps, func(inner porcupine.Operation) bool {
+			other := inner.Input.(step)
+			return outer.Call < inner.Call && inner.Return <= outer.Return && !other.verb.writes() &&
+				other.left.value == read.left.value && (read.left.count == unknown || other.left.count == read.left.count)
+		}) {
+			kept = append(kept, outer)
+		}
+	}
+	return kept
 }
 
 // appliedWrites returns, by operation ID, the count that each write in the group's
