@@ -1,0 +1,78 @@
+# Checking the promises from outside
+
+## The problem
+
+A checker is worth only the bugs that it can catch, and it must keep up for an hour. Porcupine's search is exponential in
+the requests open at once, and a write of unknown outcome stays open for good. A caller that gives up after 500 ms makes
+two of those a second during an outage.
+
+## Keeping the search small
+
+Only the chosen design was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Close an unknown write after some time | A write that lands later is legal, and would be called a violation |
+| Send it again under its ID until it is answered | That makes it happen, so the client's "unknown" is never tested |
+| Order the writes by the revisions in their responses | It takes the store's word for what is being checked |
+| Cut one long history into windows | Open writes cross every cut |
+
+Chosen: each round has 16 new key groups, each a history of its own, with five callers that wait for their answers. Past
+ten open writes only the two patient callers still write to a group, and the rest go on reading, which is what finds a
+stale holder. Half the writes, and all past the fourth open one, also add 1 to a key of their own. A missing mark takes an
+unknown write out of the search, and marks show a lost, doubled or wrongly refused write long after its value is
+overwritten. The other half stay unmarked, so that one-operation batches are tested too. After its round a group shrinks
+to its last state, open writes and marks, and is read once more at the end.
+
+The longest search in the runs below took 0.04 s.
+
+## Overlaps and recovery
+
+A poll or a response proves service at some instant between its send and its return. So a lease is known to have begun by
+its earliest return, and to have lasted until its latest send. Only these inner bounds are compared, and a slow machine
+cannot cause a false alarm.
+
+Recovery is the longest gap between sightings of any range, through the return as well. Timing only the victim's ranges to
+their first new lease would miss a range that loses it again, or one whose holder is slow and never counted as failed.
+
+## Losing unsynced writes
+
+Holding unsynced writes in memory would put a copy on the path that the benchmarks measure. The lab instead notes each
+file's length at each sync, for one `fstat`. On a power loss the node blocks its syncs, cuts its files back and kills
+itself. `verify` slows syncs by 100 ms first, so that there is something to lose.
+
+## Planted bugs
+
+Each was a one-line change in a scratch copy, run with `--seed 1 --duration 0`.
+
+| Change | `--faults` | Caught by |
+|---|---|---|
+| A holder serves without vouchers | `pause,isolate` | 65 overlaps, some of 0.7 s; 6 of 16 groups not linearizable |
+| Request IDs are not looked up | `isolate,deaf,pause` | 18 writes applied more than once; 8 groups not linearizable |
+| The client never says "outcome unknown" | `deaf,slow-disk` | 10 refused writes happened; 5 groups not linearizable |
+| The log is never synced | `blackout` | No range had a lease again. The nodes gave up their disks as old, so the loss showed as an outage and not as a wrong answer |
+
+The ledger's checks saw nothing of the first three. Its posts are idempotent, and its client leaves a cut-off holder
+before a successor writes. It took the callers that stay with a deposed node, or give up early.
+
+## Runs
+
+On a 32-core machine shared with other work, with 300 ranges. No run broke a promise.
+
+| Commit | Run | Load average | Rounds | Longest with no lease, system / user | Home |
+|---|---|---|---|---|---|
+| 7574793 | All kinds, 9 nodes, 315 s | 31 to 83 | 28 | 2.84 s / 5.75 s, both on a slow link | 4.3 s |
+| 8a09852 | All kinds, 6 nodes, `--rtt 75,150,85`, 378 s | 49 to 110 | 31 | 1.68 s / 2.73 s | 4.4 s |
+| f154410 | `slow-link,delay`, 9 nodes, 111 s | 46 to 76 | 10 | 1.86 s / 3.32 s | 4.5 s |
+
+## Bugs found
+
+- **A holder about 600 ms from its peers kept its leases for good, and served none.** It counts a promise for 600 ms from
+  sending a heartbeat, so it was never vouched for, while its peers still heard it and its renewals committed. The first
+  run only came near: 5.75 s on a slow link, with the holder's list of leases empty and no successor. Reading the timeline
+  against the timings suggested the band, and `lab fault delay --by 600ms` showed 12 ranges unserved until the heal. Delays
+  were drawn from 0.5 to 5 s and had missed it, so a third of them now fall between 0.4 and 1.2 s. Fixed in 728e412: with
+  delays of 300 to 600 ms, every lease was back within about 2.5 s.
+- **A write to a killed node's socket ended the run.** Once a Go program asks for SIGPIPE, it gets it for sockets too. The
+  demo had the same lines.
+- **The lab could not start a node straight after killing it.** The process's lock was free before its ports were.
