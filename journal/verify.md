@@ -52,8 +52,8 @@ Each was a one-line change in a scratch copy, run with `--seed 1 --duration 0`.
 | The client never says "outcome unknown" | `deaf,slow-disk` | 10 refused writes happened; 5 groups not linearizable |
 | The log is never synced | `blackout` | No range had a lease again. The nodes gave up their disks as old, so the loss showed as an outage and not as a wrong answer |
 
-The ledger's checks saw nothing of the first three. Its posts are idempotent, and its client leaves a cut-off holder
-before a successor writes. It took the callers that stay with a deposed node, or give up early.
+The ledger's checks saw nothing of the first three, probably because its posts are idempotent and its client leaves a
+cut-off holder. So the key-value callers, which stay with a deposed node or give up early, are needed as well.
 
 ## Runs
 
@@ -72,7 +72,7 @@ On a 32-core machine shared with other work, with 300 ranges. No run broke a pro
   run only came near: 5.75 s on a slow link, with the holder's list of leases empty and no successor. Reading the timeline
   against the timings suggested the band, and `lab fault delay --by 600ms` showed 12 ranges unserved until the heal. Delays
   were drawn from 0.5 to 5 s and had missed it, so a third of them now fall between 0.4 and 1.2 s. Fixed in 728e412: with
-  delays of 300 to 600 ms, every lease was back within about 2.5 s.
+  six delays from 300 to 600 ms, every lease then came back while the delay lasted.
 - **A write to a killed node's socket ended the run.** Once a Go program asks for SIGPIPE, it gets it for sockets too. The
   demo had the same lines.
 - **The lab could not start a node straight after killing it.** The process's lock was free before its ports were.
