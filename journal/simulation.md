@@ -35,6 +35,20 @@ five replicas with the same data. Last, one node or region of the idle cluster f
   survive changes to the store's timing. There is at least one for each kind of fault that has taken down a store of
   this design, and one for [each bug found](bugs-found.md).
 
+## The first 10,000 seeds
+
+At commit e6800b2 they covered 107 hours of virtual time in 104 minutes of CPU: 215,760 faults, 6.2 million operations,
+219,343 splits and 670,788 snapshots. None broke a safety promise. One fault in an idle cluster cost at most 2.7 s for a
+user range and 2.0 s for a system range. Eight seeds failed:
+
+- One could not restart a node. That is fixed (`bug_first_snapshot_large`).
+- One timed Porcupine out, on reads that had piled up in an outage. The check now drops a read that another implies,
+  and that seed passes.
+- **Six missed the 3 s limit for a system range.** In each, two nodes were gone for good and another restarted as faults
+  eased. That node waits 1.5 s for the witnesses that are gone, which leaves little for an election, or for snapshots
+  first. `bug_skipped_system_split` removes one delay seen in three of them. The wait remains, and the 10,000 have
+  not been run again since.
+
 ## Can it fail?
 
 Bugs were planted one at a time, and each run against 100 seeds and the scripts.
