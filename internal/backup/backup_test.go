@@ -116,7 +116,8 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	must(kv.Delete(ctx, "lone7"))(t)
 	fresh.expect(0, "already, and was not changed", "restore", dir)
 	fresh.expect(3, "", "get", "lone7")
-	if a := must(kv.Get(ctx, "a"))(t); a.Version != 4 || a.CreateRevision != latest.CreateRevision || a.ModRevision <= latest.ModRevision {
+	// Revisions are also far above those that the old cluster gave out after the backup.
+	if a := must(kv.Get(ctx, "a"))(t); a.Version != 4 || a.CreateRevision != latest.CreateRevision || a.ModRevision < latest.ModRevision+1e9 {
 		t.Errorf("the key is %v, and in the old cluster %v", a, latest)
 	}
 	forged := &api.Import{Kvs: []*api.KeyValue{{Key: []byte("empty"), Version: 1, CreateRevision: 2, ModRevision: 2}}}

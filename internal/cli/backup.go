@@ -35,7 +35,9 @@ key group as it was at one instant. It carries on through splits and failovers.`
 			return err
 		}
 		began := time.Now()
-		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) { return backup.Take(cmd.Context(), args[0], opts, p) })
+		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) {
+			return backup.Take(cmd.Context(), args[0], opts, p)
+		})
 		if err != nil {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
