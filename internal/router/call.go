@@ -41,12 +41,12 @@ type call struct {
 	patience  time.Duration // for one attempt at a node that is working
 	fault     fault
 
-	finished  bool
-	resp      *api.Response
-	err       error
-	waiter    chan struct{}
-	done      func(*api.Response, error) // if there is no waiter
-	nextEnded *call
+	begun, finished bool
+	resp            *api.Response
+	err             error
+	waiter          chan struct{}
+	done            func(*api.Response, error) // if there is no waiter
+	nextEnded       *call
 
 	first attempt // saves most calls an allocation
 }

@@ -17,6 +17,10 @@ const (
 	// the nodes, was stopped.
 	ownPause = 100 * time.Millisecond
 
+	// A sweep looks at sweepSlice calls at a time, and then leaves the lock alone for
+	// twice as long as that took.
+	sweepSlice = 2048
+
 	// firstPatience is how long a request waits at a node that is working before
 	// it is also sent to another. It doubles each time.
 	firstPatience = time.Second
@@ -34,6 +38,7 @@ const (
 type sweeper struct {
 	timer *time.Timer
 	due   clock.Mono // zero while stopped, so an idle router costs nothing
+	left  int        // calls that the present sweep has yet to look at
 }
 
 // retry dispatches c again, after a pause once that has become a habit.
@@ -89,15 +94,27 @@ func (r *Router) sweep() {
 	defer r.unlock()
 	now := monotonic()
 	paused := now.Sub(r.sweeper.due) > ownPause
-	r.earn(1)
+	s := &r.sweeper
+	if s.left == 0 {
+		s.left = len(r.calls)
+		r.earn(1)
+	}
 	for _, l := range r.links {
 		l.checkSilence(now, paused)
 	}
 	// Backwards, because finishing a call moves the last one into its place.
-	for i := len(r.calls) - 1; i >= 0; i-- {
-		r.check(r.calls[i], now)
+	s.left = min(s.left, len(r.calls))
+	for stop := max(s.left-sweepSlice, 0); s.left > stop; s.left-- {
+		r.check(r.calls[s.left-1], now)
 	}
-	r.sweeper.due = 0
+	if s.left > 0 {
+		end := monotonic()
+		rest := 2 * end.Sub(now)
+		s.due = end.Add(rest)
+		s.timer.Reset(rest)
+		return
+	}
+	s.due = 0
 	if len(r.calls) > 0 {
 		r.startSweeping(monotonic())
 	}

@@ -34,6 +34,8 @@ type Router struct {
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
 
+	intake intake
+
 	// mu guards the rest, and every call, link and route. It is never held
 	// while waiting, or while a caller's callback runs.
 	mu      sync.Mutex
@@ -70,11 +72,8 @@ func (r *Router) Do(ctx context.Context, req *api.Request) (*api.Response, error
 	select {
 	case <-c.waiter:
 	case <-ctx.Done():
-		r.mu.Lock()
-		if !c.finished {
-			r.fail(c, ctx.Err())
-		}
-		r.unlock()
+		r.submit(c)
+		<-c.waiter
 	}
 	return c.resp, c.err
 }
@@ -93,23 +92,25 @@ func (r *Router) Forward(ctx context.Context, req *api.Request, redirect *api.Er
 }
 
 func (r *Router) start(c *call) {
-	shape, err := batch.Check(c.req)
 	now := monotonic()
-	c.shape, c.started, c.deadline, c.patience = shape, now, clock.Never, firstPatience
+	c.shape, c.err = batch.Check(c.req)
+	c.started, c.deadline, c.patience = now, clock.Never, firstPatience
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "the request was not sent"}
 	if c.oneHop {
 		c.deadline = now.Add(forwardTimeout)
 	} else if _, set := c.ctx.Deadline(); !set {
 		c.deadline = now.Add(r.cfg.Timeout)
 	}
+	r.submit(c)
+}
 
-	r.mu.Lock()
-	defer r.unlock()
+// begin takes up a new call.
+func (r *Router) begin(c *call, now clock.Mono) {
 	c.dir, c.id, c.index = r.spaces[c.req.Space], c.req.Id, len(r.calls)
 	r.calls = append(r.calls, c)
 	switch {
-	case err != nil:
-		r.refuse(c, api.Code_CODE_INVALID, err.Error())
+	case c.err != nil:
+		r.refuse(c, api.Code_CODE_INVALID, c.err.Error())
 	case r.ctx.Err() != nil:
 		r.fail(c, ErrClosed)
 	case c.ctx.Err() != nil:
