@@ -24,7 +24,7 @@ unknown write out of the search, and marks show a lost, doubled or wrongly refus
 overwritten. The other half stay unmarked, so that one-operation batches are tested too. After its round a group shrinks
 to its last state, open writes and marks, and is read once more at the end.
 
-The longest search in the runs below took 0.04 s.
+The longest search in the runs below took 0.06 s.
 
 ## Overlaps and recovery
 
@@ -64,6 +64,7 @@ On a 32-core machine shared with other work, with 300 ranges. No run broke a pro
 | 7574793 | All kinds, 9 nodes, 315 s | 31 to 83 | 28 | 2.84 s / 5.75 s, both on a slow link | 4.3 s |
 | 8a09852 | All kinds, 6 nodes, `--rtt 75,150,85`, 378 s | 49 to 110 | 31 | 1.68 s / 2.73 s | 4.4 s |
 | f154410 | `slow-link,delay`, 9 nodes, 111 s | 46 to 76 | 10 | 1.86 s / 3.32 s | 4.5 s |
+| 7ed308c | All kinds, 9 nodes, `--rate 4000`, 240 s | 69 to 126 | 20 | 1.55 s / 1.84 s | 8.2 s |
 
 ## Bugs found
 
