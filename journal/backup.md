@@ -1,0 +1,66 @@
+# Backup and restore: one view for each range, and a restore that is an init
+
+## The problem
+
+A backup must hold each key group at one instant. A group may be 1 GB, a scan returns 4 MB, and the store keeps no old
+versions. A restore must keep versions and revisions, and a revision is a log index, which no write can choose.
+
+Only the chosen designs were built. The others were ruled out by argument.
+
+## Reading a range
+
+| Option | Against |
+|---|---|
+| Scan in pages | Tears any group larger than a page |
+| Scan, and start again if the revision moved | Never ends for a busy merchant |
+| Keep Raft snapshots | They carry request IDs, leases and the engine's layout, and are cut by the apply loop |
+| **Pin an iterator at the holder, with a read's checks of the lease** | Holds the engine's files of that instant until the range is sent |
+
+The lease matters only while the view is pinned, so a split or a transfer during the copy disturbs nothing. The stream
+says where its range ends, and the command asks again from there. Ranges never merge, so the pieces always fit. A broken
+stream starts its range again: continuing from the last whole group would save at most 64 MB, and nothing for one large group.
+
+The stream is a snapshot's chunks, stored as they arrive, so its checksums run from the holder to the restore. Each worker
+appends to one file. A file for each range would have meant 120,000 syncs.
+
+## Writing a cluster
+
+| Option | Against |
+|---|---|
+| Ordinary puts | Lose versions and revisions, and take one request for each group |
+| Each node reads the backup when it creates its replicas | Every node needs the files, and init cannot be resumed halfway |
+| **Init with a starting index, then imports through each range's log** | The data is written twice on five nodes |
+
+Starting just above the backup's highest revision would be enough for the restored keys. But clients have seen the old
+cluster's later revisions, and a compare on one could match a different value. So the logs start 10^10 higher.
+
+A range's imports go one at a time and in key order. Its last key therefore says where to resume, and no record of progress
+can disagree with the data.
+
+Two guards are needed, since each has a hole that the other closes:
+
+- The placement range says that the restore is unfinished, and nodes refuse clients. They learn of the end up to a second
+  apart, so this cannot order a delayed import against a client's first delete.
+- Each range takes imports only until its first other write. That is in its replicated state, so it holds on any holder.
+  It cannot tell a client that other ranges are still empty.
+
+Importing only missing keys was the first idea for the second guard. It would bring back a key that a client had deleted.
+
+## What was measured
+
+The figures are in `docs/backup.md`. Restore is bound by commits across regions for small ranges, which is why
+`--parallel` goes to 64. What a backup adds to clients' latency was not measured.
+
+The first memory figures came from the child's `ru_maxrss`, and gave 170 MB for both checking and restoring. That was the test
+process's own peak, which a child inherits. The figures kept are `VmHWM`, sampled from outside.
+
+A ledger in 12,000 ranges was backed up at 5,000 requests a second while one node was killed and another paused. The restore
+was killed, repeated, and lost a node. All 26,977 posts acknowledged before the backup were there, and all 138,027 merchants
+reconciled.
+
+| Bug planted | Caught by |
+|---|---|
+| The export reads live values | Two keys written together differed, 1 and 11 |
+| Nodes ignore the unfinished restore | A `get` succeeded halfway |
+| A resume skips any range that has a key | 4,103 keys of 4,110 |
+| No gap in revisions | Nothing at first: another range's higher index hid it. The test now asks for the gap |
