@@ -10,20 +10,15 @@ import (
 	"tallybrook.example/leasekeeper/internal/health"
 )
 
-const (
-	// round is how long a busy node lets work gather. Waking up, syncing and sending
-	// a frame each cost more than the work of a request, so it does each once a
-	// round. A write waits for up to three rounds, out of a budget of 15 ms.
-	round = 3 * time.Millisecond
-	// beatSyncWait is how long a beat's frames wait for its sync, so that they can
-	// carry the acknowledgements that it releases.
-	beatSyncWait = 20 * time.Millisecond
-)
+// beatSyncWait is how long a beat's frames wait for its sync, so that they can
+// carry the acknowledgements that it releases.
+const beatSyncWait = 20 * time.Millisecond
 
 // pulse times what a node does whether or not anybody asks: one sync, and then
 // one frame to each peer, on every beat.
 type pulse struct {
-	next clock.Mono
+	next  clock.Mono
+	round time.Duration
 	// syncOwed means that this beat's sync has not started.
 	syncOwed bool
 	// framesAt is when this beat's frames go out, or zero once they have.
@@ -45,20 +40,21 @@ func (s *Store) Run(ctx context.Context) error {
 	defer timer.Stop()
 	for roundEnds := time.Now(); ; {
 		if now := time.Now(); !now.Before(roundEnds) {
-			roundEnds = now.Add(round)
+			roundEnds = now.Add(s.pulse.round)
 		}
 		idle, err := s.Turn()
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, s.Stop())
 		}
-		due := time.Now().Add(idle)
-		timer.Reset(time.Until(roundEnds))
+		turned := time.Now()
+		timer.Reset(roundEnds.Sub(turned))
 		select {
 		case <-s.inbox.prompt:
 			continue
 		case <-timer.C:
 		}
-		timer.Reset(time.Until(due))
+		s.pulse.round = nextRound(s.pulse.round, min(time.Since(roundEnds), time.Since(turned)))
+		timer.Reset(idle - time.Since(turned))
 		select {
 		case <-s.inbox.wake:
 		case <-timer.C:
@@ -106,8 +102,8 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	s.startApply()
 	wake = min(wake, s.startSync())
 	// What a quick sync is about to release should share the frames that are due.
-	if s.pulse.syncedAt == s.now.Mono && s.pulse.syncTook < round {
-		wake = min(wake, s.now.Mono.Add(round))
+	if s.pulse.syncedAt == s.now.Mono && s.pulse.syncTook < s.pulse.round {
+		wake = min(wake, s.now.Mono.Add(s.pulse.round))
 	} else {
 		wake = min(wake, s.sendFrames())
 	}
@@ -145,7 +141,7 @@ func (s *Store) startSync() clock.Mono {
 	if s.host.Writing() || !s.self.admitted || !forBeat && !s.host.SyncUrgent() {
 		return clock.Never
 	}
-	if next := s.pulse.syncedAt.Add(round - round/8); s.now.Mono < next {
+	if next := s.pulse.syncedAt.Add(s.pulse.round - minRound/8); s.now.Mono < next {
 		return next
 	}
 	s.pulse.syncOwed, s.pulse.syncedAt = false, s.now.Mono

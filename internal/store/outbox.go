@@ -21,7 +21,7 @@ const (
 	slowEcho    = 350 * time.Millisecond
 
 	// soon is how long a message may wait that no write is yet waiting for.
-	soon = 3*round - round/2
+	soon = 3*minRound - minRound/2
 )
 
 // outbox gathers the messages for one peer.

@@ -18,8 +18,9 @@ const (
 	// absentGrace lets a follower apply the split that makes its replica, before it
 	// is sent a snapshot for lack of one.
 	absentGrace = 300 * time.Millisecond
-	// maxTakeOverLag is what 5,000 posts a second put in flight in 200 ms.
-	maxTakeOverLag = 1000
+	// maxTakeOverLag is what 5,000 posts a second put in flight to the farthest
+	// follower, whose appends and replies each wait for a beat.
+	maxTakeOverLag = 2500
 	maxLoads       = 8
 )
 
@@ -52,11 +53,20 @@ type followers struct {
 	commitTrip time.Duration
 }
 
-// decides reports whether writes wait for a follower that is roundTrip away. One in
-// the leader's own region has time in hand, and one in the farthest is not needed,
-// so their frames can be fewer and fuller.
-func (f *followers) decides(roundTrip time.Duration) bool {
-	return f.commitTrip == 0 || roundTrip > f.commitTrip-2*(soon+round) && roundTrip < f.commitTrip+soon
+// haste says how soon a write must reach a follower that is roundTrip away. One in
+// the leader's own region has time in hand, and one in the farthest is needed only
+// if two others fail, so their frames can be fewer and fuller.
+func (f *followers) haste(roundTrip time.Duration) consensus.Haste {
+	switch margin := 2 * (soon + minRound); {
+	case f.commitTrip == 0:
+		return consensus.Urgent
+	case roundTrip < f.commitTrip-margin:
+		return consensus.Soon
+	case roundTrip > f.commitTrip+margin/2:
+		return consensus.Lazy
+	default:
+		return consensus.Urgent
+	}
 }
 
 // measureCommitTrip goes by the followers that are keeping up.

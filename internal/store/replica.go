@@ -68,8 +68,8 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 	if link == nil {
 		return false
 	}
-	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.tenure != nil && r.tenure.followers.decides(link.RoundTrip) {
-		m.Haste = consensus.Urgent
+	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.tenure != nil {
+		m.Haste = r.tenure.followers.haste(link.RoundTrip)
 	}
 	return link.enqueue(m, r.state.Desc.System())
 }

@@ -127,7 +127,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	}
 	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
 		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
-			d.Next = now.Add(round)
+			d.Next = now.Add(minRound)
 		}
 		d.Action = keeper.Wait
 	}
