@@ -30,6 +30,8 @@ var (
 // Budget bounds the requests that a node has taken and not yet answered, and
 // the responses that are unread. The zero value is ready, and is safe for concurrent use.
 type Budget struct {
+	// working counts the workers that are running a request or giving way.
+	working                 atomic.Int64
 	requests, bytes, unread atomic.Int64
 }
 

@@ -13,9 +13,10 @@ const (
 	// start. It is also the longest that a response is held for company.
 	helpAfter  = time.Millisecond
 	maxWorkers = 64
-	// yieldEvery makes requests give way to the store. Go would let each worker run
-	// for 10 ms at a time, and under overload heartbeats would wait behind them all.
-	yieldEvery = 250 * time.Microsecond
+	// All of a node's workers together get readShare before they give way. Go would
+	// let each run for 10 ms, and under overload heartbeats would wait behind them
+	// all. A shorter share would starve them whenever a compaction runs.
+	readShare = 20 * time.Millisecond
 )
 
 // crew runs a session's requests. Reads run on the goroutine that submits them,
@@ -89,6 +90,7 @@ func (s *Session) work() {
 			limit := s.unreadLimit(0)
 			s.mu.Unlock()
 			began := monotonic()
+			s.cfg.Budget.working.Add(1)
 			switch {
 			case s.ctx.Err() != nil:
 				s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
@@ -99,10 +101,11 @@ func (s *Session) work() {
 			}
 			now := monotonic()
 			quick := now.Sub(began) < helpAfter
-			if now.Sub(yielded) > yieldEvery {
+			if now.Sub(yielded)*time.Duration(s.cfg.Budget.working.Load()) > readShare {
 				runtime.Gosched()
 				yielded = monotonic()
 			}
+			s.cfg.Budget.working.Add(-1)
 			s.mu.Lock()
 			if s.crew.finished = true; quick && s.crew.watching && s.crew.workers > s.crew.busyWorkers {
 				s.crew.workers--
