@@ -174,11 +174,11 @@ func (n *node) write(data string, haste Haste) replica.Position {
 	return n.Propose((&replica.Command{Kind: replica.Write, Data: []byte(data)}).Encode(), haste)
 }
 
-func (n *node) change(step ranges.Step) replica.Position {
-	defer n.settle()
+func (n *node) change(step ranges.Step) {
 	next, err := n.state.Desc.After(step)
 	n.must(err)
-	return n.ProposeMembership((&replica.Command{Kind: replica.Reconfigure, Step: step}).Encode(), next)
+	n.ProposeMembership((&replica.Command{Kind: replica.Reconfigure, Step: step}).Encode(), next)
+	n.settle()
 }
 
 func (n *node) ping() {

@@ -115,13 +115,11 @@ func confState(desc *ranges.Descriptor) (state pb.ConfState) {
 }
 
 // command returns the owner's data in e.
-func command(e *pb.Entry) []byte {
+func command(e *pb.Entry) ([]byte, error) {
 	if e.Type != pb.EntryConfChangeV2 {
-		return e.Data
+		return e.Data, nil
 	}
 	var change pb.ConfChangeV2
-	if err := change.Unmarshal(e.Data); err != nil {
-		panic(fmt.Sprintf("entry %d is not a membership change: %v", e.Index, err))
-	}
-	return change.Context
+	err := change.Unmarshal(e.Data)
+	return change.Context, err
 }

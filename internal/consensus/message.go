@@ -4,6 +4,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
 	"tallybrook.example/leasekeeper/internal/wire"
 )
 
@@ -61,7 +62,7 @@ const (
 	// Lazy ones ride in the frames and syncs that heartbeats need anyway.
 	Lazy Haste = iota
 	// Soon is for a write, which waits for some of its followers only. The owner
-	// may make its appends to those Urgent.
+	// may give each of its appends another Haste.
 	Soon
 	Urgent
 	// Announced is for entries alone. It is Urgent, and so is the news of the
@@ -160,6 +161,16 @@ func (m *Message) Encode(buf []byte) []byte {
 	return buf
 }
 
+// readable reports whether e holds a command. Once in the log, one that did not
+// would stop the node at every start.
+func readable(e *pb.Entry) bool {
+	data, err := command(e)
+	if err == nil {
+		_, err = replica.DecodeCommand(data)
+	}
+	return err == nil
+}
+
 // Decode reads the next message from r into m, which then shares r's memory.
 func (m *Message) Decode(r *wire.Reader) error {
 	var head uint8
@@ -187,6 +198,9 @@ func (m *Message) Decode(r *wire.Reader) error {
 		m.entries[i] = pb.Entry{Index: m.index + 1 + uint64(i), Term: termAndConf >> 1, Data: r.Bytes()}
 		if termAndConf&1 != 0 {
 			m.entries[i].Type = pb.EntryConfChangeV2
+		}
+		if !readable(&m.entries[i]) {
+			r.Fail()
 		}
 	}
 	// Raft skips its term checks for term 0.

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"tallybrook.example/leasekeeper/internal/replica"
 	"tallybrook.example/leasekeeper/internal/wire"
 )
 
@@ -18,6 +19,8 @@ func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
 		"from nobody":                 {Kind: Vote, To: 2, Term: 1},
 		"from the receiver itself":    {Kind: VoteReply, From: 2, To: 2, Term: 1},
 		"term 0, which Raft believes": {Kind: Append, From: 1, To: 2},
+		"an entry that is no command": {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Data: []byte{0x7f}}}},
+		"or no membership change":     {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Type: pb.EntryConfChangeV2, Data: []byte{7}}}},
 	} {
 		if r := wire.NewReader(m.Encode(nil)); !errors.Is(new(Message).Decode(&r), wire.ErrMalformed) {
 			t.Errorf("%s: it was admitted", name)
@@ -48,7 +51,8 @@ func FuzzMessage(f *testing.F) {
 		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Haste: Haste(kind) % Announced, index: 10, logTerm: 4, commit: 9}
 		switch kind {
 		case Append:
-			m.entries = []pb.Entry{{Index: 11, Term: 4}, {Index: 12, Term: 5, Type: pb.EntryConfChangeV2, Data: []byte("change")}}
+			change, _ := (&pb.ConfChangeV2{Context: (&replica.Command{Kind: replica.Reconfigure, Step: leave}).Encode()}).Marshal()
+			m.entries = []pb.Entry{{Index: 11, Term: 4}, {Index: 12, Term: 5, Type: pb.EntryConfChangeV2, Data: change}}
 		case AppendReply:
 			m.reject, m.hint = true, 8
 		case Aside:

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -80,7 +81,11 @@ func (s *storage) entry(e *pb.Entry) Entry {
 	if n := s.stampsThrough(e.Index); n > 0 {
 		appended = s.stamps[n-1].at
 	}
-	return Entry{Position: replica.Position{Index: e.Index, Term: e.Term}, Data: command(e), Appended: appended}
+	data, err := command(e)
+	if err != nil {
+		panic(fmt.Sprintf("entry %d is not a membership change: %v", e.Index, err))
+	}
+	return Entry{Position: replica.Position{Index: e.Index, Term: e.Term}, Data: data, Appended: appended}
 }
 
 func (s *storage) release(applied uint64) {
