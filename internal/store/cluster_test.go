@@ -1,0 +1,162 @@
+package store
+
+import (
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+const (
+	theRange ranges.ID = 7
+	// step is how often a cluster turns its stores, and so how long a frame or a job takes.
+	step = 10 * time.Millisecond
+)
+
+// cluster is a few stores that share one range, for tests that must look inside one
+// or hold up one lane of its disk. Package sim tests all the rest.
+type cluster struct {
+	t     testing.TB
+	now   clock.Time
+	nodes []*node
+	// overhear, if set, is shown every frame.
+	overhear func(from, to ranges.NodeID, frame []byte)
+}
+
+// node is its store's workers and network.
+type node struct {
+	*Store
+	cluster *cluster
+	jobs    [ChoreLane + 1][]func()
+	stalled [ChoreLane + 1]bool
+}
+
+// newCluster returns once the range has a holder, which it returns too. Node i has replica i.
+func newCluster(t testing.TB, roles ...api.Role) (*cluster, *node) {
+	c := &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}
+	desc := &ranges.Descriptor{ID: theRange, NextReplica: ranges.ReplicaID(len(roles) + 1)}
+	for i, role := range roles {
+		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Role: role})
+	}
+	for _, member := range desc.Replicas {
+		fs, n := vfs.NewMem(), &node{cluster: c}
+		engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+		c.must(err)
+		w := engine.NewWriter()
+		w.SaveDescriptor(desc)
+		w.SaveProgress(&replica.State{Desc: desc, Applied: replica.Origin})
+		c.must(w.Commit())
+		n.Store, err = New(Config{
+			Node: member.Node, Process: 1, FS: fs, LogDir: "log", Engine: engine,
+			Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler),
+		})
+		c.must(err)
+		t.Cleanup(func() {
+			c.must(n.Stop())
+			c.must(engine.Close())
+		})
+		c.nodes = append(c.nodes, n)
+	}
+	var holder int
+	c.await("a holder", func() bool {
+		holder = slices.IndexFunc(c.nodes, (*node).serving)
+		return holder >= 0
+	})
+	return c, c.nodes[holder]
+}
+
+func voters(n int) []api.Role { return slices.Repeat([]api.Role{api.Role_ROLE_VOTER}, n) }
+
+func (c *cluster) must(err error) {
+	if c.t.Helper(); err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+func (c *cluster) Now() clock.Time { return c.now }
+
+func (n *node) Go(lane Lane, job func()) { n.jobs[lane] = append(n.jobs[lane], job) }
+
+func (n *node) Send(to ranges.NodeID, frame []byte) {
+	c := n.cluster
+	if c.overhear != nil {
+		c.overhear(n.cfg.Node, to, frame)
+	}
+	if int(to) <= len(c.nodes) {
+		c.nodes[to-1].Deliver(n.cfg.Node, frame)
+	}
+}
+
+func (n *node) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) { done(ErrStopped) }
+
+func (n *node) serving() bool { return len(n.Leases()) > 0 }
+
+// turn stops at the first store that fails.
+func (c *cluster) turn() error {
+	c.now = c.now.Add(step)
+	for _, n := range c.nodes {
+		for lane, jobs := range n.jobs {
+			if !n.stalled[lane] {
+				n.jobs[lane] = nil
+				for _, job := range jobs {
+					job()
+				}
+			}
+		}
+		if _, err := n.Turn(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *cluster) advance(length time.Duration) {
+	for range length / step {
+		c.must(c.turn())
+	}
+}
+
+func (c *cluster) await(what string, happened func() bool) {
+	c.t.Helper()
+	for deadline := c.now.Add(10 * time.Second); !happened(); c.advance(step) {
+		if !c.now.Before(deadline) {
+			c.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// other returns some node but n.
+func (c *cluster) other(n *node) *node { return c.nodes[int(n.cfg.Node)%len(c.nodes)] }
+
+// submit returns where the answer will be.
+func (n *node) submit(id *api.RequestID, op *api.Op) **api.Response {
+	answer := new(*api.Response)
+	n.Submit(&api.Request{Id: id, Batch: &api.Batch{ThenOps: []*api.Op{op}}}, func(resp *api.Response) { *answer = resp })
+	return answer
+}
+
+func (n *node) get(key string) **api.Response {
+	return n.submit(nil, &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte(key)}}})
+}
+
+// add adds one to the key and returns the sum. A second call is a retry of the first.
+func (n *node) add(key string) int64 {
+	id := &api.RequestID{UnixMilli: clock.Wall(1e18).UnixMilli(), Nonce: make([]byte, 16)}
+	return n.cluster.result(n.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte(key), Delta: 1}}})).Number
+}
+
+func (c *cluster) result(answer **api.Response) *api.OpResult {
+	c.t.Helper()
+	if c.await("an answer", func() bool { return *answer != nil }); (*answer).Error != nil {
+		c.t.Fatalf("refused: %v", (*answer).Error)
+	}
+	return (*answer).Result.Results[0]
+}

@@ -1,0 +1,98 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
+)
+
+const userSpace, systemSpace = api.Space_SPACE_USER, api.Space_SPACE_SYSTEM
+
+func spanning(id ranges.ID, space api.Space, start, end string) *localReplica {
+	return &localReplica{state: replica.State{Desc: &ranges.Descriptor{ID: id, Space: space, Span: keys.Span{Start: []byte(start), End: []byte(end)}}}}
+}
+
+// gappy has user ranges 1 [b, d), 2 [d, f) and 3 [m, end), and system range 4 [c, e).
+func gappy() *Store {
+	s := new(Store)
+	for _, r := range []*localReplica{spanning(3, userSpace, "m", ""), spanning(4, systemSpace, "c", "e"), spanning(1, userSpace, "b", "d"), spanning(2, userSpace, "d", "f")} {
+		s.index.add(r)
+	}
+	s.index.publish()
+	return s
+}
+
+func listed(s *Store, space api.Space) (ids []ranges.ID) {
+	for desc := range s.Descriptors(space) {
+		ids = append(ids, desc.ID)
+	}
+	return ids
+}
+
+func TestLookup(t *testing.T) {
+	s := gappy()
+	for _, c := range []struct {
+		name       string
+		space      api.Space
+		key        string
+		at, before ranges.ID
+	}{
+		{"below them all", userSpace, "a", 0, 0},
+		{"the first start", userSpace, "b", 1, 0},
+		{"inside", userSpace, "c", 1, 1},
+		{"between neighbours", userSpace, "d", 2, 1},
+		{"where a gap begins", userSpace, "f", 0, 2},
+		{"in the gap", userSpace, "g", 0, 0},
+		{"the ends of the key space", userSpace, "", 0, 3},
+		{"not the other space's last range", systemSpace, "b", 0, 0},
+		{"a system key", systemSpace, "d", 4, 4},
+		{"the ends of the system space", systemSpace, "", 0, 0},
+	} {
+		for before, want := range map[bool]ranges.ID{false: c.at, true: c.before} {
+			if desc, _ := s.Lookup(c.space, []byte(c.key), before); desc == nil && want != 0 || desc != nil && desc.ID != want {
+				t.Errorf("%s, with before %t: got %+v, want range %d", c.name, before, desc, want)
+			}
+		}
+	}
+}
+
+func TestOverlapping(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		snapshot *localReplica
+		want     ranges.ID
+	}{
+		{"fills a gap", spanning(9, userSpace, "f", "m"), 0},
+		{"one key too far", spanning(9, userSpace, "f", "m\x00"), 3},
+		{"a right half whose parent has not split here", spanning(9, userSpace, "c", "d"), 1},
+		{"swallows several", spanning(9, userSpace, "", ""), 1},
+		{"its own replica", spanning(1, userSpace, "b", "c"), 0},
+		{"from before its own split", spanning(1, userSpace, "b", "f"), 2},
+		{"the same keys in the other space", spanning(9, systemSpace, "m", ""), 0},
+	} {
+		if e, found := gappy().index.current.overlapping(c.snapshot.state.Desc); found != (c.want != 0) || found && e.desc.ID != c.want {
+			t.Errorf("%s: got %+v", c.name, e.desc)
+		}
+	}
+}
+
+func TestReadersSeeNoChangeUntilItIsPublished(t *testing.T) {
+	s := gappy()
+	before := s.index.all()
+	left := before[2].replica
+	left.state.Desc = spanning(3, userSpace, "m", "p").state.Desc
+	s.index.update(left)
+	s.index.add(spanning(5, userSpace, "p", ""))
+	s.index.remove(before[0].replica)
+	if desc, _ := s.Lookup(userSpace, []byte("x"), false); desc.ID != 3 || !slices.Equal(listed(s, userSpace), []ranges.ID{1, 2, 3}) {
+		t.Errorf("readers already see %v", listed(s, userSpace))
+	}
+	s.index.publish()
+	if !slices.Equal(listed(s, userSpace), []ranges.ID{2, 3, 5}) || !slices.Equal(listed(s, systemSpace), []ranges.ID{4}) {
+		t.Errorf("readers see %v and %v", listed(s, userSpace), listed(s, systemSpace))
+	}
+}

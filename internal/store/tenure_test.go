@@ -1,0 +1,70 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/health"
+)
+
+func TestNewHolderWaitsForItsEngine(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	target := c.other(holder)
+	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
+	target.stalled[ApplyLane] = true
+	holder.add("k")
+	holder.Transfer(theRange, target.cfg.Node, c.must)
+	c.await("the acquisition", target.replicas[theRange].holding)
+
+	answer := target.get("k")
+	c.advance(health.Beat)
+	target.stalled[ApplyLane] = false
+	if kvs := c.result(answer).Kvs; len(kvs) != 1 {
+		t.Errorf("a read missed an acknowledged write: got %v", kvs)
+	}
+}
+
+func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	target := c.other(holder).cfg.Node
+	c.await("a fit target", func() bool { return holder.node(target).Condition == health.Fit })
+	holder.Transfer(theRange, target, func(error) {})
+	if c.advance(step); holder.counters.Moves != 1 || holder.serving() {
+		t.Errorf("after %d moves it serves %v", holder.counters.Moves, holder.Leases())
+	}
+}
+
+func TestRightHalfIsNotServedOnceASplitIsProposed(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	holder.stalled[LogLane] = true // So only the others apply it.
+	holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+	c.advance(step)
+	if left, right := *holder.get("a"), *holder.get("m"); left.GetResult() == nil || right != nil {
+		t.Errorf("the left half answered %v, and the right %v", left, right)
+	}
+}
+
+func TestRetryAfterASplitAppliesOnce(t *testing.T) {
+	c, holder := newCluster(t, voters(1)...)
+	holder.add("x")
+	holder.Split(theRange, []byte("m"), theRange+1, c.must)
+	c.await("both halves", func() bool { return len(holder.Leases()) == 2 })
+	if sum := holder.add("x"); sum != 1 {
+		t.Errorf("the sum is %d", sum)
+	}
+}
+
+// It cannot step down. A learner that took its word, and later became a voter,
+// could replace it with no wait while it still served.
+func TestSoleVoterDoesNotResign(t *testing.T) {
+	c, holder := newCluster(t, api.Role_ROLE_VOTER, api.Role_ROLE_LEARNER)
+	c.advance(time.Second)
+	holder.stalled[LogLane] = true
+	c.advance(3 * health.Silence)
+	holder.stalled[LogLane] = false
+	c.advance(time.Second)
+	if learner := c.other(holder).replicas[theRange]; !holder.serving() || learner.state.Lease.Sequence != 1 || learner.yielded {
+		t.Errorf("it serves %v, and the learner takes %+v for yielded: %t", holder.Leases(), learner.state.Lease, learner.yielded)
+	}
+}
