@@ -33,6 +33,8 @@ type link struct {
 	wantedAt clock.Mono
 	// behindAt is when it was last found lagging in a range that this node leads.
 	behindAt clock.Mono
+	// bestTrip is the shortest round trip since the peer was last silent.
+	bestTrip time.Duration
 	// quickSnapshots means that the last one of a user range soon got there.
 	quickSnapshots bool
 	// gifts are leases sent there too recently for its frames to show.

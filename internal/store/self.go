@@ -15,7 +15,7 @@ import (
 const (
 	// witnessWait is how long a starting node gives its peers to say that its disk
 	// is old. Those that answer later are still heeded.
-	witnessWait = 1500 * time.Millisecond
+	witnessWait = time.Second
 	// maxWillingBacklog is how much may wait to be applied at a node that is given
 	// a lease, which it cannot serve until then.
 	maxWillingBacklog = 2 << 20
@@ -96,7 +96,7 @@ func (s *Store) examineSelf() {
 		me.leaving = leaving
 		s.pokeAll()
 	}
-	me.willing = me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
+	me.willing = !s.crowded() && me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
 }
 
 func (s *Store) tryAdmit() {
