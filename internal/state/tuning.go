@@ -52,6 +52,8 @@ func pebbleOptions(opts Options) *pebble.Options {
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.FileCacheShards = 2
+	// Deleting gigabytes at once holds up the log's syncs. Pebble goes faster when space is short.
+	o.TargetByteDeletionRate = 128 << 20
 	o.MaxOpenFiles = 16_000 // every table of 500 GiB
 	// A compaction rewrites one table and about ten below it. Pebble would double
 	// their size at each level, to 512 MiB.
