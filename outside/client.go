@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	crand "crypto/rand"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// client speaks raw gRPC, by the rules in docs/client.md.
+type client struct {
+	run   *run
+	links []*link
+	liar  *liar
+	epoch int64    // The cluster's time when now() was 0.
+	ids   sync.Map // A node's ID in the cluster, to its labNode.
+	// outages is odd while a fault may take a range's majority.
+	outages atomic.Int64
+}
+
+func dial(ctx context.Context, r *run) (*client, error) {
+	c := &client{run: r}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64 << 20)),
+		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
+			Backoff: backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.5, MaxDelay: 200 * time.Millisecond}}),
+	}
+	if r.lie {
+		c.liar = &liar{}
+		options = append(options, grpc.WithUnaryInterceptor(c.liar.etcd))
+	}
+	for _, n := range r.lab.nodes {
+		conn, err := grpc.NewClient(n.Addr, options...)
+		if err != nil {
+			return nil, err
+		}
+		c.links = append(c.links, &link{kv: api.NewKVClient(conn), admin: api.NewAdminClient(conn), etcd: etcdserverpb.NewKVClient(conn), conn: conn})
+	}
+	page, err := c.links[0].kv.Locate(ctx, &api.LocateRequest{Key: []byte("east/"), Limit: 1})
+	c.epoch = page.GetUnixMilli() - now().Milliseconds()
+	return c, err
+}
+
+func anyNode() labNode { return labNode(1 + rand.IntN(labNodes)) }
+
+func (c *client) at(n labNode) *link { return c.links[n-1] }
+
+func (c *client) write(b *api.Batch) *api.Request {
+	nonce := make([]byte, 16)
+	crand.Read(nonce)
+	return &api.Request{Batch: b, Id: &api.RequestID{UnixMilli: c.epoch + now().Milliseconds(), Nonce: nonce}}
+}
+
+func read(ops ...*api.Op) *api.Request { return &api.Request{Batch: batch(ops...), WantRevision: true} }
+
+// route is how an attempt reaches a range.
+type route int
+
+const (
+	direct    route = iota // Stream, to be served by that node or refused.
+	forwarded              // Stream, with forward set.
+	routed                 // Do.
+	routes
+)
+
+// attempt sends a request once. A broken call is given as an unknown outcome.
+func (c *client) attempt(ctx context.Context, n labNode, via route, req *api.Request, patience time.Duration) *api.Response {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	start := now()
+	resp, err := c.liar.relay(req, func(req *api.Request) (*api.Response, error) {
+		if via == routed {
+			return c.at(n).kv.Do(ctx, req)
+		}
+		return c.at(n).send(ctx, &api.Request{Batch: req.Batch, Id: req.Id, Space: req.Space, WantRevision: req.WantRevision, Forward: via == forwarded})
+	})
+	if err != nil {
+		return &api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN, Message: err.Error()}}
+	}
+	if resp.Result != nil && via == direct {
+		c.ids.Store(resp.NodeId, n)
+		if req.Id == nil {
+			c.run.leases.see(sighting{lease{resp.RangeId, resp.LeaseSequence}, n, start, now()})
+		}
+	}
+	return resp
+}
+
+// final reports whether a response is one that must not be retried.
+func final(resp *api.Response) bool {
+	switch resp.GetError().GetCode() {
+	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_OUTCOME_UNKNOWN:
+		return false
+	}
+	return true
+}
+
+// settle retries under one ID until the answer is final. It outlives ctx, so
+// that a workload always knows its own state, and gives up after 90 s.
+func (c *client) settle(ctx context.Context, req *api.Request) *api.Response {
+	ctx = context.WithoutCancel(ctx)
+	start, outages := now(), c.outages.Load()
+	n, via := anyNode(), route(rand.IntN(int(routes)))
+	for {
+		resp := c.attempt(ctx, n, via, req, 1500*time.Millisecond)
+		if gaveUp := now()-start > 90*time.Second; final(resp) || gaveUp {
+			if gaveUp || outages%2 == 0 && outages == c.outages.Load() {
+				c.run.answered.within(now()-start, 15*time.Second, "asked at "+began.Add(start).Format(time.TimeOnly))
+			}
+			return resp
+		}
+		n, via = anyNode(), route(rand.IntN(int(routes)))
+		if holder, ok := c.ids.Load(resp.Error.Holder); ok {
+			n, via = holder.(labNode), direct
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+// scanAll follows resume keys to the end of a span.
+func (c *client) scanAll(ctx context.Context, start, end string, reverse bool, page uint32) (kvs []*api.KeyValue, err error) {
+	for range 10000 {
+		resp := c.settle(ctx, read(scan(start, end, reverse, page)))
+		if resp.Error != nil {
+			return nil, fmt.Errorf("scanning [%q, %q): %v", start, end, resp.Error)
+		}
+		result := resp.Result.Results[0]
+		if page > 0 && len(result.Kvs) > int(page) {
+			return nil, fmt.Errorf("%d keys in a page of %d", len(result.Kvs), page)
+		}
+		kvs = append(kvs, result.Kvs...)
+		switch {
+		case len(result.Resume) == 0:
+			return kvs, nil
+		case reverse:
+			end = string(result.Resume)
+		default:
+			start = string(result.Resume)
+		}
+	}
+	return nil, fmt.Errorf("the scan of [%q, %q) does not end", start, end)
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+const (
+	labNodes  = 7
+	labRanges = 30
+)
+
+var regions = []string{"east", "central", "west"}
+
+// merchant returns the key group of a lab's nth merchant in a region.
+func merchant(region, n int) string {
+	return fmt.Sprintf("%s/{%08d}/", regions[region], region*labRanges/3*75+n)
+}
+
+// labNode is a node's number in the lab, from 1. Its ID in the cluster may differ.
+type labNode int
+
+func (n labNode) String() string { return strconv.Itoa(int(n)) }
+
+type member struct {
+	ID                 labNode
+	Region, Addr, HTTP string
+	PID                int
+}
+
+// lab drives the program as an operator would.
+type lab struct {
+	binary, dir string
+	nodes       []member // As they first started: all but PID stays true.
+}
+
+func (l *lab) up(port int, rtt string) (err error) {
+	// Small ranges, so that the traffic itself causes splits.
+	out, code := l.command("lab", "up", "--dir", l.labDir(), "--nodes", strconv.Itoa(labNodes), "--ranges", strconv.Itoa(labRanges),
+		"--port", strconv.Itoa(port), "--rtt", rtt, "--", "--range-size", "128KiB")
+	if code != 0 {
+		return fmt.Errorf("lab up: %s", out)
+	}
+	l.nodes, err = l.members()
+	return err
+}
+
+func (l *lab) labDir() string { return filepath.Join(l.dir, "lab") }
+
+func (l *lab) members() ([]member, error) {
+	text, err := os.ReadFile(filepath.Join(l.labDir(), "cluster.json"))
+	if err != nil {
+		return nil, err
+	}
+	var cluster struct{ Nodes []member }
+	err = json.Unmarshal(text, &cluster)
+	return cluster.Nodes, err
+}
+
+// command returns the exit code, with standard output and, on failure, standard error.
+func (l *lab) command(args ...string) (string, int) {
+	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
+	defer cancel()
+	cmd := exec.CommandContext(ctx, l.binary, args...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return fmt.Sprint(string(out), stderr.String(), err), cmd.ProcessState.ExitCode()
+	}
+	return string(out), 0
+}
+
+// do runs a lab command.
+func (l *lab) do(args ...string) error {
+	if out, code := l.command(append(append([]string{"lab"}, args...), "--dir", l.labDir())...); code != 0 {
+		return fmt.Errorf("lab %s: %s", strings.Join(args, " "), out)
+	}
+	return nil
+}
+
+// operate runs a command that talks to the cluster.
+func (l *lab) operate(args ...string) (string, int) {
+	var addrs []string
+	for _, n := range l.nodes {
+		addrs = append(addrs, n.Addr)
+	}
+	return l.command(append(args, "--addr", strings.Join(addrs, ","))...)
+}
+
+func (l *lab) signal(n labNode, s syscall.Signal) error {
+	nodes, err := l.members()
+	if err != nil {
+		return err
+	}
+	return syscall.Kill(nodes[n-1].PID, s)
+}
+
+// alive is false for a zombie too, since nobody may be there to reap one.
+func (l *lab) alive(n labNode) bool {
+	nodes, err := l.members()
+	if err != nil {
+		return false
+	}
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", nodes[n-1].PID))
+	return err == nil && !bytes.Contains(stat, []byte(") Z "))
+}
+
+func (l *lab) checkLogs(p *promise) {
+	for _, n := range l.nodes {
+		text, err := os.ReadFile(filepath.Join(l.labDir(), fmt.Sprintf("n%d.log", n.ID)))
+		at := max(bytes.Index(text, []byte("panic:")), bytes.Index(text, []byte("fatal error:")))
+		p.check(err == nil && at < 0, func() string { return fmt.Sprintf("node %d: %v %s", n.ID, err, text[max(at, 0):]) })
+	}
+}

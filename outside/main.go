@@ -1,0 +1,165 @@
+// Command outside checks leasekeeper's promises as a stranger would. It was
+// written from the manual and the .proto files alone, and shares no client,
+// model or checker with the store, so that the two cannot share a mistake.
+//
+// It starts a lab of its own on loopback, sends traffic while nodes fail, and
+// prints each promise with what was measured. It exits 0 only if none broke.
+//
+//	go run -C outside . --binary /abs/path/leasekeeper --duration 5m --seed 1
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	binary, rtt, faults string
+	duration            time.Duration
+	seed                uint64
+	port                int
+	lie                 bool
+}
+
+// run is what the workloads and the faults share.
+type run struct {
+	options
+	lab    *lab
+	client *client
+	leases *watcher
+	*promises
+}
+
+// random gives each caller a generator of its own, decided by the seed.
+func (r *run) random(caller int) *rand.Rand { return rand.New(rand.NewPCG(r.seed, uint64(caller))) }
+
+func main() {
+	var o options
+	flag.StringVar(&o.binary, "binary", "", "the leasekeeper program, as an absolute path")
+	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "no fault under load starts after this long")
+	flag.Uint64Var(&o.seed, "seed", 1, "decides the faults and the requests")
+	flag.IntVar(&o.port, "port", 17000, "the first of the lab's 21 ports")
+	flag.StringVar(&o.rtt, "rtt", "30,75,45", "as for 'lab up'")
+	flag.StringVar(&o.faults, "faults", "", "only these faults under load: "+strings.Join(faultNames(), ","))
+	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
+	flag.Parse()
+	log.SetFlags(log.Ltime | log.Lmicroseconds)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := check(ctx, o)
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "outside:", err)
+		os.Exit(1)
+	}
+}
+
+func check(ctx context.Context, o options) (err error) {
+	if o.binary == "" {
+		return errors.New("give --binary: build it with 'go build ./cmd/leasekeeper'")
+	}
+	chosen, err := chooseFaults(o.faults)
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "outside-")
+	if err != nil {
+		return err
+	}
+	r := &run{options: o, promises: newPromises(), lab: &lab{binary: o.binary, dir: dir}}
+	defer func() {
+		err = errors.Join(err, r.lab.do("down"))
+		if err == nil || o.lie {
+			os.RemoveAll(dir)
+		} else {
+			log.Print("the nodes' logs and data, and the record of appends, are in ", dir)
+		}
+	}()
+	if err := r.lab.up(o.port, o.rtt); err != nil {
+		return err
+	}
+	r.leases = newWatcher(r.promises)
+	if r.client, err = dial(ctx, r); err != nil {
+		return err
+	}
+	r.leases.poll(ctx, r.lab.nodes, o.lie)
+	err = r.exercise(ctx, chosen)
+	r.leases.checkSuccession()
+	if broken := r.print(os.Stdout); broken > 0 {
+		err = errors.Join(err, fmt.Errorf("%d promises broke with seed %d", broken, o.seed))
+	}
+	return err
+}
+
+// A workload sends traffic until ctx ends, and returns the check to make once
+// every node has been through one more power cut.
+type workload func(ctx context.Context, r *run) (audit func(context.Context))
+
+func (r *run) exercise(ctx context.Context, chosen []fault) error {
+	if err := r.awaitWhole(ctx); err != nil {
+		return err
+	}
+	random := r.random(0)
+	if r.faults == "" {
+		for _, f := range faults[:idleFaults] {
+			if err := r.round(ctx, f, r.leases.systemHolder(), random, idle); err != nil {
+				return err
+			}
+		}
+	}
+	r.probeLimits(ctx)
+	r.probeEtcd(ctx)
+	r.probeCommands()
+
+	traffic, stop := context.WithCancel(ctx)
+	defer stop()
+	workloads := []workload{sequences, banks, modelled, spans, blobs, etcdMarks, meddle}
+	audits := make([]func(context.Context), len(workloads))
+	var running sync.WaitGroup
+	for i, w := range workloads {
+		running.Go(func() { audits[i] = w(traffic, r) })
+	}
+	sleep(ctx, 3*time.Second)
+	err := r.rounds(ctx, chosen, random)
+	stop()
+	running.Wait()
+	if err != nil {
+		return err
+	}
+	if err := r.round(ctx, blackout, 1, random, idle); err != nil {
+		return err
+	}
+	for _, audit := range audits {
+		audit(ctx)
+	}
+	r.lab.checkLogs(r.noPanic)
+	return ctx.Err()
+}
+
+// sleep reports whether ctx is still live afterwards.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+var began = time.Now()
+
+// now is the one monotonic clock of the record.
+func now() time.Duration { return time.Since(began) }
+
+func pick[T ~string | ~int | ~int32 | ~int64](random *rand.Rand, from ...T) T {
+	return from[random.IntN(len(from))]
+}

@@ -1,0 +1,119 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"strings"
+	"sync"
+	"time"
+)
+
+// promise is one row of the table.
+type promise struct {
+	text, unit string
+
+	mu              sync.Mutex
+	checked, broken int
+	worst           time.Duration
+	worstAt         string
+}
+
+const examplesLogged = 8
+
+// check counts one chance to fail, and reports ok. why is called only on failure.
+func (p *promise) check(ok bool, why func() string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.checked++
+	if !ok {
+		if p.broken++; p.broken <= examplesLogged {
+			log.Printf("BROKEN %q: %.1500s", p.text, why())
+		}
+	}
+	return ok
+}
+
+// within checks a time limit. A busy machine can miss one, so the load is noted.
+func (p *promise) within(took, limit time.Duration, what string) {
+	p.check(took <= limit, func() string { return fmt.Sprintf("%v, %s, load %s", took, what, loadAverage()) })
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if took > p.worst {
+		p.worst, p.worstAt = took, what+", load "+loadAverage()
+	}
+}
+
+func loadAverage() string {
+	text, _ := os.ReadFile("/proc/loadavg")
+	first, _, _ := strings.Cut(string(text), " ")
+	return first
+}
+
+type promises struct {
+	rows []*promise
+
+	oneHolder, fresh, deposed, ordered, durable, majority, once, firstResult, refused *promise
+	revisions, atomic, semantics, spanned, large, etcdOnce, etcdAnswers, limits       *promise
+	idleUser, idleSystem, busyUser, busySystem, home, repaired, answered              *promise
+	passive, commands, noPanic                                                        *promise
+}
+
+func newPromises() *promises {
+	p := &promises{}
+	row := func(text, unit string) *promise {
+		p.rows = append(p.rows, &promise{text: text, unit: unit})
+		return p.rows[len(p.rows)-1]
+	}
+	p.oneHolder = row("No two nodes serve a range at once", "leases")
+	p.fresh = row("A read reflects all that was acknowledged or read before it began", "reads")
+	p.deposed = row("A failed or deposed node refuses, or answers freshly", "reads sent straight to one")
+	p.ordered = row("Writes take effect in real-time order, with no gap", "appends")
+	p.durable = row("An acknowledged write survives the faults and a last power cut", "appends")
+	p.majority = row("No write is acknowledged before a majority has synced it", "writes with disks stalled or slow")
+	p.once = row("One request ID applies once", "appends")
+	p.firstResult = row("A repeat returns the first result, at once or after splits, moves and restarts", "repeats")
+	p.refused = row("A refused write never happens", "refusals")
+	p.revisions = row("Revisions rise with each write, and never go back", "revisions")
+	p.atomic = row("A batch is atomic, and keeps its bounds", "scans of a bank")
+	p.semantics = row("Conditions, operations and their errors are as batch.proto says", "random batches")
+	p.spanned = row("Scans and range deletes are exact across splitting ranges", "spans")
+	p.large = row("Large values come back whole", "reads of up to 2 MB")
+	p.etcdOnce = row("An etcd write applies once if acknowledged, and not if refused", "puts")
+	p.etcdAnswers = row("etcd's API answers and refuses as documented", "cases")
+	p.limits = row("Limits hold to the byte, and a refusal changes nothing", "cases")
+	p.idleUser = row("No traffic: a user range regains a lease within 10 s", "faults")
+	p.idleSystem = row("No traffic: a system range within 3 s", "faults")
+	p.busyUser = row("Under load: a user range within 10 s", "faults")
+	p.busySystem = row("Under load: a system range within 3 s", "faults")
+	p.home = row("99% of leases are home within 60 s of the heal", "heals")
+	p.repaired = row("The cluster is whole again within 3 minutes", "heals")
+	p.answered = row("While majorities live, a retried request is answered within 15 s", "requests")
+	p.passive = row("The HTTP paths answer while the disk is stalled", "calls")
+	p.commands = row("Commands print and exit as documented", "cases")
+	p.noPanic = row("No node panics, or exits without cause", "checks")
+	return p
+}
+
+// print writes the table in Markdown, and counts the broken promises.
+func (ps *promises) print(w io.Writer) (broken int) {
+	fmt.Fprintln(w, "| Promise | Verdict | Measured |\n|---|---|---|")
+	for _, p := range ps.rows {
+		p.mu.Lock()
+		verdict, measured := "held", fmt.Sprintf("%d %s", p.checked, p.unit)
+		switch {
+		case p.broken > 0:
+			verdict = fmt.Sprintf("**BROKEN** %d times", p.broken)
+			broken++
+		case p.checked == 0:
+			verdict = "untested"
+		}
+		if p.worst > 0 {
+			measured += fmt.Sprintf("; worst %.2f s (%s)", p.worst.Seconds(), p.worstAt)
+		}
+		p.mu.Unlock()
+		fmt.Fprintf(w, "| %s | %s | %s |\n", p.text, verdict, measured)
+	}
+	return broken
+}
