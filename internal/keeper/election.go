@@ -106,3 +106,10 @@ func MayDepose(r *Range, candidate ranges.ReplicaID, nodes Nodes, now clock.Mono
 	}
 	return nodes(r.Leader.Node).Quiet >= deposeAfter || now >= max(r.Promised, r.Since).Add(TimingOf(r.Desc).Grace/2)
 }
+
+// Shuns reports whether a follower should ignore its leader, whose last heartbeat
+// arrived at heard. A leader that hears nothing or has a stalled disk still sends. One
+// entry from it would end a campaign, or leave the candidate's log too short to win.
+func Shuns(restraint, heard, now clock.Mono) bool {
+	return now < restraint && now.Sub(heard) >= deposeAfter
+}

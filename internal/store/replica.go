@@ -102,6 +102,8 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		r.poke()
 	}
 	switch {
+	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.group.Standing().Term &&
+		keeper.Shuns(r.notes.restraint, from.Heard(), s.now.Mono):
 	case m.Kind == consensus.Aside:
 		r.receiveLookups(m)
 	case m.Kind == consensus.Absent:
