@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"time"
 )
 
 const (
@@ -29,6 +30,8 @@ func nodeAt(firstPort, index int) Node {
 	return Node{ID: NodeID(index + 1), Addr: addr(0), HTTP: addr(1), Control: addr(2)}
 }
 
+func (n Node) addrs() []string { return []string{n.Addr, n.HTTP, n.Control} }
+
 func checkPortRange(first, nodes int) error {
 	if first < 1 || first > math.MaxUint16 || nodes > (math.MaxUint16-first+1)/portsPerNode {
 		return fmt.Errorf("%d nodes need %d ports each, which do not fit from port %d to %d", nodes, portsPerNode, first, math.MaxUint16)
@@ -38,7 +41,7 @@ func checkPortRange(first, nodes int) error {
 
 func checkPorts(nodes []Node) error {
 	for _, n := range nodes {
-		for _, addr := range []string{n.Addr, n.HTTP, n.Control} {
+		for _, addr := range n.addrs() {
 			listener, err := net.Listen("tcp", addr)
 			if err != nil {
 				return fmt.Errorf("node %d cannot have its port: %w: free it, or make a lab with another --port", n.ID, err)
@@ -51,21 +54,50 @@ func checkPorts(nodes []Node) error {
 	return nil
 }
 
+// reservation is how long FreePort keeps a block from its other callers. It
+// outlasts a test, whose nodes give up their ports whenever they are stopped.
+const reservation = 5 * time.Minute
+
 // FreePort returns a first port from which the given number of nodes find all
-// their ports free at this moment.
+// their ports free. While this process lives, no other call, here or in another
+// process, returns any of them for some minutes.
 func FreePort(nodes int) (int, error) {
 	// Below the ports that the kernel gives to outgoing connections, which could
 	// take a dead node's.
-	const low, span, tries = 10_000, 10_000, 20
+	const low, span, tries = 10_000, 10_000, 100
 	for range tries {
 		first := low + rand.IntN(span)
 		block := make([]Node, nodes)
 		for i := range block {
 			block[i] = nodeAt(first, i)
 		}
-		if checkPorts(block) == nil {
+		release, err := reserve(block)
+		if err == nil && checkPorts(block) == nil {
+			time.AfterFunc(reservation, release)
 			return first, nil
 		}
+		release()
 	}
 	return 0, errors.New("found no block of free ports on loopback")
+}
+
+// reserve binds the UDP ports of the same numbers. That is a lock which all
+// processes see, and it leaves the TCP ports free.
+func reserve(nodes []Node) (release func(), err error) {
+	var held []net.PacketConn
+	release = func() {
+		for _, conn := range held {
+			conn.Close()
+		}
+	}
+	for _, n := range nodes {
+		for _, addr := range n.addrs() {
+			conn, err := net.ListenPacket("udp", addr)
+			if err != nil {
+				return release, err
+			}
+			held = append(held, conn)
+		}
+	}
+	return release, nil
 }

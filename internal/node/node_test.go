@@ -6,14 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -24,6 +21,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/lab"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
@@ -45,24 +43,10 @@ func eventually(t *testing.T, try func() error) {
 	}
 }
 
-var (
-	firstPort  = 10000 + rand.Int32N(9000)
-	portsTaken atomic.Int32
-)
-
-// freeAddr stays below the ports that the kernel hands out, since it could give
-// one away while its node is stopped.
-func freeAddr() string {
-	for {
-		addr := fmt.Sprintf("127.0.0.1:%d", firstPort+portsTaken.Add(1))
-		listener, err := net.Listen("tcp", addr)
-		if !errors.Is(err, syscall.EADDRINUSE) {
-			if err == nil {
-				listener.Close()
-			}
-			return addr
-		}
-	}
+func freeAddrs(t *testing.T) (grpc, http string) {
+	port, err := lab.FreePort(1)
+	must(t, err)
+	return fmt.Sprintf("127.0.0.1:%d", port), fmt.Sprintf("127.0.0.1:%d", port+1)
 }
 
 // testNode is a node in this process.
@@ -77,7 +61,8 @@ type testNode struct {
 
 func newNode(t *testing.T) *testNode {
 	n := &testNode{t: t}
-	n.cfg = Config{Dir: t.TempDir(), Addr: freeAddr(), HTTP: freeAddr(), Region: "east", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Log: n}
+	n.cfg = Config{Dir: t.TempDir(), Region: "east", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Log: n}
+	n.cfg.Addr, n.cfg.HTTP = freeAddrs(t)
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Log(n.logged())
@@ -204,12 +189,10 @@ func TestAClusterSurvivesAChangeOfEveryAddress(t *testing.T) {
 	if _, err := nodes[0].do(api.Space_SPACE_SYSTEM, getKey); err == nil {
 		t.Error("a client read the system space")
 	}
-	var stopping sync.WaitGroup
+	stopAll(nodes)
 	for _, n := range nodes {
-		stopping.Go(n.stop)
-		n.cfg.Addr = freeAddr()
+		n.cfg.Addr, _ = freeAddrs(t)
 	}
-	stopping.Wait()
 	startAll(nodes)
 	for _, n := range nodes {
 		n.awaitValue()

@@ -19,7 +19,7 @@ import (
 
 var storeAs = flag.String("store", "", "write a cluster's directories to this file under testdata")
 
-// storedPort is below the kernel's ports and above freeAddr's. Nodes opened from a
+// storedPort is below the kernel's ports and above lab.FreePort's. Nodes opened from a
 // stored directory call their old addresses, where no other test must be listening.
 const storedPort = 32600
 
