@@ -137,7 +137,3 @@ func ReadLiveness(ctx context.Context, do system.Do) (Liveness, error) {
 func (l Liveness) Silence(n Node) time.Duration {
 	return max(0, l.Now-max(n.Joined, l.Beats[n.ID].At))
 }
-
-// Dead reports whether the node's replicas should be replaced. Unless it is gone,
-// it comes back to life with its next heartbeat.
-func (l Liveness) Dead(n Node, after time.Duration) bool { return n.Gone() || l.Silence(n) > after }

@@ -199,7 +199,7 @@ func TestOnlySilenceAmongWorkingNodesIsDeath(t *testing.T) {
 		c.ok(err)
 		var dead []ranges.NodeID
 		for _, node := range tracker.View().Nodes {
-			if liveness.Dead(node, membership.DefaultDeadAfter) {
+			if liveness.Silence(node) > membership.DefaultDeadAfter {
 				dead = append(dead, node.ID)
 			}
 		}

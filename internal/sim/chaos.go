@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxSkew is the brief's limit on a wall clock's error.
+	// maxSkew is the promised limit on a wall clock's error.
 	maxSkew = 250 * time.Millisecond
 	// maxLostDisks leaves every range a majority, even if none is repaired meanwhile.
 	maxLostDisks = 2
@@ -145,7 +145,7 @@ func (c *chaos) loseDisk() *fault {
 }
 
 // strike fails one machine or one region of a settled, idle cluster, in a way that
-// the brief promises to recover from, and holds the rest to its limits.
+// the store promises to recover from, and holds the rest to its limits.
 func (w *world) strike() {
 	victims := []*machine{pick(w, w.machines...)}
 	if w.chance(0.25) {

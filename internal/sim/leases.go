@@ -83,7 +83,7 @@ func (l *leaseWatch) holder(g group) *process {
 	return nil
 }
 
-// The brief's limits on how long a range with a live majority may lack a lease.
+// The promised limits on how long a range with a live majority may lack a lease.
 const (
 	userLimit   = 10 * time.Second
 	systemLimit = 3 * time.Second

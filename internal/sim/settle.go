@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// homeLimit is the brief's. With fewer than 100 leases, 99% is all of them.
+	// homeLimit is a promise. With fewer than 100 leases, 99% is all of them.
 	homeLimit = time.Minute
-	// repairLimit is ours, for every replica to catch up.
+	// repairLimit is the simulation's own, for every replica to catch up.
 	repairLimit = time.Minute
 	// confirmWait is how long a copied disk has to be proved old or current. It then
 	// waits for a peer that is gone, and an operator has to step in.
