@@ -53,13 +53,21 @@ func (g *group) run(ctx context.Context, c *cluster) error {
 	}
 	var newcomer uint32
 	var took time.Duration
+	var before, after reading
 	report, err := g.underLoad(ctx, workload.Day, func(*workload.Run) (err error) {
+		if before, err = g.read(ctx); err != nil {
+			return err
+		}
 		began := time.Now()
 		if newcomer, err = g.replace(ctx); err != nil {
 			return err
 		}
 		took = time.Since(began)
-		return errors.Join(g.serveFrom(ctx, newcomer), sleep(ctx, warmup))
+		if err := errors.Join(g.serveFrom(ctx, newcomer), sleep(ctx, warmup)); err != nil {
+			return err
+		}
+		after, err = g.read(ctx)
+		return err
 	})
 	if err != nil {
 		return err
@@ -67,7 +75,8 @@ func (g *group) run(ctx context.Context, c *cluster) error {
 	var v verdict
 	rate := float64(data.blocks*blockKeys*valueBytes) / took.Seconds()
 	v.claim(rate <= snapshotRate, "%d MB were rebuilt in %.1f s, at %.0f MB/s; load average %s", g.sizeMB, took.Seconds(), rate/MB, loadAverage())
-	v.claim(report.WorstWait.Duration() <= plannedWait, "the worst wait was %.0f ms", report.WorstWait)
+	v.claim(report.WorstWait.Duration() <= plannedWait, "the worst wait was %.0f ms, and %d log syncs took over %v",
+		report.WorstWait, after.sum(slowSyncs)-before.sum(slowSyncs), slowSync)
 	v.claim(g.mostResident <= g.opts.cacheMiB<<20+overheadMB*MB, "a node used at most %d MB of memory", g.mostResident/MB)
 	if err := errors.Join(g.serveFrom(ctx, newcomer), data.verify(ctx, g.kv)); err != nil {
 		return errors.Join(v.err(), err)

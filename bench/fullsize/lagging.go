@@ -109,7 +109,7 @@ func (l *lagging) run(ctx context.Context, c *cluster) error {
 	v.claim(op.refused > 0 && op.early == 0, "%d transfers to a lagging replica were refused, and %d leases were sent to one", op.refused, op.early)
 	v.claim(rise(failedMoves) == 0, "%d moves were called off, of %d", rise(failedMoves), rise(moves))
 	v.claim(after.takeovers() <= before.takeovers(), "%d leases were lost", after.takeovers()-before.takeovers())
-	v.claim(report.WorstWait.Duration() <= plannedWait, "the worst wait was %.0f ms", report.WorstWait)
+	v.claim(report.WorstWait.Duration() <= plannedWait, "the worst wait was %.0f ms, and %d log syncs took over %v", report.WorstWait, rise(slowSyncs), slowSync)
 	v.claim(l.mostResident <= l.opts.cacheMiB<<20+overheadMB*MB, "a node used at most %d MB of memory", l.mostResident/MB)
 	v.claim(l.homeAt-l.caughtUpAt <= homeLimit, "all leases were home %.1f s after it had caught up", (l.homeAt - l.caughtUpAt).Seconds())
 	return errors.Join(v.err(), data.verify(ctx, l.kv))

@@ -30,9 +30,14 @@ const (
 	failed       metric = "leasekeeper_snapshots_failed_total"
 	logBytes     metric = "leasekeeper_log_bytes"
 	caughtUp     metric = "leasekeeper_caught_up"
+	// slowSyncs is read as the count over slowSync. It tells a long wait that came
+	// from the disk, which the nodes share, from one that came from a lease.
+	slowSyncs metric = "leasekeeper_log_sync_seconds"
 )
 
-var allMetrics = []metric{resident, acquisitions, moves, failedMoves, splits, queued, installed, failed, logBytes, caughtUp}
+const slowSync = 200 * time.Millisecond
+
+var allMetrics = []metric{resident, acquisitions, moves, failedMoves, splits, queued, installed, failed, logBytes, caughtUp, slowSyncs}
 
 // reading is the metrics of some nodes at about one instant.
 type reading map[lab.NodeID]map[metric]float64
@@ -94,6 +99,11 @@ func scrape(ctx context.Context, n lab.Node) (map[metric]float64, error) {
 			return nil, fmt.Errorf("%s has %d series", name, len(series))
 		}
 		values[name] = series[0].GetCounter().GetValue() + series[0].GetGauge().GetValue()
+		for _, b := range series[0].GetHistogram().GetBucket() {
+			if b.GetUpperBound() <= slowSync.Seconds() {
+				values[name] = float64(series[0].GetHistogram().GetSampleCount() - b.GetCumulativeCount())
+			}
+		}
 	}
 	return values, nil
 }

@@ -77,7 +77,7 @@ func (s *steady) run(ctx context.Context, c *cluster) error {
 	v.claim(last.resident <= earlier.resident*11/10, "memory peaked at %d MB in the third quarter, and %d MB in the last", earlier.resident/MB, last.resident/MB)
 	v.claim(last.disk <= earlier.disk*11/10+posted, "disk use peaked at %d MB and %d MB, with about %d MB posted in between", earlier.disk/MB, last.disk/MB, posted/MB)
 	takeovers := after.takeovers() - before.takeovers() - (after.sum(splits) - before.sum(splits))
-	v.claim(takeovers <= 0, "%d leases were lost", takeovers)
+	v.claim(takeovers <= 0, "%d leases were lost, and %d log syncs took over %v", takeovers, after.sum(slowSyncs)-before.sum(slowSyncs), slowSync)
 	return errors.Join(v.err(), data.verify(ctx, s.kv))
 }
 
