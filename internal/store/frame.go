@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/consensus"
@@ -140,7 +141,7 @@ func (s *Store) sendFrame(l *link) {
 	if s.self.willing {
 		h.Flags |= health.Willing
 	}
-	if s.backlog() > strainedBacklog {
+	if s.backlog() > strainedBacklog || time.Duration(s.board.starved.Load()) > starvedMax/2 {
 		h.Flags |= health.Strained
 	}
 	if l.behindAt != 0 && s.now.Mono.Sub(l.behindAt) < 2*followerCheck {

@@ -53,7 +53,7 @@ func (s *Store) Run(ctx context.Context) error {
 			continue
 		case <-timer.C:
 		}
-		s.pulse.round = nextRound(s.pulse.round, min(time.Since(roundEnds), time.Since(turned)))
+		s.keepPace(min(time.Since(roundEnds), time.Since(turned)))
 		timer.Reset(idle - time.Since(turned))
 		select {
 		case <-s.inbox.wake:

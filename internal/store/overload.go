@@ -46,7 +46,7 @@ func (r *localReplica) admit(q *request) *api.Response {
 	case s.admission.proposedBytes > maxProposedBytes || s.backlog() > maxHolderBacklog:
 		why = fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxHolderBacklog>>20)
 	case !desc.Majority(unstrained):
-		why = fmt.Sprintf("most replicas of range %d have over %d MiB of writes to apply", desc.ID, strainedBacklog>>20)
+		why = fmt.Sprintf("most replicas of range %d are short of CPU, or have over %d MiB of writes to apply", desc.ID, strainedBacklog>>20)
 	default:
 		return nil
 	}

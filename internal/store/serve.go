@@ -26,6 +26,12 @@ const (
 	redirectQuiet = 2*health.Beat + health.Beat/2
 )
 
+// The texts are made once, since an overloaded node has no time to spare.
+var (
+	inboxFull = fmt.Sprintf("the node is at its limit of %d queued requests, or is stopping", maxInboxRequests)
+	parkFull  = fmt.Sprintf("the node is at its limit of %d requests waiting for leases", maxParked)
+)
+
 // door is the part of a replica that request goroutines use.
 type door struct {
 	// grant is nil unless the replica holds the lease and the engine has every
@@ -83,6 +89,10 @@ type admission struct {
 // and may wait on the disk.
 func (s *Store) Submit(req *api.Request, done func(*api.Response)) {
 	q := request{Request: req, done: done}
+	if !q.system() && s.sheds() {
+		done(refusal(api.Code_CODE_OVERLOADED, nil, "the node is short of CPU: retry after backing off"))
+		return
+	}
 	var err error
 	if q.shape, err = batch.Check(req); err == nil && q.shape.Writes {
 		if q.encoded, err = req.MarshalVT(); req.GetId() == nil {
@@ -104,7 +114,7 @@ func (s *Store) submit(q request) {
 		}
 	}
 	if !s.inbox.addRequest(q) {
-		q.done(refusal(api.Code_CODE_OVERLOADED, nil, "the node has too many requests waiting, or is stopping"))
+		q.done(refusal(api.Code_CODE_OVERLOADED, nil, inboxFull))
 	}
 }
 
@@ -172,7 +182,7 @@ func (s *Store) route(q request) {
 	case s.now.Mono >= q.deadline || !r.hearsMajority():
 		q.done(refusal(api.Code_CODE_UNAVAILABLE, e.desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.cfg.Node, e.desc.ID, r.notes.reason)))
 	case a.parked+len(a.reads) >= maxParked && !q.system():
-		q.done(refusal(api.Code_CODE_OVERLOADED, e.desc, "too many requests are waiting for leases"))
+		q.done(refusal(api.Code_CODE_OVERLOADED, e.desc, parkFull))
 	default:
 		if !r.notes.waiting {
 			r.notes.waiting, a.waiting = true, append(a.waiting, r)
