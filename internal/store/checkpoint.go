@@ -39,6 +39,9 @@ const (
 	extendedFor = 30 * time.Second
 	// tidyEvery is the least time between checkpoints that only free space.
 	tidyEvery = 10 * time.Second
+	// maxShrink is how much smaller one checkpoint leaves the log than the last did.
+	// A write waits while its segments are deleted, about half a second for 1 GiB.
+	maxShrink = 96 << 20
 )
 
 // checkpoints flush the engine, which has no log of its own, and then truncate
@@ -49,6 +52,8 @@ type checkpoints struct {
 	// least is the smallest that the log has been since the last one.
 	least         LogSize
 	extendedUntil clock.Mono
+	// left is the size of the log after the last one.
+	left int64
 	// buried lists destroyed replicas. Their logs go once the tombstones are durable.
 	buried []raftlog.Key
 }
@@ -109,12 +114,16 @@ func (s *Store) finishCheckpoint(buried []raftlog.Key) {
 		s.log.Drop(key)
 	}
 	keep := s.keep()
+	if !s.self.diskFull {
+		keep.Bytes = max(keep.Bytes, s.checkpoints.left-maxShrink)
+	}
 	s.log.Truncate(keep.Bytes, keep.Entries, func(key raftlog.Key) uint64 {
 		if r := s.replicas[key.Range]; r != nil && r.self == key.Replica {
 			return r.durable
 		}
 		return 0
 	})
+	s.checkpoints.left, _ = s.log.Size()
 	s.checkpoints.running = false
 	s.counters.Checkpoints++
 }
