@@ -13,17 +13,19 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 
 	"tallybrook.example/leasekeeper/api"
 )
 
 // client speaks raw gRPC, by the rules in docs/client.md.
 type client struct {
-	run   *run
-	links []*link
-	liar  *liar
-	epoch int64    // The cluster's time when now() was 0.
-	ids   sync.Map // A node's ID in the cluster, to its labNode.
+	run     *run
+	links   []*link
+	liar    *liar
+	cluster string
+	epoch   int64    // The cluster's time when now() was 0.
+	ids     sync.Map // A node's ID in the cluster, to its labNode.
 	// outages is odd while a fault may take a range's majority.
 	outages atomic.Int64
 }
@@ -31,6 +33,12 @@ type client struct {
 func dial(ctx context.Context, r *run) (*client, error) {
 	c := &client{run: r}
 	options := []grpc.DialOption{
+		grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption) error {
+			return invoke(c.bind(ctx), method, req, reply, conn, o...)
+		}),
+		grpc.WithStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, o ...grpc.CallOption) (grpc.ClientStream, error) {
+			return open(c.bind(ctx), desc, conn, method, o...)
+		}),
 		grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(64 << 20)),
 		grpc.WithConnectParams(grpc.ConnectParams{MinConnectTimeout: 5 * time.Second,
@@ -48,8 +56,18 @@ func dial(ctx context.Context, r *run) (*client, error) {
 		c.links = append(c.links, &link{kv: api.NewKVClient(conn), admin: api.NewAdminClient(conn), etcd: etcdserverpb.NewKVClient(conn), conn: conn})
 	}
 	page, err := c.links[0].kv.Locate(ctx, &api.LocateRequest{Key: []byte("east/"), Limit: 1})
-	c.epoch = page.GetUnixMilli() - now().Milliseconds()
+	c.cluster, c.epoch = page.GetClusterId(), page.GetUnixMilli()-now().Milliseconds()
 	return c, err
+}
+
+const clusterHeader = "leasekeeper-cluster"
+
+// bind names the lab's cluster, since another may take a dead node's port.
+func (c *client) bind(ctx context.Context) context.Context {
+	if md, _ := metadata.FromOutgoingContext(ctx); c.cluster == "" || len(md[clusterHeader]) > 0 {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, clusterHeader, c.cluster)
 }
 
 func anyNode() labNode { return labNode(1 + rand.IntN(labNodes)) }
@@ -121,7 +139,8 @@ func (c *client) settle(ctx context.Context, req *api.Request) *api.Response {
 			return resp
 		}
 		n, via = anyNode(), route(rand.IntN(int(routes)))
-		if holder, ok := c.ids.Load(resp.Error.Holder); ok {
+		// Some redirects are ignored, so that a wrong one cannot make a loop.
+		if holder, ok := c.ids.Load(resp.Error.Holder); ok && rand.IntN(8) > 0 {
 			n, via = holder.(labNode), direct
 		}
 		time.Sleep(10 * time.Millisecond)

@@ -109,6 +109,41 @@ var faults = []fault{
 		t.operate("placement", "set", "east/", "west,central,east", "--wait")
 		t.operate("placement", "set", "east/", "east,central,west", "--wait")
 	}},
+	// The holder sleeps while its ranges split and its replicas are rebuilt elsewhere.
+	{"long-sleep", false, func(t *trial) {
+		t.victim = pick[labNode](t.random, 1, 4, 7) // Only east has a node to spare.
+		t.fail(t.victim)
+		t.signal(t.victim, syscall.SIGSTOP)
+		t.wait(25 * time.Second)
+	}},
+	// Some voters still hear the holder and one is dead, so only expiry may end its leases.
+	{"bridge", false, func(t *trial) {
+		others := t.others()
+		t.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+		t.sigkill(others[0])
+		cut := others[1 : 3+t.random.IntN(3)]
+		t.lab("fault", "cut", "--node", list(cut), "--to", t.victim.String())
+		for _, n := range cut {
+			t.lab("fault", "cut", "--node", t.victim.String(), "--to", n.String())
+		}
+		t.wait(3 * time.Second)
+	}},
+	{"wrong-clock", true, func(t *trial) {
+		t.lab("fault", "skew", "--node", t.victim.String(), "--by="+pick(t.random, "3h", "-3h", "15m"))
+		t.wait(time.Second)
+		t.sigkill(t.victim)
+		t.revive()
+	}},
+	// A node that cannot finish starting must not keep an operator from the others.
+	{"stalled-start", false, func(t *trial) {
+		t.sigkill(t.victim)
+		t.fault("stall-disk", t.victim)
+		t.revive()
+		t.wait(2 * time.Second)
+		for range 30 {
+			t.operate("placement", "list")
+		}
+	}},
 	{"drain", false, func(t *trial) { t.probeDrain() }},
 	{"no-majority", true, func(t *trial) {
 		t.fault("stall-disk", slices.DeleteFunc(t.others(), func(n labNode) bool { return n == t.neighbour() })...)

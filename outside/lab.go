@@ -44,9 +44,9 @@ type lab struct {
 }
 
 func (l *lab) up(port int, rtt string) (err error) {
-	// Small ranges, so that the traffic itself causes splits.
+	// The traffic itself must cause splits, and a long fault must cause repairs.
 	out, code := l.command("lab", "up", "--dir", l.labDir(), "--nodes", strconv.Itoa(labNodes), "--ranges", strconv.Itoa(labRanges),
-		"--port", strconv.Itoa(port), "--rtt", rtt, "--", "--range-size", "128KiB")
+		"--port", strconv.Itoa(port), "--rtt", rtt, "--", "--range-size", "128KiB", "--dead-after", "20s")
 	if code != 0 {
 		return fmt.Errorf("lab up: %s", out)
 	}

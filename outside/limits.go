@@ -83,6 +83,8 @@ func (r *run) probeLimits(ctx context.Context) {
 	try("an import", write(&api.Op{Op: &api.Op_Import{Import: &api.Import{Kvs: []*api.KeyValue{{Key: []byte(g), Version: 1, CreateRevision: 1, ModRevision: 1}}}}}), invalid)
 	try("the system space", system, invalid)
 	try("a short nonce", shortNonce, invalid)
+	// Whatever becomes of an ID from the future, it must not age the IDs after it.
+	r.client.attempt(ctx, anyNode(), routed, aged(-24*time.Hour), time.Second)
 	try("an ID of 9 minutes ago", aged(9*time.Minute), ok)
 	try("an ID of 11 minutes ago", aged(11*time.Minute), api.Code_CODE_ID_TOO_OLD)
 
@@ -104,6 +106,6 @@ func (r *run) probeLimits(ctx context.Context) {
 	})
 
 	before := contents()
-	_, err := r.client.at(1).kv.Do(metadata.AppendToOutgoingContext(ctx, "leasekeeper-cluster", "another"), write(add(g+"n", 1)))
+	_, err := r.client.at(1).kv.Do(metadata.AppendToOutgoingContext(ctx, clusterHeader, "another"), write(add(g+"n", 1)))
 	r.limits.check(err != nil && contents() == before, func() string { return "a write meant for another cluster was served" })
 }

@@ -74,18 +74,20 @@ func (m *mirror) send(ctx context.Context, b *api.Batch) {
 	m.keys = keys
 }
 
-// repeat sends an old write again. One that was declined, or whose condition
+func (m *mirror) repeat(ctx context.Context) { m.repeatOne(ctx, m.random, m.writes) }
+
+// repeatOne sends an old write again. One that was declined, or whose condition
 // failed, must not get a second chance on the data as it is now.
-func (m *mirror) repeat(ctx context.Context) {
-	if len(m.writes) == 0 {
+func (r *run) repeatOne(ctx context.Context, random *rand.Rand, writes []exchange) {
+	if len(writes) == 0 {
 		return
 	}
-	first := m.writes[m.random.IntN(len(m.writes))]
+	first := writes[random.IntN(len(writes))]
 	if now()-first.at > 8*time.Minute {
 		return
 	}
-	again := m.client.settle(ctx, first.request)
-	m.firstResult.check(proto.Equal(again.Result, first.response.Result) && again.GetError().GetCode() == first.response.GetError().GetCode(), func() string {
+	again := r.client.settle(ctx, first.request)
+	r.firstResult.check(proto.Equal(again.Result, first.response.Result) && again.GetError().GetCode() == first.response.GetError().GetCode(), func() string {
 		return fmt.Sprintf("after %v\nfirst %v\nagain %v\nfor %v", now()-first.at, first.response, again, first.request)
 	})
 }

@@ -28,15 +28,17 @@ type span struct {
 	owner  int
 	random *rand.Rand
 	keys   store
+	// Repeating one of these must leave alone the keys that were stored since.
+	deletes []exchange
 }
 
 func spans(ctx context.Context, r *run) func(context.Context) {
 	var all []*span
 	var running sync.WaitGroup
 	for owner := range spanOwners {
-		s := &span{r, owner, r.random(500 + owner), store{}}
+		s := &span{run: r, owner: owner, random: r.random(500 + owner), keys: store{}}
 		all = append(all, s)
-		steps := []func(context.Context, string, string){s.fill, s.fill, s.fill, s.fill, s.scan, s.scan, s.count, s.etcdRange, s.delete}
+		steps := []func(context.Context, string, string){s.fill, s.fill, s.fill, s.fill, s.scan, s.scan, s.count, s.etcdRange, s.delete, s.repeat}
 		running.Go(func() {
 			for sleep(ctx, 30*time.Millisecond) {
 				a, b := s.bound(), s.bound()
@@ -131,7 +133,9 @@ func (s *span) delete(ctx context.Context, start, end string) {
 	for from := start; from != ""; {
 		op := deleteRange(from, end)
 		op.GetDeleteRange().ReturnPrevious = true
-		resp := s.client.settle(ctx, s.client.write(batch(op)))
+		at, req := now(), s.client.write(batch(op))
+		resp := s.client.settle(ctx, req)
+		s.deletes = append(s.deletes, exchange{at, req, resp})
 		from = ""
 		for _, result := range resp.GetResult().GetResults() {
 			got, count, from = append(got, result.Kvs...), count+result.Number, string(result.Resume)
@@ -143,3 +147,5 @@ func (s *span) delete(ctx context.Context, start, end string) {
 		delete(s.keys, string(kv.Key))
 	}
 }
+
+func (s *span) repeat(ctx context.Context, _, _ string) { s.repeatOne(ctx, s.random, s.deletes) }
