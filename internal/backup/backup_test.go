@@ -65,7 +65,6 @@ func once(t *testing.T, ready func() bool, act func()) {
 }
 
 func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
-	t.Parallel()
 	ctx, old, dir, other := t.Context(), startNodes(t, "east", ""), t.TempDir(), t.TempDir()
 	old.create(layout)
 	old.expect(0, "", "backup", other)
@@ -129,7 +128,6 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 
 // One range is copied slowly while its only group is rewritten and the next one splits.
 func TestALargeGroupIsAtomicWhileWrittenAndSplit(t *testing.T) {
-	t.Parallel()
 	ctx, old, dir := t.Context(), startNodes(t, "east", ""), t.TempDir()
 	old.create("split c\n")
 	kv := old.dial()
@@ -170,7 +168,6 @@ func TestALargeGroupIsAtomicWhileWrittenAndSplit(t *testing.T) {
 }
 
 func TestBothNeedAnAdminsCertificate(t *testing.T) {
-	t.Parallel()
 	ca, certs, clientOnly, dir := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	for _, args := range []string{"create-ca", "create-node 127.0.0.1 --certs " + certs, "create-admin --certs " + certs, "create-client --certs " + certs} {
 		if code, out := command(t.Context(), "", append(strings.Fields("cert "+args), "--ca", ca)...); code != 0 {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/cli"
@@ -29,7 +30,8 @@ func must[T any](value T, err error) func(*testing.T) T {
 	}
 }
 
-// cluster is five nodes in this process, which start out waiting for init.
+// cluster is five nodes in this process, which start out waiting for init. Their
+// tests take turns: under the race detector, more nodes in one process starve each other.
 type cluster struct {
 	t     *testing.T
 	addrs []string
@@ -43,7 +45,7 @@ func startNodes(t *testing.T, region, certs string) cluster {
 	}
 	var configs []node.Config
 	for _, addr := range c.addrs {
-		configs = append(configs, node.Config{Dir: t.TempDir(), Addr: addr, Region: region, Join: c.addrs, Certs: certs, CacheBytes: 8 << 20, Log: io.Discard})
+		configs = append(configs, node.Config{Dir: t.TempDir(), Addr: addr, Region: region, Join: c.addrs, Certs: certs, CacheBytes: 8 << 20, StopTime: time.Minute, Log: io.Discard})
 	}
 	var running sync.WaitGroup
 	for _, cfg := range configs {

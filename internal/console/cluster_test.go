@@ -105,7 +105,7 @@ func startNodes(t *testing.T) (nodes []*testNode) {
 		n := new(testNode)
 		n.Config = node.Config{
 			Dir: fmt.Sprint(dir, "/", i), Addr: addr(2 * i), HTTP: addr(2*i + 1), Region: region, Join: []string{addr(0)},
-			CacheBytes: 1 << 20, MemTableBytes: 1 << 20, Log: n,
+			CacheBytes: 1 << 20, MemTableBytes: 1 << 20, StopTime: patience, Log: n,
 			FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
 				n.disk.RLock()
 				defer n.disk.RUnlock()

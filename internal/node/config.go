@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,6 +50,9 @@ type Config struct {
 
 	// Limits say when ranges split, and when a silent node counts as dead.
 	Limits allocator.Limits
+	// StopTime is how long Run waits for a clean stop. Zero is a few seconds. Past
+	// it Run returns with work still going on, which is safe only before an exit.
+	StopTime time.Duration
 
 	// Log receives the node's log as text, from a goroutine of its own, so it may
 	// block. The default is standard error.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,9 +22,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/web"
 )
 
-// stopTime bounds a whole stop. A stalled disk can hold up the rest for ever, and
+// defaultStopTime bounds a whole stop. A stalled disk can hold up the rest for ever, and
 // nothing that was acknowledged depends on a clean exit.
-const stopTime = drainTime + callGrace + 2*time.Second
+const defaultStopTime = drainTime + callGrace + 2*time.Second
 
 // process is what outlives a node's identity.
 type process struct {
@@ -72,6 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	case <-ctx.Done():
 	}
+	stopTime := cmp.Or(cfg.StopTime, defaultStopTime)
 	select {
 	case err := <-stopped:
 		return err

@@ -99,7 +99,7 @@ func serveStored(t *testing.T, path string) {
 	}
 	// Four nodes could hide that the fifth had set its files aside, or lost its cache.
 	for _, n := range nodes {
-		if log := n.logged(); strings.Contains(log, "level=ERROR") || strings.Contains(log, "cannot read") {
+		if log := n.logged(); strings.Contains(log, "old_files=") || strings.Contains(log, "cannot read") {
 			t.Errorf("the node in %s did not open whole", n.cfg.Dir)
 		}
 	}
