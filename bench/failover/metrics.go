@@ -3,11 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"tallybrook.example/leasekeeper/internal/lab"
 )
@@ -33,8 +29,6 @@ type reading struct {
 	sums map[metric]float64
 }
 
-var web = http.Client{Transport: &http.Transport{}, Timeout: 5 * time.Second}
-
 func (c *cluster) read(ctx context.Context, ids []lab.NodeID) (reading, error) {
 	r := reading{at: time.Now(), sums: map[metric]float64{}}
 	for _, id := range ids {
@@ -50,27 +44,16 @@ func (c *cluster) read(ctx context.Context, ids []lab.NodeID) (reading, error) {
 }
 
 func (r reading) add(ctx context.Context, n lab.Node) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
-	if err != nil {
-		return err
-	}
-	resp, err := web.Do(req)
-	if err != nil {
-		return err
-	}
-	defer resp.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(resp.Body)
+	all, err := n.Metrics(ctx)
 	if err != nil {
 		return err
 	}
 	for _, name := range allMetrics {
-		if families[string(name)] == nil {
-			return fmt.Errorf("there is no %s", name)
+		sum, err := all.Sum(string(name))
+		if err != nil {
+			return err
 		}
-		for _, m := range families[string(name)].GetMetric() {
-			r.sums[name] += m.GetCounter().GetValue() + m.GetGauge().GetValue()
-		}
+		r.sums[name] += sum
 	}
 	return nil
 }

@@ -5,14 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	"tallybrook.example/leasekeeper/internal/lab"
 )
@@ -75,34 +71,21 @@ func (c *cluster) read(ctx context.Context, but ...lab.NodeID) (reading, error) 
 	return r, nil
 }
 
-var web = http.Client{Transport: &http.Transport{}, Timeout: 5 * time.Second}
-
 func scrape(ctx context.Context, n lab.Node) (map[metric]float64, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.HTTP+"/metrics", nil)
-	if err != nil {
-		return nil, err
-	}
-	resp, err := web.Do(req)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(resp.Body)
+	all, err := n.Metrics(ctx)
 	if err != nil {
 		return nil, err
 	}
 	values := map[metric]float64{}
 	for _, name := range allMetrics {
-		series := families[string(name)].GetMetric()
-		if len(series) != 1 {
-			return nil, fmt.Errorf("%s has %d series", name, len(series))
+		if values[name], err = all.Sum(string(name)); err != nil {
+			return nil, err
 		}
-		values[name] = series[0].GetCounter().GetValue() + series[0].GetGauge().GetValue()
-		for _, b := range series[0].GetHistogram().GetBucket() {
-			if b.GetUpperBound() <= slowSync.Seconds() {
-				values[name] = float64(series[0].GetHistogram().GetSampleCount() - b.GetCumulativeCount())
-			}
+	}
+	syncs := all[string(slowSyncs)].GetMetric()[0].GetHistogram()
+	for _, b := range syncs.GetBucket() {
+		if b.GetUpperBound() <= slowSync.Seconds() {
+			values[slowSyncs] = float64(syncs.GetSampleCount() - b.GetCumulativeCount())
 		}
 	}
 	return values, nil

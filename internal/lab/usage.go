@@ -3,11 +3,7 @@ package lab
 import (
 	"context"
 	"fmt"
-	"io"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 )
 
 // Meter is a reading of what a node's process has used since it started.
@@ -50,27 +46,20 @@ func (n Node) Meter(ctx context.Context) (Meter, error) {
 		return Meter{}, err
 	}
 	m := Meter{At: time.Now(), PID: pid, CPUSeconds: stat.CPUTime(), ResidentBytes: stat.ResidentMemory()}
-	err = n.get(ctx, "/metrics", func(r io.Reader) error {
-		parser := expfmt.NewTextParser(model.UTF8Validation)
-		families, err := parser.TextToMetricFamilies(r)
-		if err != nil {
-			return err
+	all, err := n.Metrics(ctx)
+	if err != nil {
+		return m, err
+	}
+	for name, sum := range map[string]*float64{
+		"leasekeeper_lease_renewal_entries_total": &m.Renewals,
+		"leasekeeper_lease_acquisitions_total":    &m.Acquisitions,
+		"leasekeeper_disk_syncs_total":            &m.Syncs,
+	} {
+		if *sum, err = all.Sum(name); err != nil {
+			return m, fmt.Errorf("node %d: %w", n.ID, err)
 		}
-		for name, sum := range map[string]*float64{
-			"leasekeeper_lease_renewal_entries_total": &m.Renewals,
-			"leasekeeper_lease_acquisitions_total":    &m.Acquisitions,
-			"leasekeeper_disk_syncs_total":            &m.Syncs,
-		} {
-			if families[name] == nil {
-				return fmt.Errorf("node %d has no metric %s", n.ID, name)
-			}
-			for _, metric := range families[name].GetMetric() {
-				*sum += metric.GetCounter().GetValue()
-			}
-		}
-		return nil
-	})
-	return m, err
+	}
+	return m, nil
 }
 
 // Since returns the usage from an earlier reading of the same process to m.
