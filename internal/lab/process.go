@@ -157,10 +157,12 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 	cmd := exec.Command(l.Binary(), slices.Concat([]string{
 		"start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
-		"--certs", c.Certs, // even if empty, so that the environment does not decide
 	}, c.StartFlags)...)
 	// Of two settings the later counts, so the caller's own GOMAXPROCS wins.
 	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+	// It is set even if empty, so that the caller's own does not decide. As a flag it
+	// would stop a program from before TLS, which the benchmarks compare with.
+	cmd.Env = append(cmd.Env, "LEASEKEEPER_CERTS="+c.Certs)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
