@@ -38,6 +38,10 @@ itself in the plan, and create the same replicas a second time with no memory of
   for its peers, or `--moved`, and no data.
 - An rsync restore from a copy less than about a second older than the node's death may be missed.
 - A block-level rollback keeps every time. Only a peer that saw the later position catches it.
+- Disks that all lose synced writes at once end the cluster. With the log's sync taken out and the power cut to five
+  nodes, four were proved old and set their files aside, and the fifth had no majority. Moving the files back did not
+  help, and restoring a backup did. Giving up an ID only once a live cluster accepts the replacement would keep a way
+  back. It is not built.
 
 ## Rebuilding
 

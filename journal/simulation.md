@@ -23,6 +23,10 @@ five replicas with the same data. Last, one node or region of the idle cluster f
 - **Every write files an entry that names its attempt**, under a counter that it raises. The data then says which
   attempts applied and in what order. That checks "once", "not lost" and "did not happen" directly, and leaves Porcupine
   no write of unknown outcome to search over.
+- **It keeps a Porcupine model of its own**, beside that of `internal/checker`. The checker's marks are counters for a
+  whole request, read at the end, so it must search over each unanswered write that applied and cannot tell attempts
+  apart. Here the data gives each write's place in the order, and shows when one refused attempt of a request applied
+  although a later one was answered. Sharing the model would give up those checks. This was reasoned, and not tried.
 - **Overlap is checked at every turn, not sampled.** A process can begin to serve only in a turn or when its wall clock
   steps. Ranges split only between 64 known key groups, so what a node serves is one word, and the check is an AND.
 - **Pebble keeps its own goroutines.** Compactions do not change what it holds, and its memtable is too large to flush
