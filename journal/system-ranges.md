@@ -12,7 +12,7 @@ A cluster starts with three system ranges, laid out 2 + 2 + 1 from the most cent
 |---|---|
 | `liveness/` | Node records, heartbeats and the liveness clock |
 | `placement/` | Policies, round trips and the range ID counter |
-| `ranges/` | The directory, and an index from range ID to start key |
+| `ranges/` | The directory |
 
 ## Creating 120,000 ranges
 

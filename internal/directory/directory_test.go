@@ -155,14 +155,6 @@ func TestPages(t *testing.T) {
 			t.Errorf("before %q: got %q, want %q", key, got, want)
 		}
 	}
-	for _, want := range c.truth {
-		if got, _, err := n.ByID(t.Context(), want.ID); err != nil || got.Span.String() != want.Span.String() {
-			t.Errorf("range %d: got %v, %v", want.ID, got, err)
-		}
-	}
-	if _, _, err := n.ByID(t.Context(), 999); !errors.Is(err, directory.ErrNoSuchRange) {
-		t.Errorf("got %v", err)
-	}
 }
 
 func TestSplitIsFoundAtEveryStageOfPublishing(t *testing.T) {
@@ -183,9 +175,6 @@ func TestSplitIsFoundAtEveryStageOfPublishing(t *testing.T) {
 	publish(parent) // from a holder that was paused
 	c.cut.Store(true)
 	stranger.expect("k10", 2, "k10-k10m k10m-k11")
-	if got, _, err := stranger.ByID(t.Context(), 100); err != nil || string(got.Span.Start) != "k10m" {
-		t.Errorf("got %v, %v", got, err)
-	}
 
 	parent, left, _ = c.split(api.Space_SPACE_USER, "k20m", 101)
 	publish(left)
@@ -229,15 +218,15 @@ func TestPublisherWritesOnlyWhatIsMissing(t *testing.T) {
 	c.Down.Store(true)
 	expect("the directory is down", round, 0, 0)
 	c.Down.Store(false)
-	expect("a holder that did not see the split", round, 2, 4)
+	expect("a holder that did not see the split", round, 2, 2)
 	expect("nothing new", round, 0, 0)
 	expect("the next holder only checks", directory.NewPublisher(holder), 2, 0)
 
 	for i := range 13 {
 		c.split(api.Space_SPACE_USER, fmt.Sprintf("k10b%02d", i), ranges.ID(101+i))
 	}
-	expect("a burst is paced", round, 10, 20)
-	expect("and finished", round, 4, 8)
+	expect("a burst is paced", round, 10, 10)
+	expect("and finished", round, 4, 4)
 }
 
 func TestRangesAreFoundWhileTheDirectoryIsDown(t *testing.T) {

@@ -26,8 +26,6 @@ const (
 	byEnd = system.Directory + "end/"
 	// lastEntry sorts just after them, and is for the range with no end.
 	lastEntry = system.Directory + "end0"
-	// byID gives a range's start key, which never changes.
-	byID = system.Directory + "id/"
 
 	generationSize = 8
 
@@ -53,13 +51,6 @@ func entry(d *ranges.Descriptor) (key, value []byte) {
 	return entryKey(d.Span.End), append(generationPrefix(d), replica.EncodeDescriptor(d)...)
 }
 
-func idKey(id ranges.ID) []byte { return fmt.Appendf(nil, "%s%020d", byID, id) }
-
-// idEntry's value has a leading byte, to tell the first range's from none.
-func idEntry(d *ranges.Descriptor) (key, value []byte) {
-	return idKey(d.ID), append([]byte{'/'}, d.Span.Start...)
-}
-
 func decodeEntry(value []byte) (*ranges.Descriptor, error) {
 	if len(value) < generationSize {
 		return nil, fmt.Errorf("directory entry %q is too short", value)
@@ -67,11 +58,8 @@ func decodeEntry(value []byte) (*ranges.Descriptor, error) {
 	return replica.DecodeDescriptor(value[generationSize:])
 }
 
-// Seed writes the entries for a user range of a new cluster.
-func Seed(seed system.Seed, d *ranges.Descriptor) {
-	seed(idEntry(d))
-	seed(entry(d))
-}
+// Seed writes the entry for a user range of a new cluster.
+func Seed(seed system.Seed, d *ranges.Descriptor) { seed(entry(d)) }
 
 // readPage returns the entries from the one that should have key. Between a split
 // and its publication they can overlap or leave a gap.
@@ -102,11 +90,6 @@ func publish(ctx context.Context, do system.Do, d *ranges.Descriptor) error {
 	key, value := entry(d)
 	stored, err := do.Get(ctx, key)
 	if err != nil || slices.Compare(stored, generationPrefix(d)) > 0 {
-		return err
-	}
-	// The ID goes first, since a current entry is taken to mean that both are done.
-	idKey, start := idEntry(d)
-	if err := do.Put(ctx, idKey, start); err != nil {
 		return err
 	}
 	_, err = do.Batch(ctx, &api.Batch{

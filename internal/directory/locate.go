@@ -29,12 +29,8 @@ const (
 	downFor = time.Second
 )
 
-var (
-	// ErrUnavailable means that neither the directory nor any replica answered. Retry.
-	ErrUnavailable = errors.New("cannot find the range just now")
-	// ErrNoSuchRange means that the directory has no range with that ID.
-	ErrNoSuchRange = errors.New("no such range")
-)
+// ErrUnavailable means that neither the directory nor any replica answered. Retry.
+var ErrUnavailable = errors.New("cannot find the range just now")
 
 // position is a key, or with before the keys just below it.
 type position struct {
@@ -99,44 +95,6 @@ func (d *Directory) Known(_ context.Context, req *api.LocateRequest) (*api.Locat
 		sources = append(sources, func(at position) located { return located{desc: view.SystemRange(at.key, at.before)} })
 	}
 	return d.answer(walk(req, sources...)), nil
-}
-
-// ByID returns the range with that ID, and the best guess at its holder. A user
-// range with no replica here needs the directory.
-func (d *Directory) ByID(ctx context.Context, id ranges.ID) (*ranges.Descriptor, ranges.NodeID, error) {
-	req, err := d.startOf(ctx, id)
-	if err != nil {
-		return nil, 0, err
-	}
-	resp, err := d.Locate(ctx, req)
-	if err != nil {
-		return nil, 0, err
-	}
-	if found := resp.GetRanges(); len(found) > 0 && ranges.ID(found[0].GetRange().GetId()) == id {
-		return ranges.FromProto(found[0].GetRange()), ranges.NodeID(found[0].GetHolder()), nil
-	}
-	return nil, 0, fmt.Errorf("%w: range %d has just split off, and is not yet published", ErrUnavailable, id)
-}
-
-func (d *Directory) startOf(ctx context.Context, id ranges.ID) (*api.LocateRequest, error) {
-	for _, desc := range d.cfg.Members.View().System {
-		if desc.ID == id {
-			return &api.LocateRequest{Space: desc.Space, Key: desc.Span.Start}, nil
-		}
-	}
-	for desc := range d.cfg.Store.Descriptors(api.Space_SPACE_USER) {
-		if desc.ID == id {
-			return &api.LocateRequest{Key: desc.Span.Start}, nil
-		}
-	}
-	value, err := d.cfg.Do.Get(ctx, idKey(id))
-	if err != nil {
-		return nil, fmt.Errorf("%w: reading the directory: %w", ErrUnavailable, err)
-	}
-	if len(value) == 0 {
-		return nil, fmt.Errorf("%w: %d", ErrNoSuchRange, id)
-	}
-	return &api.LocateRequest{Key: value[1:]}, nil
 }
 
 var errGap = errors.New("the directory has only the other half of its range's last split")

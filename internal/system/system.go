@@ -53,12 +53,6 @@ func (do Do) Get(ctx context.Context, key []byte) ([]byte, error) {
 	return result.Kvs[0].Value, nil
 }
 
-// Put sets a key's value.
-func (do Do) Put(ctx context.Context, key, value []byte) error {
-	_, err := do.one(ctx, Put(key, value))
-	return err
-}
-
 // Add raises a counter and returns its new value.
 func (do Do) Add(ctx context.Context, key []byte, delta int64) (int64, error) {
 	result, err := do.one(ctx, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: key, Delta: delta}}})
