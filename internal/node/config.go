@@ -9,7 +9,6 @@ package node
 import (
 	"io"
 	"log/slog"
-	"net/http"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,6 +65,4 @@ type Config struct {
 	Clock clock.Clock
 	// WrapLink, if set, sees every byte that this node sends to another node.
 	WrapLink transport.WrapLink
-	// Handlers are served on HTTP beside the node's own, by ServeMux pattern.
-	Handlers map[string]http.Handler
 }

@@ -49,7 +49,7 @@ func Run(ctx context.Context, cfg Config) error {
 	out := newLogWriter(cfg.Log)
 	defer out.close()
 	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel}))}
-	p.web = web.New(cfg.Handlers, p.log)
+	p.web = web.New(p.log)
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
 	p.enter("opening the data directory")

@@ -35,7 +35,7 @@ func scrape(t *testing.T) string {
 	ca, own, expires := t.TempDir(), t.TempDir(), time.Now().Add(time.Hour)
 	must(certs.CreateAuthority(ca, expires.Add(time.Hour)))
 	must(must(certs.OpenAuthority(ca)).Issue(own, certs.Identity{Role: certs.Node, Hosts: []string{"127.0.0.1"}}, expires))
-	s := New(nil, slog.New(slog.DiscardHandler))
+	s := New(slog.New(slog.DiscardHandler))
 	plain := s.http.Handler
 	s.StartTLS(must(net.Listen("tcp", "127.0.0.1:0")), must(certs.Load(own, certs.Node, "127.0.0.1")))
 	defer s.Close()

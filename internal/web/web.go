@@ -47,8 +47,8 @@ type stage struct {
 	why     string
 }
 
-// New returns a server with no store. extra is served too, by ServeMux pattern.
-func New(extra map[string]http.Handler, logger *slog.Logger) *Server {
+// New returns a server with no store.
+func New(logger *slog.Logger) *Server {
 	s := new(Server)
 	s.Waiting("starting")
 	s.registry = prometheus.NewRegistry()
@@ -63,9 +63,6 @@ func New(extra map[string]http.Handler, logger *slog.Logger) *Server {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	for pattern, handler := range extra {
-		mux.Handle(pattern, handler)
-	}
 	s.http = http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
