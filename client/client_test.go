@@ -49,6 +49,15 @@ func TestPutGetDelete(t *testing.T) {
 	wantError(t, err, client.ErrNotFound)
 }
 
+func TestNestedConditionsSeeTheDataBeforeTheBatch(t *testing.T) {
+	_, kv := start(t)
+	inner := client.Batch{If: []client.Condition{client.Missing("{g}a")}, Then: []client.Op{client.Add("{g}n", 5)}}
+	outer := client.Batch{Then: []client.Op{client.Put("{g}a", nil), client.Nested(inner)}}
+	want(t, "held at first", must(kv.Do(t.Context(), outer)).Ops[1].Batch.Succeeded, true)
+	want(t, "held again", must(kv.Do(t.Context(), outer)).Ops[1].Batch.Succeeded, false)
+	want(t, "sum", string(must(kv.Get(t.Context(), "{g}n")).Value), "5")
+}
+
 func TestBatchErrors(t *testing.T) {
 	_, kv := start(t)
 	wantError(t, kv.Put(t.Context(), "{g}text", []byte("x")), nil)
