@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"time"
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/consensus"
@@ -141,7 +140,7 @@ func (s *Store) sendFrame(l *link) {
 	if s.self.willing {
 		h.Flags |= health.Willing
 	}
-	if s.backlog() > strainedBacklog || time.Duration(s.board.starved.Load()) > starvedMax/2 {
+	if s.backlog() > strainedBacklog || s.starvation() > starvedMax/2 {
 		h.Flags |= health.Strained
 	}
 	if l.behindAt != 0 && s.now.Mono.Sub(l.behindAt) < 2*followerCheck {

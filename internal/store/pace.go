@@ -50,17 +50,19 @@ func nextStarvation(starved, round, late time.Duration) time.Duration {
 	return max(starved-round, 0)
 }
 
+func (s *Store) starvation() time.Duration { return time.Duration(s.board.starved.Load()) }
+
 // sheds reports whether to refuse a user's request for want of CPU. It is safe from
 // any goroutine.
 func (s *Store) sheds() bool {
-	excess := time.Duration(s.board.starved.Load()) - starvedFrom
+	excess := s.starvation() - starvedFrom
 	return excess > 0 && rand.N(starvedMax-starvedFrom+starvedStep/2) < excess
 }
 
 // keepPace follows a round that ended late by so much.
 func (s *Store) keepPace(late time.Duration) {
-	if s.pulse.round = nextRound(s.pulse.round, late); s.self.load.rate < starvedLoad {
+	if s.pulse.round = nextRound(s.pulse.round, late); s.self.work.rate < starvedLoad {
 		late = 0
 	}
-	s.board.starved.Store(int64(nextStarvation(time.Duration(s.board.starved.Load()), s.pulse.round, late)))
+	s.board.starved.Store(int64(nextStarvation(s.starvation(), s.pulse.round, late)))
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
@@ -43,7 +44,8 @@ type self struct {
 	leaving, willing bool
 
 	leases int
-	load   meter
+	// load counts the requests that the node serves, and work its followers' writes too.
+	load, work meter
 }
 
 // meter turns a count into a rate.
@@ -70,6 +72,7 @@ func (s *Store) examineSelf() {
 	finished := s.board.readsFinished.Load()
 	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
 	me.load.read(finished+s.counters.Writes, now)
+	me.work.read(finished+s.applier.queues[api.Space_SPACE_USER].added, now)
 	s.timings.Requests.SetLoad(me.load.rate)
 
 	// A step forward ends leases early, as far as their holder can tell.
@@ -96,7 +99,7 @@ func (s *Store) examineSelf() {
 		me.leaving = leaving
 		s.pokeAll()
 	}
-	me.willing = !s.crowded() && me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
+	me.willing = !s.crowded() && s.starvation() <= starvedFrom && me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
 }
 
 func (s *Store) tryAdmit() {
