@@ -92,7 +92,8 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 	}
 }
 
-// withAdmin calls use with the admin service of the first node that answers.
+// withAdmin calls use with the admin service of the first node that answers that it
+// is serving, or failing that of any that answers, which init needs.
 // The errors of its unary calls are ready to show.
 func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error) error {
 	security, err := certs.AdminDialing(c.certs)
@@ -102,27 +103,47 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
 	type answer struct {
-		conn *grpc.ClientConn
-		err  error
+		conn    *grpc.ClientConn
+		serving bool
+		err     error
 	}
 	answers := make(chan answer, len(c.addrs.list))
 	for _, addr := range c.addrs.list {
 		go func() {
 			conn, err := pool.Conn(addr)
+			var reply *health.HealthCheckResponse
 			if err == nil {
-				_, err = health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
+				reply, err = health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
 			}
-			answers <- answer{conn, err}
+			answers <- answer{conn, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
 		}()
 	}
-	var first answer
+	var best answer
+	var patience <-chan time.Time // for a better answer, once there is one
 	for range c.addrs.list {
-		if first = <-answers; first.err == nil {
-			return use(api.NewAdminClient(first.conn))
+		select {
+		case next := <-answers:
+			if patience == nil || next.serving {
+				best = next
+			}
+			if best.err == nil && patience == nil {
+				patience = time.After(betterNodeWait)
+			}
+			if !best.serving {
+				continue
+			}
+		case <-patience:
 		}
+		break
 	}
-	return first.err
+	if best.err != nil {
+		return best.err
+	}
+	return use(api.NewAdminClient(best.conn))
 }
+
+// betterNodeWait allows for a connection and a call to the farthest region.
+const betterNodeWait = time.Second
 
 // ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).
 func ask[Req, Resp any](cmd *cobra.Command, c *cluster, method func(api.AdminClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
