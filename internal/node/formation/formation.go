@@ -123,6 +123,11 @@ func (n *Node) Hello(_ context.Context, req *peerpb.HelloRequest) (*peerpb.Hello
 		return &peerpb.HelloResponse{Cluster: n.cluster}, nil
 	}
 	n.callers.add(req.Addr, now)
+	if req.Addr != "" {
+		// A waiting node wants only the cluster. Telling each of a thousand about all the
+		// others, five times a second, would leave no time to answer Init.
+		return &peerpb.HelloResponse{}, nil
+	}
 	resp := &peerpb.HelloResponse{Self: n.cfg.Self, Join: n.cfg.Join, Callers: n.callers.list(now), Settled: now.Sub(n.started) >= settleTime}
 	if members := n.members.list(now); len(members) > 0 {
 		resp.Member = members[0]
