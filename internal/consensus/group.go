@@ -66,6 +66,8 @@ type Group struct {
 	announce uint64
 	// transferring means that Raft would drop proposals.
 	transferring bool
+	// heir is the target of a transfer that began in this turn.
+	heir ranges.ReplicaID
 	// gone is an outgoing voter that is known to have been destroyed, or zero.
 	gone ranges.ReplicaID
 	// withdrawn means that a rival has had our backing since our last pre-vote began.
@@ -151,6 +153,13 @@ func (g *Group) Receive(m *Message) error {
 	case m.Kind == Resign:
 		if g.standing == (Standing{m.Term, m.From}) {
 			g.ForgetLeader()
+		}
+	case m.Kind == TakeOver && m.index != 0:
+		// The entry may have come in this very turn.
+		if g.process(); g.node != nil {
+			if term, _ := g.storage.log.Term(m.index); term == m.Term {
+				g.step(m.toRaft(), m.Haste)
+			}
 		}
 	case m.Kind == Gone:
 		g.noteGone(m.From)
@@ -264,6 +273,9 @@ func (g *Group) process() {
 				g.send(m, haste)
 			}
 		}
+	}
+	if g.heir != 0 && g.node != nil {
+		g.hurryHeir()
 	}
 	g.queued, g.haste, g.repairing = false, Lazy, false
 }

@@ -64,7 +64,22 @@ func (g *Group) Ping() {
 func (g *Group) Transfer(target ranges.ReplicaID) {
 	g.repairing = true
 	g.step(pb.Message{Type: pb.MsgTransferLeader, From: uint64(target)}, Urgent)
-	g.transferring = target != g.key.Replica
+	g.transferring, g.heir = target != g.key.Replica, target
+}
+
+// hurryHeir tells the target of a transfer to campaign as soon as the whole log is on
+// its way there. Raft would first wait a round trip to hear that it had arrived, while
+// nobody serves. The target checks for itself that it has the last entry.
+func (g *Group) hurryHeir() {
+	heir := g.heir
+	if g.heir = 0; !g.transferring {
+		return
+	}
+	for _, f := range g.Followers(nil) {
+		if f.Replica == heir && f.Replicating && f.Match < g.last && g.last < f.next {
+			g.send(&pb.Message{Type: pb.MsgTimeoutNow, From: uint64(g.key.Replica), To: uint64(heir), Term: g.standing.Term, Index: g.last}, Urgent)
+		}
+	}
 }
 
 // Installed tells a leader that follower has durably installed a snapshot taken
