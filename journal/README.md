@@ -33,6 +33,7 @@ their day. [docs/](../docs) describes the present.
 | [system-ranges](system-ranges.md) | The directory, membership and liveness, and serving without them |
 | [replica-layout](replica-layout.md) | Which nodes keep a range, and how many peers that gives a node |
 | [allocator](allocator.md) | Moving replicas with no master |
+| [full-size](full-size.md) | The road to 90 machines and 400,000 requests a second |
 | [old-disks](old-disks.md) | Noticing a directory that was put back from a copy |
 | [identities](identities.md) | Who is calling, and which cluster answers |
 
@@ -54,6 +55,7 @@ their day. [docs/](../docs) describes the present.
 | [simulation](simulation.md) | Running the real store from a seed |
 | [bugs-found](bugs-found.md) | The bugs that the simulation and other checks found |
 | [verify](verify.md) | Checking the promises on real processes |
+| [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
