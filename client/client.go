@@ -50,6 +50,9 @@ type Options struct {
 	// Timeout bounds each request whose context has no deadline. It defaults
 	// to 15 s.
 	Timeout time.Duration
+	// Lazy suits a program that makes few requests. Dial then does not load the
+	// directory, and a request for a part that is not cached waits to fetch it.
+	Lazy bool
 	// DialOptions are added to those of every connection.
 	DialOptions []grpc.DialOption
 }
@@ -60,7 +63,7 @@ type Client struct {
 	locator *locator
 	router  *router.Router
 	timeout time.Duration
-	// unwatch ends the reloading of Options.Certs.
+	// unwatch ends the reloading of Options.Certs, and the loading of the directory.
 	unwatch context.CancelFunc
 }
 
@@ -89,6 +92,9 @@ type Result struct {
 
 // Dial connects to the cluster through any of addrs, each a host and port, and
 // learns the other nodes from there. It fails if none of them answers.
+//
+// It then loads the directory, so that the first requests need not. It waits at
+// most 3 s for that, and loads the rest in the background.
 func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no address to dial: give at least one HOST:PORT")
@@ -110,8 +116,12 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), unwatch: unwatch, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
 	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs), cluster: opts.Cluster}
 	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
-	if _, err := c.loadPage(ctx, nil); err != nil {
+	next, err := c.loadPage(ctx, nil)
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
+	}
+	if !opts.Lazy {
+		c.warm(ctx, watching, next)
 	}
 	return c, nil
 }

@@ -152,7 +152,7 @@ func manyRanges(c *cluster, n int) (key func(int) string) {
 func TestMissesShareALookup(t *testing.T) {
 	c, _ := start(t)
 	key := manyRanges(c, 1000)
-	kv := c.dial()
+	kv := c.dialWith(client.Options{Lazy: true})
 	defer kv.Close()
 	c.change(func() { c.locates = 0 })
 	var wg sync.WaitGroup
@@ -172,9 +172,18 @@ func TestMissesShareALookup(t *testing.T) {
 func TestPreloadOutlastsTheDirectory(t *testing.T) {
 	c, _ := start(t)
 	key := manyRanges(c, 1100)
-	kv := c.dial()
+	kv := c.dialWith(client.Options{Lazy: true})
 	defer kv.Close()
 	wantError(t, kv.Preload(context.Background(), client.Span{}), nil)
+	c.change(func() { c.directory = nil })
+	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
+}
+
+func TestDialLoadsTheDirectory(t *testing.T) {
+	c, _ := start(t)
+	key := manyRanges(c, 1100)
+	kv := c.dial()
+	defer kv.Close()
 	c.change(func() { c.directory = nil })
 	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
 }

@@ -137,8 +137,10 @@ func (c *cluster) close() {
 	})
 }
 
-func (c *cluster) dial() *client.Client {
-	return must(client.Dial(context.Background(), []string{c.nodes[3].addr}, client.Options{}))
+func (c *cluster) dial() *client.Client { return c.dialWith(client.Options{}) }
+
+func (c *cluster) dialWith(opts client.Options) *client.Client {
+	return must(client.Dial(context.Background(), []string{c.nodes[3].addr}, opts))
 }
 
 func (c *cluster) open(ctx context.Context, id ranges.NodeID, _ string) (router.Stream, error) {

@@ -103,9 +103,8 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 	l.addrs = append(slices.DeleteFunc(l.addrs, func(addr string) bool { return slices.Contains(failed, addr) }), failed...)
 }
 
-// Preload caches the directory for span. It is optional. A server that calls it
-// at start-up spares its first requests a lookup, and can reach every range even
-// if the system ranges then go down.
+// Preload caches the directory for span. It is for what Dial does not load. The
+// client can then reach those ranges even if the system ranges go down.
 func (c *Client) Preload(ctx context.Context, span Span) error {
 	for key := []byte(span.Start); ; {
 		end, err := c.loadPage(ctx, key)
@@ -134,4 +133,25 @@ func (c *Client) loadPage(ctx context.Context, key []byte) (end []byte, err erro
 		}
 	}
 	return nil, fmt.Errorf("%w: the directory has no range for %q yet", ErrUnavailable, key)
+}
+
+const (
+	warmWait = 3 * time.Second
+	// warmPages is 131,072 ranges. A larger directory is fetched as keys need it.
+	warmPages = 256
+)
+
+// warm loads the directory from next on, while life lasts. It waits for that a
+// little, unless ctx ends.
+func (c *Client) warm(ctx, life context.Context, next []byte) {
+	ctx, done := context.WithTimeout(ctx, warmWait)
+	go func() {
+		defer done()
+		// After an error, requests fetch what they need.
+		var err error
+		for page := 1; page < warmPages && len(next) > 0 && err == nil; page++ {
+			next, err = c.loadPage(life, next)
+		}
+	}()
+	<-ctx.Done()
 }

@@ -30,6 +30,8 @@ type cluster struct {
 	certs string
 	// timeout bounds each request, not the whole command.
 	timeout time.Duration
+	// busy means that the command makes enough requests to load the whole directory.
+	busy bool
 }
 
 // addClusterFlags gives cmd --addr, --certs and --timeout.
@@ -68,7 +70,7 @@ func (l *addrList) Set(value string) error {
 func (c *cluster) dial(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Certs: c.certs, Timeout: c.timeout})
+	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Certs: c.certs, Timeout: c.timeout, Lazy: !c.busy})
 	if errors.Is(err, client.ErrUnavailable) {
 		return nil, c.unreachable(err.Error())
 	}

@@ -60,6 +60,7 @@ func (t *ledgerTarget) with(cmd *cobra.Command, use func(*ledger.Ledger, *lab.Cl
 		}
 		t.addrs.list, t.certs = local.Addrs(), local.Certs
 	}
+	t.busy = true
 	return t.withClient(cmd.Context(), func(kv *client.Client) error { return use(ledger.New(kv), local) })
 }
 
