@@ -37,6 +37,10 @@ with no usable round trip a peer still gets entries, and loses its leases.
 candidate back into a follower. A stalled disk took 2.5 to 3.7 s where a crash took 1.4 s. It now
 pings only while it can serve.
 
+**A deaf leader spoiled elections.** It hears nothing but still sends, and one append ended a campaign or
+left the candidate's log too short. Those ranges took 1.6 to 1.8 s. A follower that is in an election now
+ignores a leader whose heartbeats have stopped.
+
 **A wall clock that jumps forward ends every lease on the node**, as far as the holder can tell,
 and renewals were timed on the monotonic clock alone. On real machines a step of three hours cost
 2.7 s. A jump now renews everything at once.

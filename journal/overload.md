@@ -11,7 +11,7 @@ changed hands, and one region was still failing requests 15 s after the burst.
 **Readers starved the loop.** A stream doubled its workers each millisecond that it had a backlog, up
 to 64, so that a cache miss would hold nobody up. Go gives each busy goroutine 10 ms. On two cores a
 heartbeat could wait hundreds of milliseconds at each of the goroutines that it passes through. Workers
-now yield every 250 µs, and are added beyond two only while none finishes.
+now share 20 ms between them before they yield, and are added beyond two only while none finishes.
 
 **Nothing slowed the leaders.** A node refused its own writes once its backlog was 32 MiB. But most of
 a node's work is other leaders' writes, so the nodes with the most replicas refused everything while the
@@ -22,6 +22,10 @@ rest carried on.
 | Refuse when any replica has a backlog | One node that is catching up would stop writes to every range that it shares |
 | Let followers drop appends | Renewals are behind those appends in the same log, so leases would lapse |
 | Refuse when no majority is free of a backlog | Chosen. Dropping remains for a minority, at a higher mark |
+
+With 20 peers and more clients that was not enough, and a starved loop now refuses requests too:
+see [the road to full size](full-size.md). The result below is from before that, with readers yielding
+every 250 µs.
 
 ## Result
 

@@ -3,8 +3,8 @@
 ## The problem
 
 The first loop turned once a millisecond and sent whatever it had. Nine nodes at 40,000
-requests a second each synced 585 times a second, and scheduling, futexes and system calls
-were about 40% of the profile. On two-core virtual machines the network's own work for our
+requests a second each synced 585 times a second. On five nodes, scheduling and system calls
+were about a third of the profile. On two-core virtual machines the network's own work for our
 packets took as much CPU again as the store.
 
 A post may take 15 ms beyond its round trip, and was using about 9.
@@ -25,6 +25,6 @@ A write waits for a round at the leader, at the follower and at the leader again
 about the most that the budget allows.
 
 With replicas placed 2+2+1, only the nearest other region decides when a write commits. The
-follower at home has a whole round trip in hand, and the farthest is not needed. Their frames go
-every third round. Leaving them until the beat was rejected on paper: when a deciding follower
-died, writes would slow by 200 ms until it was noticed.
+follower at home has a whole round trip in hand, and the farthest is not needed. In the last row
+above both got a frame every third round. The farthest now waits for the beat, and the round grows
+when CPU is short: see [the road to full size](full-size.md).

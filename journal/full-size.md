@@ -1,0 +1,51 @@
+# The road to full size
+
+## The problem
+
+The customer needs 400,000 requests a second from 90 two-core machines, with room to lose a
+region. Nine such machines answered about 130,000 a second when saturated, which is three times
+their share. The guess was that 90 would do the same each.
+
+They did not. A node then has 20 peers and not 8, so the same messages are spread over more and
+smaller frames. On these virtual machines each packet is dear: the tunnel that carried them took
+0.4 to 0.55 core beside the store, and up to a tenth of the CPU was withheld by the host.
+
+All runs used TLS from 27 machines on, round trips of 30, 75 and 45 ms, 1,333 or more leases a
+node and an empty store. Each figure is one run. No answer was wrong in any.
+
+## What broke, in order
+
+| Machines | Offered, `day` | What happened | Change |
+|---|---|---|---|
+| 27 × 2 cores | 120,000 | One client fell to 93 answers a second, and stayed there | Its readers were queued for a lock behind 100,000 callers, and a sweep that held it most of the time. Callers now go in by batches, and sweeps by slices |
+| 27 × 2 | 120,000 | The nodes were saturated: 92,000 requests failed | The round grows from 3 to 15 ms while the loop wakes late. The farthest follower waits for the beat |
+| 27 × 2 | 120,000 | None failed, with balance p99 of 230 to 850 ms. A second run on the same data failed 21,000, at the hottest nodes | Yielding every 250 µs had left readers almost no CPU beside a compaction. They now share 20 ms |
+| 82 × 2 | 400,000 | 224,000 a second answered. Round trips passed 600 ms, so peers took each other for failed | A starved loop now refuses requests: 298,000 answered. Some nodes still lost leases |
+
+Leaving the farthest follower until the beat had been rejected on paper, for fear that one failure
+would slow writes. That was wrong: of the three nearer followers only two are needed.
+
+## What was left
+
+The profile of a saturated two-core node is flat:
+
+| | Share of the store's CPU |
+|---|---|
+| Applying writes, of which memtable inserts are a third | 21% |
+| Sockets, TLS and gRPC | about 20% |
+| The loop: Raft, frames and the keeper | 15% |
+| Reads | 14% |
+| Flushes and compactions | 9% |
+| Garbage collection | 6% |
+
+No one change would close the gap. The next to try are fewer peers for each node, and a second
+lane that applies a holder's own writes ahead of its followers' work.
+
+**A lost region is not solved at this size.** On 76 four-core machines at 400,000 a second, a crash
+cost 1.4 s and a frozen disk 1.2 s. When a region was cut off, most nodes saw all their ranges leased
+again within 4.4 s. But requests went on timing out at 10 s, during the cut and for the 35 s that the
+run lasted after the heal, and some nodes kept being taken for failed. On 82 two-core machines at
+150,000 a second the same fault overloaded the cluster until the load ended. Two things probably add
+up, and neither has been shown: with three replicas left, any one strained node refuses or delays
+every write of its ranges; and returning nodes catch up as fast as they can, at the same priority as
+requests.
