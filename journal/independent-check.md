@@ -1,7 +1,7 @@
 # An independent check
 
 The store's own tests share its client, and its authors' reading of the promises. `outside/` shares neither. It was
-written from the brief, `docs/`, the `.proto` files and `--help`, without sight of the code or its tests. It imports only
+written from the requirements, `docs/`, the `.proto` files and `--help`, without sight of the code or its tests. It imports only
 the generated `api` package and etcd's API types.
 
 ```sh
@@ -74,7 +74,7 @@ Three other full runs broke no promise. They came before `stalled-start` was wri
 | 0361b0d, 4 | 4 minutes of `bridge`, `long-sleep` and `wrong-clock` | 46,010; 16,835 | | 7.17 / 1.99 s | 2.6 s |
 
 The gaps near 7 s are all `bridge`: one node is dead, and the holder is cut off from some peers and not others. That is
-the documented wait for expiry. It is inside the brief's 10 s, and far above the usual 1.2 s. A run that was stopped early
+the documented wait for expiry. It is inside the promised 10 s, and far above the usual 1.2 s. A run that was stopped early
 saw 7.67 s, and was also the first to meet the fault in the commands.
 
 A request's wait is mostly this client's doing: it picks nodes at random, and gives a paused one 1.5 s each time.
