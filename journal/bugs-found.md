@@ -22,3 +22,10 @@ All were failures to recover or to restart. No seed has shown a stale read, a lo
 
 One more was in the simulation itself. It took `Held.Desc` for a committed descriptor, but while a split is in the
 log that is the left half as proposed, with the generation already raised.
+
+## Found by an hour of `verify`
+
+**A node with a damaged table panicked instead of rebuilding itself**, twice in 18 rounds with a corrupted file. When the
+damage was first read by a write, the store stopped with no commit, so the writer's iterators were still open, and Pebble
+panics if it is closed then. A failed write now closes them (`TestFailedApplyLeavesNothingOpen`). An outgoing snapshot could
+have done the same, so a stopping node now waits for those.

@@ -170,6 +170,7 @@ func (m *member) run(stop context.Context) error {
 	m.router.Close()
 	closeErr := m.transport.Close()
 	work.Wait()
+	m.transport.AwaitSnapshots() // Each keeps a view of the engine open.
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return errors.Join(err, closeErr, m.engine.Close())
 	}

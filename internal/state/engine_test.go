@@ -187,3 +187,22 @@ func TestFailedReadCommitsNothing(t *testing.T) {
 		t.Errorf("the store has %q", n.dump(dataPrefix))
 	}
 }
+
+// A node whose table is damaged stops with no Commit, and must then be able to close
+// its engine in order to rebuild itself.
+func TestFailedApplyLeavesNothingOpen(t *testing.T) {
+	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
+	n := openOn(t, errorfs.Wrap(vfs.NewMem(), failing))
+	st := n.create(1, "", "")
+	n.write(st, request(nil, add("k", 41)))
+	must(t, n.Flush())
+	data, err := request(id(now, 1), add("k", 1)).MarshalVT()
+	must(t, err)
+
+	failing.On()
+	_, err = n.w.Apply(data, st, true)
+	failing.Off()
+	if err == nil || n.w.view.it != nil || n.w.ids.it != nil {
+		t.Errorf("got %v, with cursors %p and %p: want an error, and both closed", err, n.w.view.it, n.w.ids.it)
+	}
+}

@@ -93,6 +93,7 @@ func (w *Writer) Replay(request []byte, at *replica.State, found Lookups) error 
 func (w *Writer) run(request []byte, at *replica.State, found Lookups, resp *api.Response) (*api.Response, error) {
 	resp.Result, resp.Error = nil, nil
 	if w.err != nil || w.fail(w.apply(request, at, found, resp)) {
+		w.closeCursors() // No Commit follows, and Pebble panics if it is closed with them open.
 		return nil, fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
 	}
 	return resp, nil

@@ -30,7 +30,7 @@ var errNoProgress = errors.New("the snapshot has stopped making progress")
 // SendSnapshot streams snap from a new goroutine. It calls done once it has
 // finished with snap, with nil if the receiver installed it.
 func (t *Transport) SendSnapshot(to ranges.NodeID, snap io.WriterTo, done func(error)) {
-	go func() {
+	t.sending.Go(func() {
 		ctx, cancel := context.WithCancelCause(t.ctx)
 		defer cancel(nil)
 		stuck := time.AfterFunc(progressTimeout, func() { cancel(errNoProgress) })
@@ -40,8 +40,11 @@ func (t *Transport) SendSnapshot(to ranges.NodeID, snap io.WriterTo, done func(e
 			err = context.Cause(ctx)
 		}
 		done(err)
-	}()
+	})
 }
+
+// AwaitSnapshots returns once every SendSnapshot has called its done. Close hastens that.
+func (t *Transport) AwaitSnapshots() { t.sending.Wait() }
 
 func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.WriterTo, stuck *time.Timer) error {
 	link, err := t.link(to, t.snapshots.Conn)

@@ -33,6 +33,8 @@ type Receiver interface {
 
 // Transport sends as one member of one cluster. It is safe for concurrent use.
 type Transport struct {
+	sending sync.WaitGroup // of snapshots
+
 	cfg      Config
 	endpoint *Endpoint
 	ctx      context.Context
