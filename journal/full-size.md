@@ -49,3 +49,10 @@ run lasted after the heal, and some nodes kept being taken for failed. On 82 two
 up, and neither has been shown: with three replicas left, any one strained node refuses or delays
 every write of its ranges; and returning nodes catch up as fast as they can, at the same priority as
 requests.
+
+**A thousand nodes did not start.** With 1,005 waiting, `init` never finished gathering, because the three
+nodes that all the others named answered each hello with a sorted list of every caller. With that fixed
+it wrote 1.3 million ranges in about two minutes. But 15 nodes shared each four-core machine, about twice what they
+need when idle, and the first elections saturated it. Round trips passed 400 ms, leaders stepped down, and the
+elections began again, for the ten minutes that it was left. The keeper limits the elections that it starts in one
+turn, and not those that are under way, and nothing slows it while the loop is starved. That is the first thing to change.

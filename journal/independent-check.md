@@ -29,41 +29,42 @@ There is no search for a linearization. Each workload is built so that only one 
 
 ## Checked by a separately written client
 
-Commit 367435e, seed 6, `--duration 4m`, round trips of 30, 75 and 45 ms, on a shared 32-core machine. "Load" is its load
+Commit efd5506, seed 9, `--duration 4m`, round trips of 30, 75 and 45 ms, on a shared 32-core machine. "Load" is its load
 average.
 
 | Promise | Verdict | Measured |
 |---|---|---|
-| No two nodes serve a range at once | held | 1543 leases |
-| A read reflects all that was acknowledged or read before it began | held | 16857 reads |
-| A failed or deposed node refuses, or answers freshly | held | 5730 reads sent straight to one |
-| Writes take effect in real-time order, with no gap | held | 31770 appends |
-| An acknowledged write survives the faults and a last power cut | held | 31549 appends |
-| No write is acknowledged before a majority has synced it | held | 126 writes with disks stalled or slow |
-| One request ID applies once | held | 47980 appends |
-| A repeat returns the first result, at once or after splits, moves and restarts | held | 9876 repeats |
-| A refused write never happens | held | 13889 refusals |
-| Revisions rise with each write, and never go back | held | 48627 revisions |
-| A batch is atomic, and keeps its bounds | held | 11749 scans of a bank |
-| Conditions, operations and their errors are as batch.proto says | held | 4928 random batches |
-| Scans and range deletes are exact across splitting ranges | held | 1888 spans |
-| Large values come back whole | held | 106 reads of up to 2 MB |
-| An etcd write applies once if acknowledged, and not if refused | held | 4920 puts |
+| No two nodes serve a range at once | held | 1506 leases |
+| A read reflects all that was acknowledged or read before it began | held | 17028 reads |
+| A failed or deposed node refuses, or answers freshly | held | 4871 reads sent straight to one |
+| Writes take effect in real-time order, with no gap | held | 31922 appends |
+| An acknowledged write survives the faults and a last power cut | held | 31732 appends |
+| No write is acknowledged before a majority has synced it | held | 210 writes with disks stalled or slow |
+| One request ID applies once | held | 47659 appends |
+| A repeat returns the first result, at once or after splits, moves and restarts | held | 10088 repeats |
+| A refused write never happens | held | 13795 refusals |
+| Revisions rise with each write, and never go back | held | 48950 revisions |
+| A batch is atomic, and keeps its bounds | held | 11913 scans of a bank |
+| Conditions, operations and their errors are as batch.proto says | held | 4976 random batches |
+| Scans and range deletes are exact across splitting ranges | held | 1710 spans |
+| Large values come back whole | held | 105 reads of up to 2 MB |
+| An etcd write applies once if acknowledged, and not if refused | held | 4896 puts |
 | etcd's API answers and refuses as documented | held | 33 cases |
 | Limits hold to the byte, and a refusal changes nothing | held | 33 cases |
-| No traffic: a user range regains a lease within 10 s | held | 6 faults; worst 1.23 s (region of n3, load 13.50) |
-| No traffic: a system range within 3 s | held | 6 faults; worst 1.28 s (deaf of n2, load 14.89) |
-| Under load: a user range within 10 s | held | 31 faults; worst 1.38 s (mute of n5, load 17.20) |
-| Under load: a system range within 3 s | held | 31 faults; worst 1.33 s (delay of n2, load 12.03) |
-| 99% of leases are home within 60 s of the heal | held | 44 heals; worst 8.64 s (two-lose-power of n3, load 16.42) |
-| The cluster is whole again within 3 minutes | held | 44 heals; worst 8.84 s (two-lose-power of n3, load 16.42) |
-| While majorities live, a retried request is answered within 15 s | held | 33726 requests; worst 6.11 s (asked at 13:41:52, load 10.95) |
+| No traffic: a user range regains a lease within 10 s | held | 6 faults; worst 1.23 s (deaf of n2, load 1.81) |
+| No traffic: a system range within 3 s | held | 6 faults; worst 1.34 s (deaf of n2, load 1.81) |
+| Under load: a user range within 10 s | held | 31 faults; worst 5.15 s (bridge of n5, load 8.21) |
+| Under load: a system range within 3 s | held | 31 faults; worst 1.33 s (deaf of n5, load 13.08) |
+| 99% of leases are home within 60 s of the heal | held | 44 heals; worst 8.38 s (region of n3, load 2.06) |
+| The cluster is whole again within 3 minutes | held | 44 heals; worst 8.58 s (region of n3, load 2.06) |
+| While majorities live, a retried request is answered within 15 s | held | 33014 requests; worst 9.17 s (asked at 14:12:19, load 14.27) |
 | The HTTP paths answer while the disk is stalled | held | 12 calls |
-| Commands print and exit as documented | **BROKEN** 4 times | 87 cases |
-| No node panics, or exits without cause | held | 284 checks |
+| Commands print and exit as documented | held | 57 cases |
+| No node panics, or exits without cause | held | 289 checks |
 
-**The broken row is a real fault.** An operator's command that is given several addresses fails if the first node to
-answer is still starting, though the others are healthy. The `stalled-start` fault repeats it.
+An earlier run, at 367435e, broke the row for commands four times: an operator's command that was given several addresses
+failed if the first node to answer was still starting. Commands now prefer a node that is serving. The `stalled-start`
+fault checks it.
 
 Three other full runs broke no promise. They came before `stalled-start` was written.
 

@@ -49,9 +49,11 @@ user range and 2.0 s for a system range. Eight seeds failed:
 - One timed Porcupine out, on reads that had piled up in an outage. The check now drops a read that another implies,
   and that seed passes.
 - **Six missed the 3 s limit for a system range.** In each, two nodes were gone for good and another restarted as faults
-  eased. That node waits 1.5 s for the witnesses that are gone, which leaves little for an election, or for snapshots
-  first. `bug_skipped_system_split` removes one delay seen in three of them. The wait remains, and the 10,000 have
-  not been run again since.
+  eased. That node waited 1.5 s for the witnesses that are gone, which leaves little for an election, or for snapshots
+  first. `bug_skipped_system_split` removes one delay seen in three of them.
+
+The wait was cut to 1 s, which still covers a reconnection and a handshake at the longest round trip. Seeds 1 to 10,002
+then passed, and passed again at 9e44aef.
 
 ## Can it fail?
 

@@ -75,3 +75,9 @@ The liveness range has a clock of its own. Each heartbeat, every 5 s, raises it 
 node's last reading plus the monotonic time since, counting at most 10 s. It stands
 still while the range is down, ignores wall clocks, and does not slow when some nodes
 die. A node is dead once that clock is 5 minutes past its last heartbeat.
+
+## With no system range left
+
+On 45 processes with 450 ranges, nine nodes were killed so that all three system ranges lost their
+majority. The 358 user ranges that still had one all had a lease. Three more holders were then killed
+in turn, and their ranges regained leases in 1.34, 1.13 and 1.20 s. Nine new clients each wrote a key.
