@@ -67,3 +67,11 @@ This helps only above about 1,000 requests a second on one stream. Many small cl
 Parallel tests failed with sums one too high. A killed node's port had gone to another test's cluster, and a retry was
 applied there. The tests now keep their ports. The product has the same gap: nothing in `KV` names the cluster, so only
 TLS keeps a client from a different cluster at an old address.
+
+## Loading the directory when dialling
+
+A new client's misses in one gap share a lookup, so it filled its cache in about five lookups in a row.
+With 12,000 ranges its first requests waited 400 to 680 ms, which failed the 400 ms limit of a test that
+began with the traffic. More lookups at once would have saved only some of those rounds, and was not
+built. `Dial` now loads the directory, waiting at most 3 s, and that test's worst wait is 300 to 320 ms.
+One-off commands opt out.

@@ -56,3 +56,9 @@ it wrote 1.3 million ranges in about two minutes. But 15 nodes shared each four-
 need when idle, and the first elections saturated it. Round trips passed 400 ms, leaders stepped down, and the
 elections began again, for the ten minutes that it was left. The keeper limits the elections that it starts in one
 turn, and not those that are under way, and nothing slows it while the loop is starved. That is the first thing to change.
+
+## On one machine, before vouching
+
+Ninety processes with 120,000 ranges on 30 shared cores took 32 s to start, and the system ranges got
+their leases last, for a reason that was not found. Idle, each took 0.12 core and 112 MB, and together
+they wrote 23,500 renewals a second.

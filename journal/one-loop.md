@@ -54,3 +54,12 @@ left memory are reported as compacted, read by a worker, and offered again.
 
 Nine nodes with 6,667 replicas each, idle on a quiet 32-core machine: 0.075 core, 91 MB and 10
 syncs a second each.
+
+## A quicker handover
+
+Raft tells a transfer's target to campaign only after it has acknowledged the last entry, which is a round
+trip in which nobody serves. A merchant moved from east to west waited 300 to 410 ms. The order to campaign
+now follows the release at once, and the wait is 220 to 230 ms. The first try trusted the leader's view, and
+a test showed a target that had lost entries deposing the leader. The order now names the last entry, and a
+target that lacks it ignores the order. Proposing the acquisition with the new leader's first entry would
+save another round trip, and was not built: a leader must first apply an entry of its own term.
