@@ -63,8 +63,8 @@ type Client struct {
 	locator *locator
 	router  *router.Router
 	timeout time.Duration
-	// unwatch ends the reloading of Options.Certs, and the loading of the directory.
-	unwatch context.CancelFunc
+	// stop ends the reloading of Options.Certs, and the loading of the directory.
+	stop context.CancelFunc
 }
 
 // KeyValue is a stored key with its Value, Version, CreateRevision and
@@ -107,21 +107,21 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	if opts.Timeout < 0 {
 		return nil, fmt.Errorf("the timeout is %v: it must not be negative", opts.Timeout)
 	}
-	watching, unwatch := context.WithCancel(context.WithoutCancel(ctx))
-	security, err := opts.security(watching)
+	life, stop := context.WithCancel(context.WithoutCancel(ctx))
+	security, err := opts.security(life)
 	if err != nil {
-		unwatch()
+		stop()
 		return nil, err
 	}
-	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), unwatch: unwatch, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
+	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
 	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs), cluster: opts.Cluster}
 	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
-	next, err := c.loadPage(ctx, nil)
+	rest, err := c.load(ctx, Span{}, 1)
 	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	if !opts.Lazy {
-		c.warm(ctx, watching, next)
+	if rest != nil && !opts.Lazy {
+		c.warm(ctx, life, *rest)
 	}
 	return c, nil
 }
@@ -160,7 +160,7 @@ func (c *Client) Cluster() string { return c.locator.clusterID() }
 
 // Close fails the requests in flight with ErrClosed, and closes every connection.
 func (c *Client) Close() error {
-	c.unwatch()
+	c.stop()
 	c.router.Close()
 	return c.conns.Close()
 }

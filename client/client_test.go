@@ -179,6 +179,16 @@ func TestPreloadOutlastsTheDirectory(t *testing.T) {
 	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
 }
 
+func TestPreloadStopsAtTheEndOfItsSpan(t *testing.T) {
+	c, _ := start(t)
+	key := manyRanges(c, 2000)
+	kv := c.dialWith(client.Options{Lazy: true})
+	defer kv.Close()
+	c.change(func() { c.locates = 0 })
+	wantError(t, kv.Preload(t.Context(), client.Span{Start: key(600), End: key(1200)}), nil)
+	c.change(func() { want(t, "pages", c.locates, 2) })
+}
+
 func TestDialLoadsTheDirectory(t *testing.T) {
 	c, _ := start(t)
 	key := manyRanges(c, 1100)

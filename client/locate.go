@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/router"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
@@ -101,57 +100,4 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 		}
 	}
 	l.addrs = append(slices.DeleteFunc(l.addrs, func(addr string) bool { return slices.Contains(failed, addr) }), failed...)
-}
-
-// Preload caches the directory for span. It is for what Dial does not load. The
-// client can then reach those ranges even if the system ranges go down.
-func (c *Client) Preload(ctx context.Context, span Span) error {
-	for key := []byte(span.Start); ; {
-		end, err := c.loadPage(ctx, key)
-		if err != nil {
-			return err
-		}
-		if len(end) == 0 || (span.End != "" && string(end) >= span.End) {
-			return nil
-		}
-		key = end
-	}
-}
-
-// loadPage caches the page that starts with key's range, and returns its end.
-func (c *Client) loadPage(ctx context.Context, key []byte) (end []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
-	defer cancel()
-	page, err := c.locator.locate(ctx, &api.LocateRequest{Key: key, Limit: router.PageSize})
-	if err != nil {
-		return nil, fmt.Errorf("%w: no node could read the directory: %w", ErrUnavailable, err)
-	}
-	c.router.Learn(page)
-	if n := len(page.Ranges); n > 0 {
-		if end = page.Ranges[n-1].Range.GetEnd(); len(end) == 0 || string(end) > string(key) {
-			return end, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: the directory has no range for %q yet", ErrUnavailable, key)
-}
-
-const (
-	warmWait = 3 * time.Second
-	// warmPages is 131,072 ranges. A larger directory is fetched as keys need it.
-	warmPages = 256
-)
-
-// warm loads the directory from next on, while life lasts. It waits for that a
-// little, unless ctx ends.
-func (c *Client) warm(ctx, life context.Context, next []byte) {
-	ctx, done := context.WithTimeout(ctx, warmWait)
-	go func() {
-		defer done()
-		// After an error, requests fetch what they need.
-		var err error
-		for page := 1; page < warmPages && len(next) > 0 && err == nil; page++ {
-			next, err = c.loadPage(life, next)
-		}
-	}()
-	<-ctx.Done()
 }
