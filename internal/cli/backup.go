@@ -77,28 +77,18 @@ func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
 	}, err
 }
 
-// showCopying reports on work each second until it returns.
-func showCopying[T any](cmd *cobra.Command, verb string, work func(*backup.Progress) (T, error)) (result T, err error) {
+// showCopying reports on work until it returns.
+func showCopying[T any](cmd *cobra.Command, verb string, work func(*backup.Progress) (T, error)) (T, error) {
 	var p backup.Progress
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		result, err = work(&p)
-	}()
-	for report, tick := newProgress(cmd), time.Tick(time.Second); ; {
-		select {
-		case <-tick:
-			report.printf("%s %d of %s, %s", verb, p.Ranges.Load(), count(p.Total.Load(), "range"), megabytes(p.Bytes.Load()))
-		case <-done:
-			if err != nil && cmd.Context().Err() != nil {
-				err = errors.Join(errors.New("interrupted"), err)
-			}
-			return result, err
-		}
+	status := func() string {
+		return fmt.Sprintf("%s %d of %s, %s", verb, p.Ranges.Load(), count(p.Total.Load(), "range"), megabytes(p.Bytes.Load()))
 	}
+	result, err := meanwhile(cmd, status, func() (T, error) { return work(&p) })
+	if err != nil && cmd.Context().Err() != nil {
+		err = errors.Join(errors.New("interrupted"), err)
+	}
+	return result, err
 }
-
-func megabytes(bytes int64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
 
 type backupResult struct {
 	Backup string    `json:"backup"`

@@ -84,27 +84,22 @@ func readLayout(cmd *cobra.Command, files []string) (*api.InitRequest, error) {
 	return layout.Proto(), nil
 }
 
-func sendInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit time.Duration) (resp *api.InitResponse, err error) {
+func sendInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit time.Duration) (*api.InitResponse, error) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit)
 	defer cancel()
-	done := make(chan error, 1)
-	go func() {
-		done <- cluster.withAdmin(ctx, func(node api.AdminClient) (err error) {
+	status := func() string { return "waiting for the nodes to gather and write their ranges" }
+	resp, err := meanwhile(cmd, status, func() (resp *api.InitResponse, err error) {
+		err = cluster.withAdmin(ctx, func(node api.AdminClient) error {
 			resp, err = admin.SendInit(ctx, node, req)
 			return cluster.explain(err)
 		})
-	}()
-	for report, tick := newProgress(cmd), time.Tick(time.Second); ; {
-		select {
-		case <-tick:
-			report.printf("waiting for the nodes to gather and write their ranges")
-		case err := <-done:
-			if err != nil && ctx.Err() != nil {
-				err = fmt.Errorf("no cluster was confirmed after %v: check that every node is running, and that their --join lists meet, then repeat init", time.Since(report.began).Round(time.Second))
-			}
-			return resp, err
-		}
+		return resp, err
+	})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("no cluster was confirmed after %v: check that every node is running, and that their --join lists meet, then repeat init", time.Since(began).Round(time.Second))
 	}
+	return resp, err
 }
 
 func awaitLeases(cmd *cobra.Command, cluster *cluster, userRanges uint64, limit time.Duration) error {

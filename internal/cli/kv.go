@@ -153,7 +153,7 @@ func spanToDelete(cmd *cobra.Command, args []string) (keys.Span, error) {
 			return keys.Span{}, usagef(cmd, "--%s is empty, so nothing was deleted: use --all if you mean every key", name)
 		}
 	}
-	one, all := len(args) == 1, cmd.Flag("all").Value.String() == "true"
+	one, all := len(args) == 1, switchedOn(cmd, "all")
 	prefix, from, to := flags.Changed("prefix"), flags.Changed("from"), flags.Changed("to")
 	switch some := prefix || from || to; {
 	case one && !some && !all:

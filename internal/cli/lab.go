@@ -90,7 +90,7 @@ node's 'start' command from now on.`,
 			opts.RTT = &rtt
 		}
 		progress := newProgress(cmd)
-		opts.Dir, opts.Progress = *dir, func(text string) { progress.printf("%s", text) }
+		opts.Dir, opts.Progress = *dir, progress.print
 		ctx, cancel := context.WithTimeoutCause(cmd.Context(), timeout, fmt.Errorf("gave up after --timeout %v: see the nodes' logs in %s", timeout, *dir))
 		defer cancel()
 		l, err := lab.Up(ctx, opts)

@@ -22,7 +22,7 @@ func newLabStatusCommand() *cobra.Command {
 				return err
 			}
 			if over > time.Second {
-				newProgress(cmd).printf("measuring for %v", over)
+				newProgress(cmd).print("measuring for " + over.String())
 			}
 			nodes, err := c.Status(cmd.Context(), over)
 			if err != nil {

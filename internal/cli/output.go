@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
-	"time"
 
 	"github.com/spf13/cobra"
 )
@@ -16,9 +15,7 @@ func addJSONFlag(cmd *cobra.Command) {
 	cmd.Flags().Bool("json", false, "print the result as JSON")
 }
 
-func wantsJSON(cmd *cobra.Command) bool {
-	return cmd.Flag("json").Value.String() == "true"
-}
+func wantsJSON(cmd *cobra.Command) bool { return switchedOn(cmd, "json") }
 
 // printResult prints result as one line of JSON if asked to, and otherwise
 // calls text. What text separates with tabs is lined up in columns.
@@ -44,29 +41,6 @@ func writeJSON[T any](w io.Writer, value T) error {
 	}
 	_, err := io.WriteString(w, safeJSON(line.String()))
 	return err
-}
-
-// progress reports long work on standard error: a line when something has
-// changed, at most each second, and a reminder when nothing has.
-type progress struct {
-	w           io.Writer
-	began, last time.Time
-	line        string
-}
-
-func newProgress(cmd *cobra.Command) *progress {
-	return &progress{w: cmd.ErrOrStderr(), began: time.Now()}
-}
-
-func (p *progress) printf(format string, args ...any) {
-	line, gap := fmt.Sprintf(format, args...), time.Second
-	if line == p.line {
-		gap = 10 * time.Second
-	}
-	if time.Since(p.last) >= gap {
-		p.line, p.last = line, time.Now()
-		fmt.Fprintf(p.w, "[%v] %s\n", time.Since(p.began).Round(time.Second), safeLines(line))
-	}
 }
 
 // list prints results as they come, since there may be millions: a line each,
@@ -103,12 +77,4 @@ func (l *list[T]) end() {
 	if l.asJSON {
 		fmt.Fprintln(l.w, "]}")
 	}
-}
-
-// count returns "1 key" or "2 keys".
-func count[N int | int64 | uint32 | uint64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return fmt.Sprintf("%d %s", n, noun)
 }

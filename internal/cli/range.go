@@ -79,13 +79,6 @@ func (r replicaRow) String() string {
 	return fmt.Sprintf("%d(%s)", r.Node, r.Role)
 }
 
-func nodeName(id uint32) string {
-	if id == 0 {
-		return "-"
-	}
-	return strconv.FormatUint(uint64(id), 10)
-}
-
 var rangeFilters = map[string]api.RangeFilter{
 	"no-lease":         api.RangeFilter_RANGE_FILTER_NO_LEASE,
 	"away":             api.RangeFilter_RANGE_FILTER_AWAY,

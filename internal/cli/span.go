@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +18,7 @@ func addEscapedFlag(cmd *cobra.Command) {
 }
 
 func parseKey(cmd *cobra.Command, text string) ([]byte, error) {
-	if cmd.Flag("escaped").Value.String() != "true" {
+	if !switchedOn(cmd, "escaped") {
 		return []byte(text), nil
 	}
 	key, err := unescape(text)
@@ -67,9 +66,4 @@ func parseSpan(cmd *cobra.Command) (keys.Span, error) {
 
 func clientSpan(span keys.Span) client.Span {
 	return client.Span{Start: string(span.Start), End: string(span.End)}
-}
-
-// shellWord quotes text for a command that a message suggests.
-func shellWord(text []byte) string {
-	return "'" + strings.ReplaceAll(string(text), "'", `'\''`) + "'"
 }

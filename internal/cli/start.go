@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,9 +37,6 @@ for 'init' if they have none yet.`,
 		Example: `  leasekeeper start --dir n1 --region east --addr 127.0.0.1:7001 --http 127.0.0.1:7002 --join 127.0.0.1:7001,127.0.0.1:7004`,
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := cfg.LogLevel.UnmarshalText([]byte(cmd.Flag("log-level").Value.String())); err != nil {
-				return usagef(cmd, "--log-level must be debug, info, warn or error")
-			}
 			cfg.Join, cfg.Log = join.list, cmd.ErrOrStderr()
 			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
@@ -74,18 +72,10 @@ for 'init' if they have none yet.`,
 	flags.Var(&rangeSize, "range-size", "the size at which a range splits")
 	flags.IntVar(&cfg.Limits.SplitLoad, "split-load", allocator.DefaultSplitLoad, "the requests a second at which a range splits, if they last")
 	flags.DurationVar(&cfg.Limits.DeadAfter, "dead-after", membership.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt")
-	flags.String("log-level", "info", "debug, info, warn or error")
+	flags.TextVar(&cfg.LogLevel, "log-level", slog.LevelInfo, "the least `level` that is logged: debug, info, warn or error")
 	flags.BoolVar(&inLab, "lab", false, "obey the delays and faults of the lab that --dir is in")
 	// Each of these is a decision about one start, which a variable would repeat.
 	explicit(flags, "lab", "moved")
 	require(cmd, "dir")
 	return cmd
-}
-
-func require(cmd *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := cmd.MarkFlagRequired(name); err != nil {
-			panic(err)
-		}
-	}
 }

@@ -57,3 +57,33 @@ func escapeUnprintable(s string, escape func(*strings.Builder, rune)) string {
 	}
 	return w.String()
 }
+
+// shellWord quotes text for a command that a message suggests.
+func shellWord(text []byte) string {
+	return "'" + strings.ReplaceAll(string(text), "'", `'\''`) + "'"
+}
+
+// count returns "1 key" or "2 keys".
+func count[N int | int64 | uint32 | uint64](n N, noun string) string {
+	if n != 1 {
+		noun += "s"
+	}
+	return fmt.Sprintf("%d %s", n, noun)
+}
+
+func join[T any](items []T, separator string, text func(T) string) string {
+	texts := make([]string, len(items))
+	for i, item := range items {
+		texts[i] = text(item)
+	}
+	return strings.Join(texts, separator)
+}
+
+func megabytes(bytes int64) string { return fmt.Sprintf("%.1f MB", float64(bytes)/1e6) }
+
+func nodeName(id uint32) string {
+	if id == 0 {
+		return "-"
+	}
+	return strconv.FormatUint(uint64(id), 10)
+}

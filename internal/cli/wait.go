@@ -3,13 +3,10 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
-
-	"tallybrook.example/leasekeeper/api"
 )
 
 const (
@@ -36,7 +33,7 @@ func await(cmd *cobra.Command, limit time.Duration, check func() (remains string
 		if failed == maxFailedPolls || limit > 0 && time.Since(report.began) >= limit {
 			return fmt.Errorf("not finished after %v: %s\nThe cluster goes on with it: repeat the command to wait again", time.Since(report.began).Round(time.Second), remains)
 		}
-		report.printf("%s", remains)
+		report.print(remains)
 		select {
 		case <-time.After(pause):
 		case <-cmd.Context().Done():
@@ -45,41 +42,42 @@ func await(cmd *cobra.Command, limit time.Duration, check func() (remains string
 	}
 }
 
-type rangeGroup struct {
-	Reason   string   `json:"reason"`
-	Count    uint64   `json:"count"`
-	Examples []uint64 `json:"examples"`
+// progress reports long work on standard error: a line when something has
+// changed, at most each second, and a reminder when nothing has.
+type progress struct {
+	w           io.Writer
+	began, last time.Time
+	line        string
 }
 
-func newRangeGroups(groups []*api.RangeGroup) []rangeGroup {
-	all := []rangeGroup{}
-	for _, g := range groups {
-		all = append(all, rangeGroup{g.GetReason(), g.GetCount(), g.GetExamples()})
+func newProgress(cmd *cobra.Command) *progress {
+	return &progress{w: cmd.ErrOrStderr(), began: time.Now()}
+}
+
+func (p *progress) print(line string) {
+	gap := time.Second
+	if line == p.line {
+		gap = 10 * time.Second
 	}
-	return all
+	if time.Since(p.last) >= gap {
+		p.line, p.last = line, time.Now()
+		fmt.Fprintf(p.w, "[%v] %s\n", time.Since(p.began).Round(time.Second), safeLines(line))
+	}
 }
 
-// describeGroups gives each group an indented line, to follow a heading.
-func describeGroups(groups []*api.RangeGroup) string {
-	var text strings.Builder
-	for _, g := range groups {
-		if g.GetCount() == 0 {
-			text.WriteString("\n  " + g.GetReason())
-			continue
+// meanwhile runs work, and reports what status says each second until it returns.
+func meanwhile[T any](cmd *cobra.Command, status func() string, work func() (T, error)) (result T, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		result, err = work()
+	}()
+	for report, tick := newProgress(cmd), time.Tick(time.Second); ; {
+		select {
+		case <-tick:
+			report.print(status())
+		case <-done:
+			return result, err
 		}
-		examples := join(g.GetExamples(), ", ", func(id uint64) string { return strconv.FormatUint(id, 10) })
-		if g.GetCount() > uint64(len(g.GetExamples())) {
-			examples += ", ..."
-		}
-		fmt.Fprintf(&text, "\n  %s (%s): %s", count(g.GetCount(), "range"), examples, g.GetReason())
 	}
-	return safeLines(text.String())
-}
-
-func join[T any](items []T, separator string, text func(T) string) string {
-	texts := make([]string, len(items))
-	for i, item := range items {
-		texts[i] = text(item)
-	}
-	return strings.Join(texts, separator)
 }

@@ -150,14 +150,8 @@ func runWorkload(cmd *cobra.Command, l *ledger.Ledger, cfg workload.Config) erro
 	}
 	defer context.AfterFunc(cmd.Context(), run.Stop)()
 	cmd.PrintErrf("seed %d, profile %s, hottest merchant %s\n", cfg.Seed, cfg.Profile.Name, safeLines(run.Hottest().String()))
-	for progress := newProgress(cmd); ; {
-		select {
-		case <-run.Done():
-			return printWorkloadReport(cmd, run.Wait())
-		case <-time.After(time.Second):
-			progress.printf("%s", run.Report().Progress())
-		}
-	}
+	report, _ := meanwhile(cmd, func() string { return run.Report().Progress() }, func() (workload.Report, error) { return run.Wait(), nil })
+	return printWorkloadReport(cmd, report)
 }
 
 // printWorkloadReport returns the report's verdict.
@@ -201,7 +195,7 @@ said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
 		defer file.Close()
 		return target.with(cmd, func(l *ledger.Ledger, _ *lab.Cluster) error {
 			progress := newProgress(cmd)
-			v, err := workload.Verify(cmd.Context(), l, file, target.timeout, func(posts int64) { progress.printf("checking post %d", posts) })
+			v, err := workload.Verify(cmd.Context(), l, file, target.timeout, func(posts int64) { progress.print(fmt.Sprint("checking post ", posts)) })
 			if err != nil {
 				return errors.Join(v.Err(), fmt.Errorf("checking %s: %w", args[0], err))
 			}

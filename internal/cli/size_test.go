@@ -14,16 +14,3 @@ func TestByteRateFlag(t *testing.T) {
 		}
 	}
 }
-
-func TestGCPercent(t *testing.T) {
-	const live, headroom = 64 << 20, 256 << 20
-	for _, c := range []struct {
-		name      string
-		allocated uint64
-		want      int
-	}{{"idle", 1 << 20, 50}, {"busy", 128 << 20, 200}, {"past the headroom", 4 << 30, 400}} {
-		if got := gcPercent(c.allocated, live, headroom); got != c.want {
-			t.Errorf("%s: got %d, want %d", c.name, got, c.want)
-		}
-	}
-}

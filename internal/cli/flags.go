@@ -6,8 +6,27 @@ import (
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
+
+// require makes it an error to leave the flags out.
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+// switchedOn returns the value of a boolean flag that cmd has.
+func switchedOn(cmd *cobra.Command, name string) bool {
+	on, err := cmd.Flags().GetBool(name)
+	if err != nil {
+		panic(err)
+	}
+	return on
+}
 
 const explicitAnnotation = "leasekeeper-explicit"
 
