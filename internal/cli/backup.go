@@ -56,8 +56,7 @@ type copyFlags struct {
 }
 
 func addCopyFlags(cmd *cobra.Command, rate byteSize) *copyFlags {
-	f := &copyFlags{cluster: addClusterFlags(cmd), rate: byteRate{rate}}
-	addJSONFlag(cmd)
+	f := &copyFlags{cluster: addClusterFlags(cmd, certs.Admin), rate: byteRate{rate}}
 	cmd.Flags().IntVar(&f.parallel, "parallel", 16, "how many ranges to copy at once")
 	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB")
 	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve")

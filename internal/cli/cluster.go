@@ -34,12 +34,18 @@ type cluster struct {
 	busy bool
 }
 
-// addClusterFlags gives cmd --addr, --certs and --timeout.
-func addClusterFlags(cmd *cobra.Command) *cluster {
+// addClusterFlags gives --addr, --certs, --timeout and --json to a command that
+// needs the given role.
+func addClusterFlags(cmd *cobra.Command, need certs.Role) *cluster {
+	whose := "an admin's"
+	if need == certs.Client {
+		whose = "a client's or an admin's"
+	}
 	c := &cluster{addrs: addrList{list: []string{defaultAddr}}}
 	cmd.Flags().Var(&c.addrs, "addr", "any of the cluster's nodes")
-	cmd.Flags().StringVar(&c.certs, "certs", "", "a directory with ca.crt and an admin's or client's certificate, for a cluster that uses TLS")
+	cmd.Flags().StringVar(&c.certs, "certs", "", "a directory with ca.crt and "+whose+" certificate, for a cluster that uses TLS")
 	cmd.Flags().DurationVar(&c.timeout, "timeout", 10*time.Second, "how long to wait for each request")
+	addJSONFlag(cmd)
 	return c
 }
 

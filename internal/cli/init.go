@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
 	"tallybrook.example/leasekeeper/internal/bootstrap"
+	"tallybrook.example/leasekeeper/internal/certs"
 )
 
 func newInitCommand() *cobra.Command {
@@ -27,8 +28,7 @@ split keys and placement:
   leasekeeper init --addr 10.0.0.1:7001 --nodes 90 layout.txt`,
 		Args: arguments(0, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	file := cmd.Flags().String("file", "", "the file, in place of the argument")
 	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
 	maxWait := cmd.Flags().Duration("max-wait", 5*time.Minute, "how long to wait for the nodes, and then for the leases")

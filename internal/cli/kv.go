@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/keys"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
@@ -43,8 +44,7 @@ characters are escaped and the line is ended. Exits 3 if there is no such key.`,
 		Example: "  leasekeeper get --addr 127.0.0.1:7001 'east/{00000042}/balance'",
 		Args:    arguments(1, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Client)
 	addEscapedFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := parseKey(cmd, args[0])
@@ -81,8 +81,7 @@ Exits 0 once a majority has the write on disk, and 4 if it may have happened.`,
   leasekeeper put -- 'east/{00000042}/floor' -500`,
 		Args: arguments(1, 2),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Client)
 	addEscapedFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		key, err := parseKey(cmd, args[0])
@@ -119,8 +118,7 @@ A delete across ranges goes range by range, and is not atomic.`,
   leasekeeper delete --prefix 'east/{00000042}/e/'`,
 		Args: arguments(0, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Client)
 	addSpanFlags(cmd)
 	cmd.Flags().Bool("all", false, "every key in the store")
 	explicit(cmd.Flags(), "all")
@@ -181,8 +179,7 @@ that is not plain text is quoted. A scan across ranges is not one snapshot.`,
   leasekeeper scan --from a --to m --keys-only`,
 		Args: arguments(0, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Client)
 	addSpanFlags(cmd)
 	var opts client.ScanOptions
 	cmd.Flags().BoolVar(&opts.Reverse, "reverse", false, "start with the last key")

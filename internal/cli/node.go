@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/certs"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -85,8 +86,7 @@ func newNodeListCommand() *cobra.Command {
 		Example: "  leasekeeper node list --addr 127.0.0.1:7001",
 		Args:    arguments(0, 0),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		resp, err := ask(cmd, cluster, api.AdminClient.Status, &api.StatusRequest{})
 		if err != nil {
@@ -117,8 +117,7 @@ func newNodeListCommand() *cobra.Command {
 // or by --node, as the lab's commands name it.
 func nodeCommand(cmd *cobra.Command, run func(cmd *cobra.Command, cluster *cluster, node uint32) error) *cobra.Command {
 	cmd.Args = arguments(0, 1)
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	flag := cmd.Flags().String("node", "", "the node's ID, in place of the argument")
 	explicit(cmd.Flags(), "node")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

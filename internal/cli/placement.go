@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/certs"
 )
 
 func newPlacementCommand() *cobra.Command {
@@ -44,8 +45,7 @@ func newPlacementUnsetCommand() *cobra.Command {
 
 // policyCommand completes a command whose arguments are a prefix and perhaps regions.
 func policyCommand(cmd *cobra.Command) *cobra.Command {
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	addEscapedFlag(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait until the replicas and leases under the prefix are in place")
 	maxWait := cmd.Flags().Duration("max-wait", 0, "how long to wait, or 0 for as long as it takes")
@@ -90,8 +90,7 @@ func newPlacementListCommand() *cobra.Command {
 		Example: "  leasekeeper placement list --addr 127.0.0.1:7001",
 		Args:    arguments(0, 0),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		resp, err := ask(cmd, cluster, api.AdminClient.ListPlacement, &api.ListPlacementRequest{})
 		if err != nil {

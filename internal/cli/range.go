@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/keys"
 )
 
@@ -95,8 +96,7 @@ type rangeListing[Row fmt.Stringer] struct {
 // command completes cmd. The caller may bind more flags to req.
 func (l rangeListing[Row]) command(cmd *cobra.Command, req *api.RangesRequest) *cobra.Command {
 	cmd.Args = arguments(0, 0)
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	addSpanFlags(cmd)
 	filters := strings.Join(slices.Sorted(maps.Keys(rangeFilters)), ", ")
 	only := cmd.Flags().String("only", "", "only ranges with this problem: "+filters)
@@ -179,8 +179,7 @@ func newRangeListCommand() *cobra.Command {
 // --range or by --key.
 func rangeCommand(cmd *cobra.Command, run func(cmd *cobra.Command, cluster *cluster, ref *api.RangeRef) error) *cobra.Command {
 	cmd.Args = arguments(0, 1)
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	addEscapedFlag(cmd)
 	id := cmd.Flags().String("range", "", "the range's ID, in place of the argument")
 	key := cmd.Flags().String("key", "", "a key of the range")
@@ -233,8 +232,7 @@ its first '}' or has none. Repeating a split changes nothing.`,
 		Example: "  leasekeeper range split --addr 127.0.0.1:7001 'east/{00000042}'",
 		Args:    arguments(0, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	addEscapedFlag(cmd)
 	flag := cmd.Flags().String("key", "", "the key, in place of the argument")
 	explicit(cmd.Flags(), "key")

@@ -20,6 +20,21 @@ func TestEveryCommandHasAnExample(t *testing.T) {
 	check(newRoot())
 }
 
+func TestHelpNamesTheCertificateThatACommandNeeds(t *testing.T) {
+	for command, clientWillDo := range map[string]bool{
+		"get": true, "txn": true, "workload ledger": true,
+		"backup": false, "restore": false, "init": false, "status": false, "node drain": false,
+	} {
+		cmd, _, err := newRoot().Find(strings.Fields(command))
+		if err != nil {
+			t.Fatal(err)
+		}
+		if help := cmd.Flag("certs").Usage; strings.Contains(help, "client's") != clientWillDo || !strings.Contains(help, "admin's") {
+			t.Errorf("%s: --certs is %q", command, help)
+		}
+	}
+}
+
 func TestAMistypedCommandLineFails(t *testing.T) {
 	serveKeys(t, 0)
 	runSteps(t,

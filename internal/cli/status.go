@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/certs"
 )
 
 type clusterStatus struct {
@@ -60,8 +61,7 @@ failure would make unavailable.`,
   leasekeeper status --check --json`,
 		Args: arguments(0, 0),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Admin)
 	check := cmd.Flags().Bool("check", false, "exit 3 if anything is amiss")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		resp, err := ask(cmd, cluster, api.AdminClient.Status, &api.StatusRequest{})

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
@@ -45,8 +46,7 @@ func newTxnCommand() *cobra.Command {
   END`,
 		Args: arguments(0, 1),
 	}
-	cluster := addClusterFlags(cmd)
-	addJSONFlag(cmd)
+	cluster := addClusterFlags(cmd, certs.Client)
 	clauses := map[string]*[]string{
 		"if":   cmd.Flags().StringArray("if", nil, "a condition"),
 		"then": cmd.Flags().StringArray("then", nil, "an operation to run if every condition holds"),

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/lab"
 	"tallybrook.example/leasekeeper/internal/workload"
 	"tallybrook.example/leasekeeper/ledger"
@@ -42,7 +43,7 @@ type ledgerTarget struct {
 }
 
 func addLedgerTargetFlags(cmd *cobra.Command) *ledgerTarget {
-	t := &ledgerTarget{cluster: addClusterFlags(cmd)}
+	t := &ledgerTarget{cluster: addClusterFlags(cmd, certs.Client)}
 	cmd.Flags().StringVar(&t.dir, "dir", "", "a lab's directory, instead of --addr")
 	return t
 }
@@ -86,7 +87,6 @@ To use several load machines, give each the same --rate and --seed and its own
 		Args: arguments(0, 0),
 	}
 	target := addLedgerTargetFlags(cmd)
-	addJSONFlag(cmd)
 	var cfg workload.Config
 	flags := cmd.Flags()
 	profile := flags.String("profile", workload.Day.Name, "day or night")
@@ -185,7 +185,6 @@ said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
 		Args:    arguments(1, 1),
 	}
 	target := addLedgerTargetFlags(cmd)
-	addJSONFlag(cmd)
 	explicit(cmd.Flags(), "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := os.Open(args[0])
