@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,29 +47,6 @@ func addClusterFlags(cmd *cobra.Command, need certs.Role) *cluster {
 	return c
 }
 
-// addrList is a flag of addresses, with commas between them or repeated.
-type addrList struct {
-	list  []string
-	given bool
-}
-
-func (l *addrList) String() string { return strings.Join(l.list, ",") }
-func (l *addrList) Type() string   { return "HOST:PORT[,...]" }
-
-func (l *addrList) Set(value string) error {
-	if !l.given {
-		l.list, l.given = nil, true
-	}
-	for addr := range strings.SplitSeq(value, ",") {
-		addr = strings.TrimSpace(addr)
-		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
-			return fmt.Errorf("%q is not HOST:PORT, such as %s", addr, defaultAddr)
-		}
-		l.list = append(l.list, addr)
-	}
-	return nil
-}
-
 // dial returns a client of the cluster. The caller closes it.
 func (c *cluster) dial(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
@@ -100,9 +75,8 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 	}
 }
 
-// withAdmin calls use with the admin service of the first node that answers that it
-// is serving, or failing that of any that answers, which init needs.
-// The errors of its unary calls are ready to show.
+// withAdmin calls use with a node's admin service. The errors of its unary calls
+// are ready to show.
 func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error) error {
 	security, err := certs.AdminDialing(c.certs)
 	if err != nil {
@@ -110,40 +84,7 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 	}
 	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
-	type answer struct {
-		conn    *grpc.ClientConn
-		serving bool
-		err     error
-	}
-	answers := make(chan answer, len(c.addrs.list))
-	for _, addr := range c.addrs.list {
-		go func() {
-			conn, err := pool.Conn(addr)
-			var reply *health.HealthCheckResponse
-			if err == nil {
-				reply, err = health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
-			}
-			answers <- answer{conn, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
-		}()
-	}
-	var best answer
-	var patience <-chan time.Time // for a better answer, once there is one
-	for range c.addrs.list {
-		select {
-		case next := <-answers:
-			if patience == nil || next.serving {
-				best = next
-			}
-			if best.err == nil && patience == nil {
-				patience = time.After(betterNodeWait)
-			}
-			if !best.serving {
-				continue
-			}
-		case <-patience:
-		}
-		break
-	}
+	best := bestNode(ctx, pool, c.addrs.list)
 	if best.err != nil {
 		return best.err
 	}
@@ -152,6 +93,49 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 
 // betterNodeWait allows for a connection and a call to the farthest region.
 const betterNodeWait = time.Second
+
+// probed is a node's answer to a health check.
+type probed struct {
+	conn    *grpc.ClientConn
+	serving bool
+	err     error
+}
+
+// bestNode returns the first node to answer that it is serving. Failing that it
+// returns the first to answer at all, which init needs, or else the last failure.
+func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string) (best probed) {
+	answers := make(chan probed, len(addrs))
+	for _, addr := range addrs {
+		go func() { answers <- probe(ctx, pool, addr) }()
+	}
+	var patience <-chan time.Time // is set once a node has answered
+	for range addrs {
+		select {
+		case <-patience:
+			return best
+		case next := <-answers:
+			switch {
+			case next.serving:
+				return next
+			case patience != nil:
+			case next.err == nil:
+				best, patience = next, time.After(betterNodeWait)
+			default:
+				best = next
+			}
+		}
+	}
+	return best
+}
+
+func probe(ctx context.Context, pool *rpc.Pool, addr string) probed {
+	conn, err := pool.Conn(addr)
+	if err != nil {
+		return probed{err: err}
+	}
+	reply, err := health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
+	return probed{conn, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
+}
 
 // ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).
 func ask[Req, Resp any](cmd *cobra.Command, c *cluster, method func(api.AdminClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"strings"
 
@@ -26,6 +27,29 @@ func switchedOn(cmd *cobra.Command, name string) bool {
 		panic(err)
 	}
 	return on
+}
+
+// addrList is a flag of addresses, with commas between them or repeated.
+type addrList struct {
+	list  []string
+	given bool
+}
+
+func (l *addrList) String() string { return strings.Join(l.list, ",") }
+func (l *addrList) Type() string   { return "HOST:PORT[,...]" }
+
+func (l *addrList) Set(value string) error {
+	if !l.given {
+		l.list, l.given = nil, true
+	}
+	for addr := range strings.SplitSeq(value, ",") {
+		addr = strings.TrimSpace(addr)
+		if _, port, err := net.SplitHostPort(addr); err != nil || port == "" {
+			return fmt.Errorf("%q is not HOST:PORT, such as %s", addr, defaultAddr)
+		}
+		l.list = append(l.list, addr)
+	}
+	return nil
 }
 
 const explicitAnnotation = "leasekeeper-explicit"
