@@ -99,7 +99,7 @@ Exits 0 once a majority has the write on disk, and 4 if it may have happened.`,
 			if err != nil {
 				return err
 			}
-			return printResult(cmd, struct {
+			return printWritten(cmd, struct {
 				Key      blob  `json:"key"`
 				Revision int64 `json:"revision"`
 			}{key, done.Revision}, func(w io.Writer) { fmt.Fprintln(w, "OK") })
@@ -134,7 +134,7 @@ A delete across ranges goes range by range, and is not atomic.`,
 			} else if err != nil {
 				return err
 			}
-			return printResult(cmd, struct {
+			return printWritten(cmd, struct {
 				Deleted int64 `json:"deleted"`
 			}{deleted}, func(w io.Writer) { fmt.Fprintln(w, "deleted", count(deleted, "key")) })
 		})

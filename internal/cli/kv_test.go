@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"io"
 	"net"
 	"strings"
 	"sync"
@@ -181,6 +182,18 @@ func TestAWriteThatMayHaveHappenedHasItsOwnExitCode(t *testing.T) {
 	runSteps(t, step{args: "put k v --timeout 500ms", code: exitUnknown, err: "may have happened"})
 	serveKeys(t, api.Code_CODE_DISK_FULL)
 	runSteps(t, step{args: "put k v", code: exitFailed, err: "refused by the test"})
+}
+
+func TestAWriteWhoseResultCannotBePrintedDoesNotCountAsFailed(t *testing.T) {
+	serveKeys(t, 0)
+	reader, closed := io.Pipe()
+	reader.Close()
+	for _, args := range [][]string{{"put", "n", "1"}, {"txn", "--json", "--then", "add n 1"}, {"delete", "other"}} {
+		if code := Run(t.Context(), args, nil, closed, io.Discard); code != exitUnknown {
+			t.Errorf("%q: got exit %d, want %d", args, code, exitUnknown)
+		}
+	}
+	runSteps(t, step{args: "get n", out: "2"})
 }
 
 const post = `# One ledger post.

@@ -28,6 +28,15 @@ func printResult[T any](cmd *cobra.Command, result T, text func(w io.Writer)) er
 	return w.Flush()
 }
 
+// printWritten is printResult after a write. Failing to print must not exit with
+// exitFailed, which tells a script that the write is safe to repeat.
+func printWritten[T any](cmd *cobra.Command, result T, text func(w io.Writer)) error {
+	if err := printResult(cmd, result, text); err != nil {
+		return exitError{fmt.Errorf("the request was carried out, but its result could not be printed: %w", err), exitUnknown}
+	}
+	return nil
+}
+
 func newTable(w io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 }

@@ -66,7 +66,7 @@ func newTxnCommand() *cobra.Command {
 				return err
 			}
 			result := t.result(done)
-			if err := printResult(cmd, result, result.print); err != nil || done.Succeeded {
+			if err := printWritten(cmd, result, result.print); err != nil || done.Succeeded {
 				return err
 			}
 			return exitError{fmt.Errorf("a condition failed: %s", result.FailedCondition), exitNo}
