@@ -177,6 +177,14 @@ func TestAnUnsetVariableCannotWidenADelete(t *testing.T) {
 	)
 }
 
+func TestAVariableCannotAimTheWorkloadAtALedger(t *testing.T) {
+	serveKeys(t, 0)
+	runSteps(t,
+		step{args: "workload ledger --merchants 3 --duration 100ms", code: exitUsage, err: "[addr dir] is required"},
+		step{args: "scan"},
+	)
+}
+
 func TestAWriteThatMayHaveHappenedHasItsOwnExitCode(t *testing.T) {
 	serveKeys(t, api.Code_CODE_OUTCOME_UNKNOWN)
 	runSteps(t, step{args: "put k v --timeout 500ms", code: exitUnknown, err: "may have happened"})

@@ -45,6 +45,12 @@ type ledgerTarget struct {
 func addLedgerTargetFlags(cmd *cobra.Command) *ledgerTarget {
 	t := &ledgerTarget{cluster: addClusterFlags(cmd, certs.Client)}
 	cmd.Flags().StringVar(&t.dir, "dir", "", "a lab's directory, instead of --addr")
+	// An operator's shell has LEASEKEEPER_ADDR set to the real ledger, and a node's
+	// machine has it at the default address. Neither may get made-up posts by accident.
+	explicit(cmd.Flags(), "addr", "dir")
+	cmd.Flag("addr").DefValue = ""
+	cmd.MarkFlagsOneRequired("addr", "dir")
+	cmd.MarkFlagsMutuallyExclusive("addr", "dir")
 	return t
 }
 
@@ -52,9 +58,6 @@ func addLedgerTargetFlags(cmd *cobra.Command) *ledgerTarget {
 func (t *ledgerTarget) with(cmd *cobra.Command, use func(*ledger.Ledger, *lab.Cluster) error) error {
 	var local *lab.Cluster
 	if t.dir != "" {
-		if t.addrs.given {
-			return usagef(cmd, "give --addr or --dir, not both")
-		}
 		var err error
 		if local, err = lab.Read(t.dir); err != nil {
 			return err
@@ -78,7 +81,8 @@ merchant that was touched is reconciled. Exits 1 on any wrong answer or failed
 request.
 
 This posts made-up entries to merchants' real keys, so do not aim it at a ledger
-that is in use. Nothing else may post to its merchants while it runs.
+that is in use. For that reason --addr or --dir must be on the command line.
+Nothing else may post to its merchants while it runs.
 
 To use several load machines, give each the same --rate and --seed and its own
 --shard, and pass their --json results to 'workload merge'.`,
@@ -103,7 +107,7 @@ To use several load machines, give each the same --rate and --seed and its own
 	flags.IntVar(&cfg.Preload, "preload", 0, "first bring each merchant up to this many entries")
 	flags.IntVar(&cfg.MaxInFlight, "max-in-flight", workload.DefaultMaxInFlight, "the most requests under way; the rest wait their turn")
 	target.timeout, flags.Lookup("timeout").DefValue = workload.DefaultTimeout, workload.DefaultTimeout.String()
-	explicit(flags, "dir", "merchants", "region", "regions", "shard", "save")
+	explicit(flags, "merchants", "region", "regions", "shard", "save")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Profile, err = workload.ProfileNamed(*profile); err != nil {
@@ -185,7 +189,6 @@ said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
 		Args:    arguments(1, 1),
 	}
 	target := addLedgerTargetFlags(cmd)
-	explicit(cmd.Flags(), "dir")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := os.Open(args[0])
 		if err != nil {
