@@ -13,6 +13,9 @@ import (
 const (
 	maxCommitTasks = 1024
 	maxCommitBytes = 4 << 20
+	// A short request can store 64 MiB, and Pebble panics at a batch of 4 GB. So a
+	// commit is also cut once its changes pass this.
+	maxCommitGrowth = 8 << 20
 )
 
 // applier feeds committed entries to the engine, in order within each key space
@@ -54,6 +57,8 @@ type task struct {
 	state replica.State
 	// replica is set if the range's progress must be saved in the same commit.
 	replica *localReplica
+	// superseded means that a later task will save it, unless the commit is cut first.
+	superseded bool
 	// A write has request, and respond if it was proposed here.
 	request []byte
 	respond respondFunc
@@ -125,7 +130,7 @@ func (a *applier) next() (taken [2]uint64, bytes int) {
 		case t.replica != nil && t.replica.notes.savedIn != a.commits:
 			t.replica.notes.savedIn = a.commits
 		default:
-			t.replica = nil
+			t.superseded = true
 		}
 	}
 	return taken, bytes
@@ -171,21 +176,28 @@ func (q *queue) finish(n uint64) {
 
 // commit runs on a worker. It answers the writes itself, to save them a turn.
 func (s *Store) commit(tasks []task) error {
-	err := write(s.applier.writer, tasks)
-	for i := range tasks {
-		switch t := &tasks[i]; {
-		case t.respond == nil:
-		case err != nil:
-			t.abandon(err)
-		default:
-			t.response.RangeId, t.response.LeaseSequence, t.response.NodeId = uint64(t.state.Desc.ID), uint64(t.state.Lease.Sequence), uint32(s.cfg.Node)
-			t.respond(t.response)
+	for len(tasks) > 0 {
+		n, err := write(s.applier.writer, tasks)
+		if err != nil {
+			for i := range tasks {
+				tasks[i].abandon(err)
+			}
+			return err
 		}
+		for i := range tasks[:n] {
+			if t := &tasks[i]; t.respond != nil {
+				t.response.RangeId, t.response.LeaseSequence, t.response.NodeId = uint64(t.state.Desc.ID), uint64(t.state.Lease.Sequence), uint32(s.cfg.Node)
+				t.respond(t.response)
+				t.response = nil
+			}
+		}
+		tasks = tasks[n:]
 	}
-	return err
+	return nil
 }
 
-func write(w *state.Writer, tasks []task) (err error) {
+// write commits the first n of tasks.
+func write(w *state.Writer, tasks []task) (n int, err error) {
 	for i := range tasks {
 		t := &tasks[i]
 		switch {
@@ -198,19 +210,35 @@ func write(w *state.Writer, tasks []task) (err error) {
 			t.run(w)
 		}
 		if err != nil {
-			return err
+			return 0, err
 		}
-		if t.replica != nil {
+		if t.replica != nil && !t.superseded {
 			w.SaveProgress(&t.state)
 		}
 		if t.alone != nil {
 			if err := w.Commit(); err != nil {
-				return err
+				return 0, err
 			}
 			t.alone()
 		}
+		if w.Size() > maxCommitGrowth {
+			saveSuperseded(w, tasks[:i+1])
+			return i + 1, w.Commit()
+		}
 	}
-	return w.Commit()
+	return len(tasks), w.Commit()
+}
+
+// saveSuperseded saves the progress that tasks had left to later ones.
+func saveSuperseded(w *state.Writer, tasks []task) {
+	seen := make(map[*localReplica]bool)
+	for i := len(tasks) - 1; i >= 0; i-- {
+		if t := &tasks[i]; t.replica != nil && !seen[t.replica] {
+			if seen[t.replica] = true; t.superseded {
+				w.SaveProgress(&t.state)
+			}
+		}
+	}
 }
 
 func (t *task) abandon(why error) {
