@@ -13,6 +13,7 @@ func newLabFaultCommand() *cobra.Command {
 		newFaultCommand(lab.Kill, "Send SIGKILL", ""),
 		newFaultCommand(lab.PowerLoss, "Lose what was written and not synced, and die", ""),
 		newFaultCommand(lab.Pause, "Send SIGSTOP", ""),
+		newFaultCommand(lab.Freeze, "Send SIGSTOP, and stop the monotonic clock as a paused virtual machine does", ""),
 		newFaultCommand(lab.Isolate, "Silently drop all traffic with other nodes, or with other regions", ""),
 		newFaultCommand(lab.Cut, "Silently drop what one node sends to another", " --to 4"),
 		newFaultCommand(lab.Delay, "Delay what is sent to other nodes, or to other regions", " --by 200ms"),

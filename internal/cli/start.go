@@ -42,12 +42,12 @@ for 'init' if they have none yet.`,
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
 			cfg.Limits.RangeBytes = int64(rangeSize)
 			if inLab {
-				faults, err := hooks.Start(cfg.Dir)
+				faults, err := hooks.Start(cfg.Dir, clock.System{})
 				if err != nil {
 					return fmt.Errorf("--lab is for the nodes of a lab: %w", err)
 				}
 				defer faults.Close()
-				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(vfs.Default), faults.WrapClock(clock.System{}), faults.WrapLink
+				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(vfs.Default), faults.Clock(), faults.WrapLink
 			}
 			if os.Getenv("GOGC") == "" {
 				go paceGC(cmd.Context(), uint64(headroom))

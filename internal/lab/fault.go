@@ -15,6 +15,7 @@ const (
 	Kill      Kind = "kill"       // SIGKILL
 	PowerLoss Kind = "power-loss" // lose what was written and not synced, and die
 	Pause     Kind = "pause"      // SIGSTOP
+	Freeze    Kind = "freeze"     // stop the monotonic clock, and SIGSTOP
 	Isolate   Kind = "isolate"    // drop all traffic between Nodes and the other nodes
 	Cut       Kind = "cut"        // drop what Nodes send to To
 	Delay     Kind = "delay"      // add By to what Nodes send to the other nodes
@@ -62,7 +63,7 @@ func (f Fault) check(c *Cluster) error {
 		}
 	}
 	switch f.Kind {
-	case Kill, PowerLoss, Pause, Isolate, StallDisk, FullDisk, Skew:
+	case Kill, PowerLoss, Pause, Freeze, Isolate, StallDisk, FullDisk, Skew:
 	case Cut:
 		if len(f.To) == 0 || slices.ContainsFunc(f.To, f.hits) {
 			return errors.New("a cut must go to other nodes than it comes from")
@@ -83,7 +84,7 @@ func (f Fault) check(c *Cluster) error {
 
 // Conditions are what the faults do to one node, its links apart.
 type Conditions struct {
-	Paused, DiskStalled, DiskFull, PowerLost bool
+	Paused, ClockStopped, DiskStalled, DiskFull, PowerLost bool
 	SyncDelay, Skew                          time.Duration
 	// InboundRate is in bytes a second, over all links. Zero is no limit.
 	InboundRate int64
@@ -99,6 +100,8 @@ func (c *Cluster) Conditions(id NodeID) Conditions {
 		switch f.Kind {
 		case Pause:
 			out.Paused = true
+		case Freeze:
+			out.Paused, out.ClockStopped = true, true
 		case PowerLoss:
 			out.PowerLost, out.DiskStalled = true, true
 		case StallDisk:
@@ -145,6 +148,6 @@ func (c *Cluster) Link(from, to Node) Link {
 // still list leases until they run out.
 func (c *Cluster) Disabled(id NodeID) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool {
-		return f.hits(id) && (f.Kind == Pause || f.Kind == Isolate || f.Kind == StallDisk)
+		return f.hits(id) && (f.Kind == Pause || f.Kind == Freeze || f.Kind == Isolate || f.Kind == StallDisk)
 	})
 }

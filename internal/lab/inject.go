@@ -28,11 +28,18 @@ func (l *Lab) Inject(ctx context.Context, f Fault) error {
 			return l.cutPower(ctx, c, f)
 		}
 		c.Faults = append(c.Faults, f)
-		if f.Kind != Pause {
+		switch f.Kind {
+		case Pause:
+			if err := l.save(c); err != nil {
+				return err
+			}
+		case Freeze:
+			// The clock stops first, and Heal starts it last, so it misses all of the pause.
+			if err := l.publish(ctx, c); err != nil {
+				return err
+			}
+		default:
 			return l.publish(ctx, c)
-		}
-		if err := l.save(c); err != nil {
-			return err
 		}
 		return each(c.pick(f.Nodes), func(n Node) error {
 			if err := n.signal(syscall.SIGSTOP); err != nil {

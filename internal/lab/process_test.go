@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -29,15 +30,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-type stoppedClock struct{}
+// zeroWall is the machine's clock, but for a wall reading of zero.
+type zeroWall struct{}
 
-func (stoppedClock) Now() clock.Time { return clock.Time{} }
+func (zeroWall) Now() clock.Time { return clock.Time{Mono: clock.System{}.Now().Mono} }
 
 // standIn is a node with real hooks and no store. It lists one lease, whose
-// sequence is its clock's skew.
+// sequence is its clock's skew, and whose start is its monotonic reading.
 func standIn() error {
 	arg := func(name string) string { return os.Args[slices.Index(os.Args, name)+1] }
-	h, err := hooks.Start(arg("--dir"))
+	h, err := hooks.Start(arg("--dir"), zeroWall{})
 	if err != nil {
 		return err
 	}
@@ -46,7 +48,8 @@ func standIn() error {
 		return errors.New("the disk is damaged")
 	}
 	return http.ListenAndServe(arg("--http"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"user":1,"leases":[{"range":1,"seq":%d}]}`, h.WrapClock(stoppedClock{}).Now().Wall)
+		now := h.Clock().Now()
+		fmt.Fprintf(w, `{"user":1,"leases":[{"range":1,"seq":%d,"start":"%d"}]}`, now.Wall, now.Mono)
 	}))
 }
 
@@ -122,6 +125,33 @@ func TestAFaultLastsUntilHeal(t *testing.T) {
 	check(t, l.Heal(ctx))
 	check(t, n.AwaitReady(ctx))
 	expectSkew(t, n, 0)
+}
+
+func TestAFrozenNodesMonotonicClockMissesThePause(t *testing.T) {
+	l, n := oneNode(t, 0)
+	ctx := t.Context()
+	check(t, l.Start(ctx, 1))
+	mono := func() time.Duration {
+		leases, err := n.Leases(ctx)
+		check(t, err)
+		nanoseconds, err := strconv.ParseInt(leases[0].Start, 10, 64)
+		check(t, err)
+		return time.Duration(nanoseconds)
+	}
+
+	const pause = 100 * time.Millisecond
+	began, before := time.Now(), mono()
+	check(t, l.Inject(ctx, lab.Fault{Kind: lab.Freeze, Nodes: one}))
+	expectState(t, n, lab.Paused)
+	time.Sleep(pause)
+	check(t, l.Heal(ctx))
+	after := mono()
+	if passed := time.Since(began); after-before > passed-pause {
+		t.Errorf("it counted %v of %v, with a pause of %v", after-before, passed, pause)
+	}
+	if mono() <= after {
+		t.Error("its clock has not started again")
+	}
 }
 
 func TestARecycledPIDIsNotSignalled(t *testing.T) {

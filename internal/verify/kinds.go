@@ -105,6 +105,9 @@ var hazards = []hazard{
 	{kind: "restart", draw: plain(lab.Kill), restarts: true},
 	{kind: "stop", draw: plain(lab.Kill), stops: true},
 	{kind: "pause", draw: plain(lab.Pause), disables: true},
+	// Only the wall clock can tell its victim that time has passed. That clock is never
+	// also far wrong, since each fault of a round has a victim of its own.
+	{kind: "freeze", draw: plain(lab.Freeze), disables: true},
 	{kind: "isolate", draw: plain(lab.Isolate), disables: true},
 	{kind: "mute", disables: true, draw: func(a aim) ([]lab.Fault, int) {
 		return []lab.Fault{cut(a.victim(), a.cluster.IDs(a.node.ID))}, 1

@@ -29,6 +29,7 @@ type Hooks struct {
 	claim   io.Closer
 	control net.Listener
 	cache   pageCache
+	clock   *stoppable
 }
 
 // weather is all that is being done to the node. It never changes once made.
@@ -43,9 +44,10 @@ type weather struct {
 }
 
 // Start attaches the calling process to the lab, as the node whose data
-// directory is dir. The node's faults are in force when it returns.
-func Start(dir string) (*Hooks, error) {
-	h := &Hooks{}
+// directory is dir and whose true clock is inner. The node's faults are in force
+// when it returns.
+func Start(dir string, inner clock.Clock) (*Hooks, error) {
+	h := &Hooks{clock: newStoppable(inner)}
 	self, err := h.load(dir)
 	if err != nil {
 		return nil, err
@@ -111,7 +113,9 @@ func (h *Hooks) load(dir string) (lab.Node, error) {
 			outbound[peer.Addr] = link
 		}
 	}
-	h.set(c.Conditions(self.ID), outbound)
+	conditions := c.Conditions(self.ID)
+	h.clock.setStopped(conditions.ClockStopped)
+	h.set(conditions, outbound)
 	return self, nil
 }
 
@@ -124,18 +128,4 @@ func (h *Hooks) set(conditions lab.Conditions, outbound map[string]lab.Link) {
 	if last := h.present.Swap(next); last != nil {
 		close(last.over)
 	}
-}
-
-// WrapClock returns a clock whose wall reading a skew fault offsets.
-func (h *Hooks) WrapClock(inner clock.Clock) clock.Clock { return skewed{h, inner} }
-
-type skewed struct {
-	hooks *Hooks
-	inner clock.Clock
-}
-
-func (s skewed) Now() clock.Time {
-	now := s.inner.Now()
-	now.Wall = now.Wall.Add(s.hooks.present.Load().Skew)
-	return now
 }
