@@ -4,7 +4,14 @@ import (
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+
+	"tallybrook.example/leasekeeper/api"
 )
+
+// maxUnchecked is the longest request or frame of requests that vtprotobuf decodes.
+// It has no limit on nesting, and takes up to 100 times a message's size in stack, so
+// one of 10 MiB could end the process. The standard decoder stops at 10,000 levels.
+const maxUnchecked = 512 << 10
 
 // generated is a message with vtprotobuf's methods.
 type generated interface {
@@ -41,6 +48,10 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 
 func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
 	m, ok := v.(generated)
+	switch v.(type) {
+	case *api.Request, *api.Requests:
+		ok = data.Len() <= maxUnchecked
+	}
 	if !ok {
 		return c.CodecV2.Unmarshal(data, v)
 	}
