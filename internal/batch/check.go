@@ -56,8 +56,12 @@ func Check(req *api.Request) (Shape, error) {
 	if err != nil {
 		return Shape{}, err
 	}
-	if size := b.SizeVT(); size > MaxRequestBytes {
-		return Shape{}, fmt.Errorf("the batch has %d bytes, and the limit is %d: send it in parts", size, MaxRequestBytes)
+	switch size := req.SizeVT(); {
+	case size <= MaxRequestBytes:
+	case b.SizeVT() > MaxRequestBytes:
+		return Shape{}, fmt.Errorf("the batch has %d bytes, and the limit is %d: send it in parts", b.SizeVT(), MaxRequestBytes)
+	case size > MaxRequestBytes+maxEnvelopeBytes:
+		return Shape{}, fmt.Errorf("the request has %d bytes with its unknown fields, and the limit is %d", size, MaxRequestBytes+maxEnvelopeBytes)
 	}
 	return c.shape, nil
 }

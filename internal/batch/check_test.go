@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tallybrook.example/leasekeeper/api"
 )
 
@@ -85,6 +87,22 @@ func TestCheckEnvelope(t *testing.T) {
 		req.Batch = then(get("k"))
 		if _, err := Check(req); err == nil {
 			t.Errorf("%s: accepted", name)
+		}
+	}
+}
+
+// Fields that this version does not know are kept, and logged with the request.
+func TestCheckCountsUnknownFields(t *testing.T) {
+	for size, valid := range map[int]bool{100: true, MaxRequestBytes + maxEnvelopeBytes: false} {
+		unknown := protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, size))
+		padded, paddedID := &api.Request{}, &api.Request{Id: &api.RequestID{Nonce: make([]byte, NonceBytes)}}
+		padded.ProtoReflect().SetUnknown(unknown)
+		paddedID.Id.ProtoReflect().SetUnknown(unknown)
+		for _, req := range []*api.Request{padded, paddedID} {
+			req.Batch = then(put("k", ""))
+			if _, err := Check(req); (err == nil) != valid {
+				t.Errorf("with %d unknown bytes: got %v", size, err)
+			}
 		}
 	}
 }

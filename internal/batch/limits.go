@@ -14,6 +14,9 @@ const (
 	MaxValueBytes = 1 << 20
 	// MaxRequestBytes bounds the encoded batch.
 	MaxRequestBytes = 2 << 20
+	// maxEnvelopeBytes is the room beyond that for the rest of a request. Unknown
+	// fields could otherwise make a log entry too large for any frame.
+	maxEnvelopeBytes = 1 << 10
 	// MaxOps and MaxConditions count both branches and every nested batch.
 	MaxOps        = 1024
 	MaxConditions = 1024
