@@ -2,11 +2,13 @@ package server_test
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server"
 	"tallybrook.example/leasekeeper/internal/server/session"
@@ -76,6 +78,29 @@ func TestUnreadResponsesAreBoundedAcrossStreams(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); refusal(large) != ""; time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("streams that have ended still count")
+		}
+	}
+}
+
+// A client in another language may keep gRPC's default limit on a message.
+func TestFrameOfRefusalsAndALargeResultFitsGRPCsDefault(t *testing.T) {
+	const refused, grpcDefault = 1000, 4 << 20
+	var answer func(*api.Response)
+	budget, submitted := new(session.Budget), make(chan struct{})
+	s := session.New(t.Context(), session.Config{Budget: budget, Store: &store{submit: func(_ *api.Request, done func(*api.Response)) {
+		answer = done
+		close(submitted)
+	}}})
+	must(0, s.Send(&api.Requests{Requests: []*api.Request{{}}}))
+	<-submitted
+	for budget.Take(0) {
+	}
+	must(0, s.Send(&api.Requests{Requests: slices.Repeat([]*api.Request{{}}, refused)}))
+	answer(&api.Response{Result: &api.BatchResult{Results: []*api.OpResult{{Resume: make([]byte, batch.MaxResultBytes)}}}})
+	for left := refused + 1; left > 0; {
+		frame := must(s.Recv())
+		if left -= len(frame.Responses); frame.SizeVT() > grpcDefault {
+			t.Fatalf("a frame of %d responses has %d bytes", len(frame.Responses), frame.SizeVT())
 		}
 	}
 }

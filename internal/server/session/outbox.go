@@ -184,7 +184,7 @@ func (s *Session) take(working bool) (*api.Responses, error) {
 	for size := 0; o.queue.len() > 0 && (size == 0 || size+o.queue.first().size <= frameBytes); {
 		next := o.queue.pop()
 		frame.Responses = append(frame.Responses, next.resp)
-		size += next.size
+		size += next.size + replyOverhead // A refusal's size is given as zero.
 		o.bytes -= next.size
 		o.sending += next.size + replyOverhead
 	}
