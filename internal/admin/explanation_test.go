@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admin/explain"
 	"tallybrook.example/leasekeeper/internal/measure"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
@@ -23,11 +24,17 @@ func TestTrafficAddsUpOverAChangeOfHolder(t *testing.T) {
 	after.Groups = []measure.GroupLoad{{Group: "{b}", Requests: 4}}
 
 	resp := must(c.Explain(t.Context(), &api.RangeRef{Id: 2}))
-	if diff := cmp.Diff([]GroupLoad{{[]byte("{b}"), 6, 0.6}, {[]byte("{a}"), 4, 0.4}}, BusiestGroups(resp)); diff != "" {
+	busiest := []explain.GroupLoad{{Group: []byte("{b}"), Requests: 6, Share: 0.6}, {Group: []byte("{a}"), Requests: 4, Share: 0.4}}
+	if diff := cmp.Diff(busiest, explain.BusiestGroups(resp)); diff != "" {
 		t.Error(diff)
 	}
-	want := []StageTime{{"lease_wait", 1, 80, 80, 0.8}, {Stage: "replication"}, {Stage: "apply"}, {"read", 10, 2, 9, 0.2}}
-	if diff := cmp.Diff(want, Stages(resp)); diff != "" {
+	want := []explain.StageTime{
+		{Stage: "lease_wait", Requests: 1, MeanMillis: 80, LongestMillis: 80, Share: 0.8},
+		{Stage: "replication"},
+		{Stage: "apply"},
+		{Stage: "read", Requests: 10, MeanMillis: 2, LongestMillis: 9, Share: 0.2},
+	}
+	if diff := cmp.Diff(want, explain.Stages(resp)); diff != "" {
 		t.Error(diff)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/measure"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/placement"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -157,4 +158,17 @@ func (j judge) detailed(r *store.Report) *api.ReplicaView {
 		})
 	}
 	return v
+}
+
+func encodeTraffic(t measure.Traffic) *api.Traffic {
+	encoded := &api.Traffic{}
+	for _, g := range t.Groups {
+		encoded.Groups = append(encoded.Groups, &api.GroupTraffic{Group: []byte(g.Group), Requests: g.Requests})
+	}
+	for stage, s := range t.Stages {
+		encoded.Stages = append(encoded.Stages, &api.StageTraffic{
+			Stage: measure.Stage(stage).String(), Requests: s.Requests, TotalNanos: int64(s.Total), LongestNanos: int64(s.Longest),
+		})
+	}
+	return encoded
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/admin/explain"
 	"tallybrook.example/leasekeeper/internal/measure"
 )
 
@@ -17,12 +17,12 @@ import (
 type explanation struct {
 	rangeRow
 	// Expires is when the latest lease ends, unless it is extended.
-	Expires  time.Time           `json:"expires,omitzero"`
-	Replicas []replicaDetail     `json:"replicas"`
-	History  []admin.LeaseChange `json:"history,omitempty"`
+	Expires  time.Time             `json:"expires,omitzero"`
+	Replicas []replicaDetail       `json:"replicas"`
+	History  []explain.LeaseChange `json:"history,omitempty"`
 	// Groups and Stages cover the last measure.Window.
-	Groups []groupLoad       `json:"busiest_groups,omitempty"`
-	Stages []admin.StageTime `json:"stages,omitempty"`
+	Groups []groupLoad         `json:"busiest_groups,omitempty"`
+	Stages []explain.StageTime `json:"stages,omitempty"`
 }
 
 type replicaDetail struct {
@@ -51,8 +51,8 @@ type groupLoad struct {
 
 func newExplanation(resp *api.ExplainResponse) explanation {
 	best := resp.GetReplicas()[0]
-	e := explanation{rangeRow: newRangeRow(best), History: admin.History(resp), Stages: admin.Stages(resp)}
-	for _, g := range admin.BusiestGroups(resp) {
+	e := explanation{rangeRow: newRangeRow(best), History: explain.History(resp), Stages: explain.Stages(resp)}
+	for _, g := range explain.BusiestGroups(resp) {
 		e.Groups = append(e.Groups, groupLoad{g.Group, g.Requests, g.Share})
 	}
 	if expires := best.GetLeaseExpiresUnixMilli(); expires != 0 {
@@ -66,8 +66,8 @@ func newExplanation(resp *api.ExplainResponse) explanation {
 
 func newReplicaDetail(replica replicaRow, resp *api.ExplainResponse) replicaDetail {
 	d := replicaDetail{replicaRow: replica}
-	d.State, d.Lag = admin.ReplicaState(resp, d.Node)
-	if v := admin.ViewOf(resp, d.Node); v != nil {
+	d.State, d.Lag = explain.ReplicaState(resp, d.Node)
+	if v := explain.ViewOf(resp, d.Node); v != nil {
 		d.View = &replicaView{v.GetHolder(), v.GetLeader(), v.GetLeaseSequence(), v.GetApplied(), v.GetReason()}
 	}
 	return d

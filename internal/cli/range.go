@@ -4,15 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/admin/explain"
 	"tallybrook.example/leasekeeper/internal/certs"
 	"tallybrook.example/leasekeeper/internal/keys"
 )
@@ -52,10 +50,10 @@ func newRangeRow(v *api.ReplicaView) rangeRow {
 	row := rangeRow{
 		Range: desc.GetId(), System: desc.GetSpace() == api.Space_SPACE_SYSTEM, Start: desc.GetStart(), End: desc.GetEnd(),
 		Generation: desc.GetGeneration(), Leader: v.GetLeader(), Sequence: v.GetLeaseSequence(),
-		Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Reason: v.GetReason(), Problems: admin.Problems(v),
+		Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Reason: v.GetReason(), Problems: explain.ProblemsOf(v),
 	}
 	for _, r := range desc.GetReplicas() {
-		row.Replicas = append(row.Replicas, replicaRow{r.GetNodeId(), r.GetRegion(), admin.RoleName(r.GetRole())})
+		row.Replicas = append(row.Replicas, replicaRow{r.GetNodeId(), r.GetRegion(), explain.RoleName(r.GetRole())})
 		if v.GetServing() && r.GetNodeId() == v.GetNodeId() {
 			row.Holder, row.Region = r.GetNodeId(), r.GetRegion()
 		}
@@ -80,13 +78,6 @@ func (r replicaRow) String() string {
 	return fmt.Sprintf("%d(%s)", r.Node, r.Role)
 }
 
-var rangeFilters = map[string]api.RangeFilter{
-	"no-lease":         api.RangeFilter_RANGE_FILTER_NO_LEASE,
-	"away":             api.RangeFilter_RANGE_FILTER_AWAY,
-	"under-replicated": api.RangeFilter_RANGE_FILTER_UNDER_REPLICATED,
-	"at-risk":          api.RangeFilter_RANGE_FILTER_AT_RISK,
-}
-
 // rangeListing is what differs between 'range list' and 'lease list'.
 type rangeListing[Row fmt.Stringer] struct {
 	name, heading string
@@ -98,7 +89,7 @@ func (l rangeListing[Row]) command(cmd *cobra.Command, req *api.RangesRequest) *
 	cmd.Args = arguments(0, 0)
 	cluster := addClusterFlags(cmd, certs.Admin)
 	addSpanFlags(cmd)
-	filters := strings.Join(slices.Sorted(maps.Keys(rangeFilters)), ", ")
+	filters := strings.Join(explain.ProblemNames(), ", ")
 	only := cmd.Flags().String("only", "", "only ranges with this problem: "+filters)
 	system := cmd.Flags().Bool("system", false, "the system ranges instead of the user ranges")
 	limit := cmd.Flags().Uint32("limit", 0, "the most ranges to print (default all)")
@@ -108,10 +99,11 @@ func (l rangeListing[Row]) command(cmd *cobra.Command, req *api.RangesRequest) *
 		if err != nil {
 			return err
 		}
-		req.Start, req.End, req.Limit, req.Filter = span.Start, span.End, *limit, rangeFilters[*only]
-		if *only != "" && req.Filter == api.RangeFilter_RANGE_FILTER_ALL {
+		problem, known := explain.ProblemNamed(*only)
+		if *only != "" && !known {
 			return usagef(cmd, "--only takes one of %s, not %s", filters, blob(*only))
 		}
+		req.Start, req.End, req.Limit, req.Filter = span.Start, span.End, *limit, problem.Filter
 		if *system {
 			req.Space = api.Space_SPACE_SYSTEM
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admin/explain"
 	"tallybrook.example/leasekeeper/internal/certs"
 )
 
@@ -44,8 +45,8 @@ type rangeCounts struct {
 
 func newRangeCounts(c *api.RangeCounts) rangeCounts {
 	return rangeCounts{
-		Total: c.GetTotal(), Leased: c.GetLeased(), NoLease: c.GetTotal() - c.GetLeased(),
-		AtHome: c.GetAtHome(), Away: c.GetLeased() - c.GetAtHome(),
+		Total: c.GetTotal(), Leased: c.GetLeased(), NoLease: explain.NoLease.Count(c),
+		AtHome: c.GetAtHome(), Away: explain.Away.Count(c),
 		UnderReplicated: c.GetUnderReplicated(), AtRisk: c.GetAtRisk(),
 	}
 }
@@ -117,8 +118,8 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	if marked > 0 {
 		s.problemf("%s drained or leaving: see 'leasekeeper node list'", count(marked, "node"))
 	}
-	s.addRangeProblems(s.System, "system range", " --system")
-	s.addRangeProblems(s.User, "user range", "")
+	s.addRangeProblems(resp.GetSystem(), "system range", " --system")
+	s.addRangeProblems(resp.GetUser(), "user range", "")
 	s.Healthy = len(s.Problems) == 0
 	return s
 }
@@ -127,21 +128,13 @@ func (s *clusterStatus) problemf(format string, args ...any) {
 	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
 }
 
-func (s *clusterStatus) addRangeProblems(c rangeCounts, noun, flag string) {
-	if c.Total == 0 {
+func (s *clusterStatus) addRangeProblems(c *api.RangeCounts, noun, flag string) {
+	if c.GetTotal() == 0 {
 		s.problemf("no node that answered has a %s", noun)
 	}
-	for _, p := range []struct {
-		n            uint64
-		what, filter string
-	}{
-		{c.NoLease, "with no lease", "no-lease"},
-		{c.AtRisk, "one failure from unavailable", "at-risk"},
-		{c.UnderReplicated, "under-replicated", "under-replicated"},
-		{c.Away, "served away from home", "away"},
-	} {
-		if p.n > 0 {
-			s.problemf("%s %s: see 'leasekeeper range list%s --only %s'", count(p.n, noun), p.what, flag, p.filter)
+	for _, p := range explain.Problems {
+		if n := p.Count(c); n > 0 {
+			s.problemf("%s %s: see 'leasekeeper range list%s --only %s'", count(n, noun), p.Phrase, flag, p.Name)
 		}
 	}
 }

@@ -54,8 +54,8 @@ func (d *Data) live(r *http.Request) (overview, error) {
 	}
 	if p.survey != nil {
 		o.Counts = map[string]uint64{}
-		for name, f := range filters {
-			o.Counts[name] = f.count(p.survey.GetUser()) + f.count(p.survey.GetSystem())
+		for _, f := range filters {
+			o.Counts[f.Name] = f.Count(p.survey.GetUser()) + f.Count(p.survey.GetSystem())
 		}
 	}
 	return o, nil

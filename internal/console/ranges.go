@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/admin/explain"
 	"tallybrook.example/leasekeeper/internal/keys"
 	"tallybrook.example/leasekeeper/internal/measure"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -16,19 +16,10 @@ import (
 
 const pageSize = 10
 
-type filter struct {
-	api.RangeFilter
-	count func(*api.RangeCounts) uint64
-}
+// everyRange is the filter that stands beside the problems.
+var everyRange = explain.Problem{Name: "all", Filter: api.RangeFilter_RANGE_FILTER_ALL, Count: (*api.RangeCounts).GetTotal}
 
-// filters has the same names as "range list --only".
-var filters = map[string]filter{
-	"all":              {api.RangeFilter_RANGE_FILTER_ALL, (*api.RangeCounts).GetTotal},
-	"no-lease":         {api.RangeFilter_RANGE_FILTER_NO_LEASE, func(c *api.RangeCounts) uint64 { return c.GetTotal() - c.GetLeased() }},
-	"away":             {api.RangeFilter_RANGE_FILTER_AWAY, func(c *api.RangeCounts) uint64 { return c.GetLeased() - c.GetAtHome() }},
-	"at-risk":          {api.RangeFilter_RANGE_FILTER_AT_RISK, (*api.RangeCounts).GetAtRisk},
-	"under-replicated": {api.RangeFilter_RANGE_FILTER_UNDER_REPLICATED, (*api.RangeCounts).GetUnderReplicated},
-}
+var filters = append([]explain.Problem{everyRange}, explain.Problems...)
 
 type rangeRow struct {
 	ID     ranges.ID `json:"id"`
@@ -57,7 +48,7 @@ func newRangeRow(v *api.ReplicaView) rangeRow {
 	desc := ranges.FromProto(v.GetRange())
 	row := rangeRow{
 		ID: desc.ID, System: desc.System(), Start: bound(desc.Span.Start), End: bound(desc.Span.End), Leader: v.GetLeader(),
-		Sequence: v.GetLeaseSequence(), Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Problems: admin.Problems(v), Reason: v.GetReason(),
+		Sequence: v.GetLeaseSequence(), Preferred: v.GetPreferredRegions(), Load: v.GetLoad(), Problems: explain.ProblemsOf(v), Reason: v.GetReason(),
 	}
 	if holder, _ := desc.On(ranges.NodeID(v.GetNodeId())); v.GetServing() {
 		row.Holder, row.Region = holder.Node, holder.Region
@@ -74,21 +65,24 @@ type rangePage struct {
 // page lists the ranges that pass a filter. The first page begins with the system
 // ranges that have the problem, since they matter most.
 func (d *Data) page(r *http.Request) (rangePage, error) {
-	f, known := filters[cmp.Or(r.FormValue("filter"), "all")]
+	f, known := everyRange, true
+	if name := cmp.Or(r.FormValue("filter"), everyRange.Name); name != everyRange.Name {
+		f, known = explain.ProblemNamed(name)
+	}
 	if !known {
-		return rangePage{}, invalidf("filter must be all, no-lease, away, at-risk or under-replicated")
+		return rangePage{}, invalidf("filter must be all, or one of %s", strings.Join(explain.ProblemNames(), ", "))
 	}
 	resume, err := base64.RawURLEncoding.DecodeString(r.FormValue("resume"))
 	if err != nil {
 		return rangePage{}, invalidf("resume must come from the page before")
 	}
 	spaces := []api.Space{api.Space_SPACE_USER}
-	if len(resume) == 0 && f.count(d.watch.look().survey.GetSystem()) > 0 {
+	if len(resume) == 0 && f.Count(d.watch.look().survey.GetSystem()) > 0 {
 		spaces = []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER}
 	}
 	var page rangePage
 	for _, space := range spaces {
-		resp, err := d.cluster.Ranges(r.Context(), &api.RangesRequest{Space: space, Filter: f.RangeFilter, Limit: pageSize, Resume: resume})
+		resp, err := d.cluster.Ranges(r.Context(), &api.RangesRequest{Space: space, Filter: f.Filter, Limit: pageSize, Resume: resume})
 		if err != nil {
 			return rangePage{}, err
 		}
@@ -102,12 +96,12 @@ func (d *Data) page(r *http.Request) (rangePage, error) {
 
 type explanation struct {
 	rangeRow
-	Replicas []replicaRow        `json:"replicas"`
-	History  []admin.LeaseChange `json:"history"`
+	Replicas []replicaRow          `json:"replicas"`
+	History  []explain.LeaseChange `json:"history"`
 	// Stages and Groups cover the last WindowSeconds.
-	WindowSeconds float64           `json:"window_s"`
-	Stages        []admin.StageTime `json:"stages"`
-	Groups        []groupRow        `json:"groups"`
+	WindowSeconds float64             `json:"window_s"`
+	Stages        []explain.StageTime `json:"stages"`
+	Groups        []groupRow          `json:"groups"`
 }
 
 type replicaRow struct {
@@ -152,14 +146,14 @@ func (d *Data) explain(r *http.Request) (explanation, error) {
 		return explanation{}, err
 	}
 	best := resp.GetReplicas()[0]
-	e := explanation{rangeRow: newRangeRow(best), History: admin.History(resp), WindowSeconds: measure.Window.Seconds(), Stages: admin.Stages(resp)}
-	for _, g := range admin.BusiestGroups(resp) {
+	e := explanation{rangeRow: newRangeRow(best), History: explain.History(resp), WindowSeconds: measure.Window.Seconds(), Stages: explain.Stages(resp)}
+	for _, g := range explain.BusiestGroups(resp) {
 		e.Groups = append(e.Groups, groupRow{keys.Text(g.Group), g.Requests, g.Share})
 	}
 	for _, member := range best.GetRange().GetReplicas() {
-		row := replicaRow{Node: member.GetNodeId(), Region: member.GetRegion(), Role: admin.RoleName(member.GetRole())}
-		row.State, row.Lag = admin.ReplicaState(resp, row.Node)
-		row.Reason = admin.ViewOf(resp, row.Node).GetReason()
+		row := replicaRow{Node: member.GetNodeId(), Region: member.GetRegion(), Role: explain.RoleName(member.GetRole())}
+		row.State, row.Lag = explain.ReplicaState(resp, row.Node)
+		row.Reason = explain.ViewOf(resp, row.Node).GetReason()
 		e.Replicas = append(e.Replicas, row)
 	}
 	return e, nil
