@@ -7,14 +7,20 @@
 package node
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
+	"net"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/placement"
 	"tallybrook.example/leasekeeper/internal/transport"
 )
 
@@ -65,4 +71,39 @@ type Config struct {
 	Clock clock.Clock
 	// WrapLink, if set, sees every byte that this node sends to another node.
 	WrapLink transport.WrapLink
+}
+
+const defaultSnapshotRate = 64_000_000
+
+// settle fills in the defaults, and checks all that can be checked before the
+// node touches a port or the disk.
+func (c *Config) settle() error {
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, defaultSnapshotRate)
+	if c.Log == nil {
+		c.Log = os.Stderr
+	}
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	if c.Clock == nil {
+		c.Clock = clock.System{}
+	}
+	if c.Dir == "" || c.Addr == "" {
+		return errors.New("a node needs --dir and --addr")
+	}
+	if c.SnapshotBytesPerSecond < 0 || c.CacheBytes < 0 || c.MemTableBytes < 0 {
+		return errors.New("sizes and rates cannot be negative")
+	}
+	if c.Certs != "" && c.Insecure {
+		return errors.New("give --certs or --insecure, not both")
+	}
+	if err := c.Limits.Settle(); err != nil {
+		return err
+	}
+	for _, addr := range c.Join {
+		if _, _, err := net.SplitHostPort(addr); err != nil {
+			return fmt.Errorf("--join: %w", err)
+		}
+	}
+	return placement.CheckRegion(c.Region)
 }

@@ -6,26 +6,16 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
-	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/reflection"
-	"google.golang.org/grpc/reflection/grpc_reflection_v1"
-	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
-	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
 	"tallybrook.example/leasekeeper/internal/allocator"
 	"tallybrook.example/leasekeeper/internal/console"
 	"tallybrook.example/leasekeeper/internal/datadir"
 	"tallybrook.example/leasekeeper/internal/directory"
-	"tallybrook.example/leasekeeper/internal/etcdkv"
 	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/peerpb"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/router"
-	"tallybrook.example/leasekeeper/internal/server"
 	"tallybrook.example/leasekeeper/internal/state"
 	"tallybrook.example/leasekeeper/internal/store"
 	"tallybrook.example/leasekeeper/internal/transport"
@@ -46,6 +36,7 @@ type member struct {
 	store     *store.Store
 	router    *router.Router
 	tracker   *membership.Tracker
+	rangeIDs  *membership.RangeIDs
 	book      *addressBook
 	directory *directory.Directory
 	sampler   allocator.Sampler
@@ -71,6 +62,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 	// The router, the tracker and the directory each call the others, but not yet.
 	do := func(ctx context.Context, req *api.Request) (*api.Response, error) { return m.router.Do(ctx, req) }
 	m.tracker = membership.NewTracker(view, do)
+	m.rangeIDs = membership.NewRangeIDs(do)
 	m.book = &addressBook{view: m.tracker.View, moved: map[ranges.NodeID]move{}}
 	m.transport = transport.New(p.endpoint, transport.Config{
 		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard,
@@ -109,33 +101,6 @@ func (m *member) openStream(ctx context.Context, node ranges.NodeID, _ string) (
 	return api.NewKVClient(conn).Stream(ctx)
 }
 
-// registerPublic adds all that clients and operators may call.
-func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
-	api.RegisterKVServer(s, kv)
-	etcdkv.Register(s, kv, id.Cluster, id.Node)
-	api.RegisterAdminServer(s, admin)
-	grpc_health_v1.RegisterHealthServer(s, probe)
-	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
-	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))
-	grpc_reflection_v1alpha.RegisterServerReflectionServer(s, reflection.NewServer(described))
-}
-
-func (m *member) newServers() (*transport.Servers, *admin.Service) {
-	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true})
-	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
-	operators := admin.New(admin.Config{
-		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: membership.NewRangeIDs(m.router.Do).Next,
-	})
-	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
-	api.RegisterBackupServer(s.Clients, m.newBackupService())
-	api.RegisterKVServer(s.Nodes, forNodes)
-	api.RegisterAdminLocalServer(s.Nodes, local)
-	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
-	return s, operators
-}
-
 // run serves until stop ends or something fails, and closes everything.
 func (m *member) run(stop context.Context) error {
 	// Work goes on after stop, while the leases are handed over.
@@ -143,10 +108,11 @@ func (m *member) run(stop context.Context) error {
 	m.fail = fail
 	var work sync.WaitGroup
 	work.Go(func() { fail(m.store.Run(ctx)) })
+	disk := &diskWatch{fs: m.cfg.FS, path: m.cfg.Dir, dir: m.dir, store: m.store, engine: m.engine, log: m.log}
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
-		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.tendDisk, m.reclaim, m.reportHealth,
+		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.reportHealth, disk.tend, disk.reclaim,
 	} {
 		work.Go(func() { duty(ctx) })
 	}

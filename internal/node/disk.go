@@ -1,0 +1,103 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/datadir"
+	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/system"
+)
+
+const (
+	// The reserve is the free space that deletes, compactions and the log need. Less
+	// than minReserve may not hold a flush and the compaction that follows it.
+	minReserve, maxReserve = 512 << 20, 2 << 30
+	// reclaimEvery spaces a full node's attempts to free space.
+	reclaimEvery = 5 * time.Second
+)
+
+// diskWatch looks after a member's data directory: its free space, and the evidence
+// that it is no copy. It may wait on the disk, so nothing waits for it.
+type diskWatch struct {
+	fs     vfs.FS
+	path   string
+	dir    *datadir.Dir
+	store  *store.Store
+	engine *state.Engine
+	log    *slog.Logger
+
+	// full is what tend last told the store, and is tend's alone.
+	full bool
+}
+
+func (w *diskWatch) tend(ctx context.Context) {
+	system.Repeat(ctx, w.log, "tending the data directory", datadir.PulseEvery, func(context.Context) error {
+		if err := w.recordProof(); err != nil {
+			return err
+		}
+		return errors.Join(w.checkSpace(), w.dir.Pulse())
+	})
+}
+
+// recordProof notes that a copy is current, once the store's peers have shown it.
+func (w *diskWatch) recordProof() error {
+	if !w.dir.Identity().Copied || !w.store.Status().Admitted {
+		return nil
+	}
+	if err := w.dir.ProveCurrent(); err != nil {
+		return err
+	}
+	w.log.Info("peers have proved the copied data directory current")
+	return nil
+}
+
+func (w *diskWatch) checkSpace() error {
+	usage, err := w.fs.GetDiskUsage(w.path)
+	if err == nil && w.full != nearlyFull(usage.AvailBytes, usage.TotalBytes, w.full) {
+		w.full = !w.full
+		w.store.SetDiskFull(w.full)
+		w.log.Warn("free disk space has crossed the reserve", "full", w.full, "free_bytes", usage.AvailBytes)
+	}
+	if w.full {
+		// Old files must not keep a rebuilt node from taking its replicas back.
+		err = errors.Join(err, w.fs.RemoveAll(w.dir.SetAsidePath()))
+	}
+	return err
+}
+
+// reclaim lets deletes free space on a full node. It has no deadline, since one
+// compaction may take minutes.
+func (w *diskWatch) reclaim(ctx context.Context) {
+	for system.Pause(ctx, reclaimEvery) {
+		// With no room to compact, its flushes would only pile up until writes stall.
+		usage, err := w.fs.GetDiskUsage(w.path)
+		if err == nil && w.store.Status().DiskFull && usage.AvailBytes >= logReserve(usage.TotalBytes) {
+			err = w.engine.Reclaim(ctx)
+		}
+		if err != nil && ctx.Err() == nil {
+			w.log.Warn("cannot free the space of deleted keys", "error", err)
+		}
+	}
+}
+
+// diskReserve is a twentieth of the disk, within the bounds, and a quarter at most.
+func diskReserve(total uint64) uint64 { return min(max(total/20, minReserve), maxReserve, total/4) }
+
+// logReserve is the part of the reserve that compactions must leave.
+func logReserve(total uint64) uint64 { return diskReserve(total) / 3 }
+
+// nearlyFull has a disk that was full clear the reserve by a quarter, so that the
+// answer does not flap.
+func nearlyFull(free, total uint64, wasFull bool) bool {
+	reserve := diskReserve(total)
+	if wasFull {
+		reserve += reserve / 4
+	}
+	return free < reserve
+}
