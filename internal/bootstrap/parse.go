@@ -1,7 +1,6 @@
 package bootstrap
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -9,10 +8,10 @@ import (
 	"strings"
 	"time"
 	"unicode"
-	"unicode/utf16"
 	"unicode/utf8"
 
 	"tallybrook.example/leasekeeper/internal/placement"
+	"tallybrook.example/leasekeeper/internal/textfile"
 )
 
 // LayoutExample shows each kind of line that ParseLayout reads.
@@ -40,31 +39,19 @@ func ParseLayout(r io.Reader) (Layout, error) {
 	if len(data) > maxPlanBytes {
 		return Layout{}, fmt.Errorf("the file is over the limit of %d MB", maxPlanBytes>>20)
 	}
+	lines, err := textfile.Lines(data)
+	if err != nil {
+		return Layout{}, err
+	}
 	p := parser{seen: map[subject]int{}}
-	text := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(asUTF8(data))
-	for line := range strings.Lines(text) {
-		p.line++
+	for number, line := range lines {
+		p.line = number
 		// Files that were joined together have a byte order mark in the middle too.
 		if err := p.parse(strings.TrimPrefix(line, "\ufeff")); err != nil {
 			return Layout{}, fmt.Errorf("line %d: %w", p.line, err)
 		}
 	}
 	return p.layout, nil
-}
-
-// asUTF8 converts the UTF-16 that Windows PowerShell writes. It leaves a truncated
-// file alone, to be refused as not text.
-func asUTF8(data []byte) string {
-	for _, order := range []binary.ByteOrder{binary.LittleEndian, binary.BigEndian} {
-		if len(data) > 0 && len(data)%2 == 0 && order.Uint16(data) == 0xfeff {
-			units := make([]uint16, len(data)/2)
-			for i := range units {
-				units[i] = order.Uint16(data[2*i:])
-			}
-			return string(utf16.Decode(units))
-		}
-	}
-	return string(data)
 }
 
 // subject is what a line is about, which no other line may be.

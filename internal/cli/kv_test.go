@@ -265,6 +265,7 @@ func TestATransactionThatCouldBeMisreadIsRefused(t *testing.T) {
 		"put k \"a\"b":                    "a space must follow",
 		`put k "C:\dir"`:                  "bad escape",
 		"put k caf\xe9":                   "not UTF-8",
+		"\xff\xfep\x00u\x00t":             "cut short",
 		"put k\u200b v":                   "invisible character",
 		"add k 1,000":                     "not a whole number",
 		"add k 1 min 0 min 5":             "min is one word too many",

@@ -3,15 +3,12 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/textfile"
 )
 
 // txn is a batch, with the words to report its result in.
@@ -41,19 +38,16 @@ func (t *txn) batch() client.Batch {
 	return b
 }
 
-var (
-	lineBreak = regexp.MustCompile(`\r\n?|\n`)
-	sections  = []string{"if", "then", "else"}
-)
+var sections = []string{"if", "then", "else"}
 
 // parseTxn reads a transaction's file. Lines before any section belong to then.
 func parseTxn(file []byte) (*txn, error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
+	lines, err := textfile.Lines(file)
 	if err != nil {
 		return nil, err
 	}
 	t, section := &txn{}, ""
-	for i, line := range lineBreak.Split(string(text), -1) {
+	for number, line := range lines {
 		words, err := splitWords(line)
 		if err == nil && len(words) > 0 {
 			if next := strings.TrimSuffix(words[0].keyword(), ":"); slices.Contains(sections, next) {
@@ -71,7 +65,7 @@ func parseTxn(file []byte) (*txn, error) {
 			err = t.add(section, words)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("line %d: %w", i+1, err)
+			return nil, fmt.Errorf("line %d: %w", number, err)
 		}
 	}
 	return t, t.check()
