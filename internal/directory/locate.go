@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/keys"
 	"tallybrook.example/leasekeeper/internal/membership"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -177,10 +178,7 @@ func guessHolder(view *membership.View, desc *ranges.Descriptor) (guess ranges.N
 	preferred := view.Rules.Table.Preferred(desc)
 	best := len(preferred) + 1
 	for _, r := range desc.Replicas {
-		rank := slices.Index(preferred, r.Region)
-		if rank < 0 {
-			rank = len(preferred)
-		}
+		rank := keeper.Preference(preferred, r.Region)
 		if rank >= best || !r.Votes() {
 			continue
 		}
