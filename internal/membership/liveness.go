@@ -34,8 +34,7 @@ type Vitals struct {
 	Replicas int `json:"replicas"`
 	Leases   int `json:"leases"`
 	// Load is in requests a second.
-	Load  float64 `json:"load"`
-	Bytes int64   `json:"bytes"`
+	Load float64 `json:"load"`
 	// Full means that its disk has no room for more replicas.
 	Full bool `json:"full,omitempty"`
 	// Peers are the nodes that it shares ranges with.
