@@ -22,7 +22,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	collectPromises(out, &s, timings)
 	counter := func(name, help string, value uint64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("leasekeeper_"+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
+		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}
 	counter("lease_renewal_entries", "Log entries that this node proposed only to renew a lease.", s.RenewalEntries)
 	counter("lease_acquisitions", "Leases that this node acquired.", s.Acquisitions)
@@ -44,9 +44,8 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("frame_bytes", "Bytes of frames sent to peers.", s.FrameBytes)
 	counter("bad_frames", "Frames received that could not be decoded.", s.BadFrames)
 
-	var labels prometheus.Labels
 	gauge := func(name, help string, value float64) {
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("leasekeeper_"+name, help, nil, labels), prometheus.GaugeValue, value)
+		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)
 	}
 	held := store.CountLeases(c.held())
 	gauge("user_leases", "User ranges that this node would serve.", float64(held.User))
@@ -65,11 +64,21 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("apply_backlog_bytes", "Committed entries that wait to be applied.", float64(s.ApplyBacklog))
 	gauge("log_bytes", "The Raft log's size on disk.", float64(s.LogBytes))
 	for _, peer := range s.Peers {
-		labels = prometheus.Labels{"peer": strconv.FormatUint(uint64(peer.Node), 10)}
-		gauge("peer_healthy", "1 if the peer's heartbeats are heard.", truth(peer.Healthy))
-		gauge("peer_round_trip_seconds", "The round trip to the peer.", peer.RoundTrip.Seconds())
-		gauge("peer_clock_offset_seconds", "The peer's wall clock less this node's.", peer.ClockOffset.Seconds())
+		collectPeer(out, peer)
 	}
+}
+
+func collectPeer(out chan<- prometheus.Metric, peer store.PeerStatus) {
+	gauge := func(name, help string, value float64) {
+		out <- prometheus.MustNewConstMetric(describe(name, help, "peer"), prometheus.GaugeValue, value, strconv.FormatUint(uint64(peer.Node), 10))
+	}
+	gauge("peer_healthy", "1 if the peer's heartbeats are heard.", truth(peer.Healthy))
+	gauge("peer_round_trip_seconds", "The round trip to the peer.", peer.RoundTrip.Seconds())
+	gauge("peer_clock_offset_seconds", "The peer's wall clock less this node's.", peer.ClockOffset.Seconds())
+}
+
+func describe(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("leasekeeper_"+name, help, labels, nil)
 }
 
 func truth(b bool) float64 {

@@ -8,10 +8,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
-func describe(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("leasekeeper_"+name, help, labels, nil)
-}
-
 var (
 	gapsDesc      = describe("ranges_without_lease", "Replicas on this node that know of no valid lease.", "class")
 	oldestGapDesc = describe("oldest_lease_gap_seconds", "How long the first of those has been without one.", "class")

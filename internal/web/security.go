@@ -32,10 +32,8 @@ func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
 }
 
 var (
-	expiryDesc = prometheus.NewDesc("leasekeeper_certificate_expiry_timestamp_seconds",
-		"When a certificate in use expires, in Unix time.", []string{"certificate"}, nil)
-	staleDesc = prometheus.NewDesc("leasekeeper_certificate_reload_failing",
-		"1 if the files cannot be loaded, so that older certificates are in use and a restart would fail.", nil, nil)
+	expiryDesc = describe("certificate_expiry_timestamp_seconds", "When a certificate in use expires, in Unix time.", "certificate")
+	staleDesc  = describe("certificate_reload_failing", "1 if the files cannot be loaded, so that older certificates are in use and a restart would fail.")
 )
 
 type keyringCollector struct{ *certs.Keyring }
