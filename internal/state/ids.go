@@ -46,12 +46,8 @@ func formatMilli(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC(
 
 // remember stores resp under the key w.id.
 func (w *Writer) remember(resp *api.Response) error {
-	op := w.batch.SetDeferred(len(w.id), resp.SizeVT())
-	copy(op.Key, w.id)
-	if _, err := resp.MarshalToSizedBufferVT(op.Value); err != nil {
-		return err
-	}
-	return op.Finish()
+	_, err := resp.MarshalToSizedBufferVT(w.changes.set(w.id, resp.SizeVT()))
+	return err
 }
 
 // ForgetIDs lets the next Commit delete request IDs from before the given time. It

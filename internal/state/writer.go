@@ -20,7 +20,9 @@ import (
 // and Commit, nothing else may change that range.
 type Writer struct {
 	engine *Engine
-	batch  *pebble.Batch
+	// changes come after all that is in batch, which is written directly only after look.
+	batch   *pebble.Batch
+	changes changes
 	// The cursors are opened on demand, and show the first seen commits. IDs have
 	// their own, or each request would close and open a table in every level twice.
 	view      view
@@ -56,7 +58,7 @@ func (w *Writer) look() error {
 		w.closeCursors()
 		w.seen = commits
 	}
-	return cmp.Or(w.view.refresh(w.batch), w.ids.refresh(w.batch))
+	return cmp.Or(w.changes.moveTo(w.batch), w.view.refresh(w.batch), w.ids.refresh(w.batch))
 }
 
 func (w *Writer) closeCursors() { w.fail(cmp.Or(w.view.close(), w.ids.close())) }
@@ -151,12 +153,17 @@ func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *a
 func (w *Writer) write(space api.Space, key []byte, r batch.Record) {
 	w.key = dataKey(w.key[:0], space, key)
 	if !r.Exists() {
-		w.fail(w.batch.Delete(w.key, nil))
+		w.changes.delete(w.key)
 		return
 	}
+	value := r.Value
+	r.Value = nil
 	w.value = appendRecord(w.value[:0], r)
-	w.fail(w.batch.Set(w.key, w.value, nil))
+	room := w.changes.set(w.key, len(w.value)+len(value))
+	copy(room[copy(room, w.value):], value)
 }
+
+func (w *Writer) set(key, value []byte) { copy(w.changes.set(key, len(value)), value) }
 
 // Put creates a key outside any log, to bootstrap a cluster.
 func (w *Writer) Put(space api.Space, key, value []byte, revision int64) {
@@ -166,12 +173,12 @@ func (w *Writer) Put(space api.Space, key, value []byte, revision int64) {
 // SaveProgress saves all of st but its descriptor.
 func (w *Writer) SaveProgress(st *replica.State) {
 	w.key, w.value = rangeKey(w.key[:0], st.Desc.ID, progressSuffix), st.AppendProgress(w.value[:0])
-	w.fail(w.batch.Set(w.key, w.value, nil))
+	w.set(w.key, w.value)
 }
 
 // SaveDescriptor saves desc. A new range's progress must be in the same commit.
 func (w *Writer) SaveDescriptor(desc *ranges.Descriptor) {
-	w.fail(w.batch.Set(rangeKey(nil, desc.ID, descriptorSuffix), replica.EncodeDescriptor(desc), nil))
+	w.set(rangeKey(nil, desc.ID, descriptorSuffix), replica.EncodeDescriptor(desc))
 }
 
 // Destroy removes a replica's keys, request IDs and state. It leaves a tombstone
@@ -222,7 +229,7 @@ func (w *Writer) Size() int { return w.batch.Len() }
 // Flush. The Writer can then be used again.
 func (w *Writer) Commit() error {
 	w.closeCursors()
-	if w.err == nil {
+	if !w.fail(w.changes.moveTo(w.batch)) {
 		w.fail(w.engine.commit(w.batch))
 	}
 	w.batch.Reset()
