@@ -31,6 +31,7 @@ type applier struct {
 	// batch is reused for each commit.
 	batch   []task
 	commits uint64
+	shelves shelves
 }
 
 // queue holds one key space's tasks.

@@ -90,9 +90,7 @@ func (s *Store) startCheckpoint() {
 	saved, mark := make([]uint64, len(all)), clock.Wall(math.MaxInt64)
 	for i, e := range all {
 		r := e.replica
-		if r.saved < r.state.Applied.Index {
-			r.enqueue(task{})
-		}
+		r.saveProgress()
 		saved[i], mark = r.saved, min(mark, r.state.Mark)
 	}
 	// A snapshot may bring an older mark than any here.

@@ -132,6 +132,7 @@ func (s *Store) beat() {
 	s.schedule.budget.Refill(s.self.leases)
 	s.retryParked()
 	s.checkFollowers()
+	s.applier.shelves.beat()
 	s.startCheckpoint()
 }
 

@@ -24,9 +24,11 @@ type localReplica struct {
 	// It may be the leader that has to tell us of itself.
 	stranger ranges.Replica
 
-	// state is ahead of the engine by the tasks up to ticket.
+	// state is ahead of the engine by the tasks up to ticket, and by the shelf.
 	state  replica.State
 	ticket ticket
+	// shelf has the writes that are put off, and is nil while the replica leads.
+	shelf *shelf
 	// saved is the last entry that the applier has been told of, and durable the
 	// last that the engine has flushed.
 	saved, durable uint64
@@ -135,6 +137,7 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 		r.holdBack() // An election is under way.
 	}
 	if r.group.Leading() {
+		r.unshelve()
 		r.tenure = new(tenure)
 		r.watchFollowers()
 	}
@@ -148,7 +151,7 @@ func (r *localReplica) Apply(e consensus.Entry) {
 	if err != nil {
 		panic(fmt.Sprintf("range %d: entry %d: %v", r.state.Desc.ID, e.Index, err))
 	}
-	before := r.state.Desc
+	before := r.state
 	outcome := r.state.Apply(e.Position, &command)
 	mine, proposed := r.takeProposal(e.Position)
 
@@ -161,14 +164,14 @@ func (r *localReplica) Apply(e consensus.Entry) {
 			if mine.stopwatch != nil {
 				mine.stopwatch.committed = r.store.now.Mono
 			}
-			r.applyWrite(command.Data, mine.respond)
+			r.applyWrite(command.Data, mine.respond, &before)
 			mine.respond = nil
 		case replica.Acquire, replica.Release:
 			r.leaseChanged()
 		case replica.Split:
 			r.applySplit(outcome.Right)
 		case replica.Reconfigure:
-			r.applyMembership(before)
+			r.applyMembership(before.Desc)
 		case replica.Nothing, replica.Renew:
 		}
 	}
@@ -184,7 +187,7 @@ func (r *localReplica) Apply(e consensus.Entry) {
 	mine.finish(r, outcome.Refused)
 }
 
-func (r *localReplica) applyWrite(request []byte, respond respondFunc) {
+func (r *localReplica) applyWrite(request []byte, respond respondFunc, before *replica.State) {
 	r.notes.written += uint64(len(request))
 	if respond == nil {
 		r.door.requests.Add(1) // So that a follower knows which ranges are busy.
@@ -196,14 +199,24 @@ func (r *localReplica) applyWrite(request []byte, respond respondFunc) {
 		t.sharer = r
 		r.willShare()
 	}
-	r.enqueue(t)
+	if r.mayShelve(&t) {
+		r.shelve(t, before)
+	} else {
+		r.enqueue(t)
+	}
 }
 
 // enqueue has the applier do t and save the replica's progress, in one commit.
 func (r *localReplica) enqueue(t task) {
-	t.state, r.saved = r.state, r.state.Applied.Index
-	t.replica = r
-	r.ticket = r.store.applier.add(t)
+	r.unshelve()
+	t.state = r.state
+	r.submit(&t)
+}
+
+// submit is enqueue for a task that has its state, and follows all before it.
+func (r *localReplica) submit(t *task) {
+	t.replica, r.saved = r, t.state.Applied.Index
+	r.ticket = r.store.applier.add(*t)
 }
 
 func (r *localReplica) applySplit(right *replica.State) {

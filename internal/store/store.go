@@ -176,6 +176,7 @@ func (s *Store) open(st replica.State) (*localReplica, error) {
 
 // close stops r, and leaves its log and data alone.
 func (s *Store) close(r *localReplica) {
+	r.unshelve()
 	r.endTenure()
 	r.abandonProposals()
 	r.group.Close()
