@@ -180,8 +180,12 @@ func (g *Group) Receive(m *Message) error {
 
 // givesWayTo breaks the tie between two replicas whose pre-votes cross. Each would
 // back the other, both would stand, and they would split the vote.
-func (g *Group) givesWayTo(m *Message) bool {
-	if m.Kind != PreVote || m.From > g.key.Replica || m.Term <= g.standing.Term {
+func (g *Group) givesWayTo(m *Message) bool { return m.From < g.key.Replica && g.WillBack(m) }
+
+// WillBack reports whether m is a pre-vote that Receive would grant. The grant itself
+// is sent only after the next sync.
+func (g *Group) WillBack(m *Message) bool {
+	if m.Kind != PreVote || m.Term <= g.standing.Term {
 		return false
 	}
 	last := g.storage.log.Last()
