@@ -1,9 +1,10 @@
 package rpc
 
 import (
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
+	"fmt"
+
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -13,6 +14,16 @@ import (
 // one of 10 MiB could end the process. The standard decoder stops at 10,000 levels.
 const maxUnchecked = 512 << 10
 
+// buffers has every power of two up to 4 MiB. A pool clears all of a buffer before
+// it lends it, and gRPC's own has no size between 32 KiB and 1 MiB.
+var buffers = func() mem.BufferPool {
+	pool, err := mem.NewBinaryTieredBufferPool(11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22)
+	if err != nil {
+		panic(err)
+	}
+	return pool
+}()
+
 // generated is a message with vtprotobuf's methods.
 type generated interface {
 	SizeVT() int
@@ -20,19 +31,40 @@ type generated interface {
 	UnmarshalVT([]byte) error
 }
 
+// reflected gives those methods to etcd's, health's and other services' messages.
+type reflected struct{ proto.Message }
+
+func (m reflected) SizeVT() int { return proto.Size(m.Message) }
+
+// MarshalToSizedBufferVT must follow SizeVT, whose work it reuses.
+func (m reflected) MarshalToSizedBufferVT(buf []byte) (int, error) {
+	buf, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(buf[:0], m.Message)
+	return len(buf), err
+}
+
+func (m reflected) UnmarshalVT(data []byte) error { return proto.Unmarshal(data, m.Message) }
+
+func methodsOf(v any) (generated, error) {
+	switch m := v.(type) {
+	case generated:
+		return m, nil
+	case proto.Message:
+		return reflected{m}, nil
+	}
+	return nil, fmt.Errorf("%T is not a protobuf message", v)
+}
+
 // codec writes ordinary protobuf, without reflection where it can. It is set
 // on each connection and never registered, since that would change every other
 // use of gRPC in a program that imports the client.
-type codec struct {
-	encoding.CodecV2 // for health, reflection and other services' messages
-}
+type codec struct{}
 
-func newCodec() codec { return codec{encoding.GetCodecV2(proto.Name)} }
+func (codec) Name() string { return "proto" }
 
-func (c codec) Marshal(v any) (mem.BufferSlice, error) {
-	m, ok := v.(generated)
-	if !ok {
-		return c.CodecV2.Marshal(v)
+func (codec) Marshal(v any) (mem.BufferSlice, error) {
+	m, err := methodsOf(v)
+	if err != nil {
+		return nil, err
 	}
 	size := m.SizeVT()
 	if mem.IsBelowBufferPoolingThreshold(size) {
@@ -40,22 +72,23 @@ func (c codec) Marshal(v any) (mem.BufferSlice, error) {
 		_, err := m.MarshalToSizedBufferVT(buf)
 		return mem.BufferSlice{mem.SliceBuffer(buf)}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buf := pool.Get(size)
-	_, err := m.MarshalToSizedBufferVT(*buf)
-	return mem.BufferSlice{mem.NewBuffer(buf, pool)}, err
+	buf := buffers.Get(size)
+	_, err = m.MarshalToSizedBufferVT(*buf)
+	return mem.BufferSlice{mem.NewBuffer(buf, buffers)}, err
 }
 
-func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
-	m, ok := v.(generated)
+func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+	m, err := methodsOf(v)
+	if err != nil {
+		return err
+	}
 	switch v.(type) {
 	case *api.Request, *api.Requests:
-		ok = data.Len() <= maxUnchecked
+		if data.Len() > maxUnchecked {
+			m = reflected{v.(proto.Message)}
+		}
 	}
-	if !ok {
-		return c.CodecV2.Unmarshal(data, v)
-	}
-	buf := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free() // UnmarshalVT copies what it keeps
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }

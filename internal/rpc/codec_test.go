@@ -40,7 +40,7 @@ func TestNestingCannotOverflowTheStack(t *testing.T) {
 		request := within(field(&api.Request{}, "batch"), nested(size))
 		frame := within(field(&api.Requests{}, "requests"), request)
 		for into, data := range map[any]mem.SliceBuffer{new(api.Request): request, new(api.Requests): frame} {
-			if err := newCodec().Unmarshal(mem.BufferSlice{data}, into); (err == nil) != decodes {
+			if err := new(codec).Unmarshal(mem.BufferSlice{data}, into); (err == nil) != decodes {
 				t.Errorf("%T of %d bytes: got %v", into, size, err)
 			}
 		}
