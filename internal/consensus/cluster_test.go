@@ -26,6 +26,7 @@ type cluster struct {
 
 // node is an Owner.
 type node struct {
+	lacking []ranges.ReplicaID
 	*cluster
 	*Group
 	id    ranges.ReplicaID
@@ -117,13 +118,18 @@ func (n *node) Settled() uint64 { return min(n.settled, n.state.Applied.Index) }
 
 func (n *node) LeaderChanged(Standing) {}
 
+func (n *node) Lacks(follower ranges.ReplicaID) { n.lacking = append(n.lacking, follower) }
+
 // work does all that the node can by itself.
 func (n *node) work() {
 	for {
 		n.host.Process()
-		if load := n.host.StartLoad(); load != nil {
-			n.must(load.Run())
-			load.Finish()
+		if len(n.lacking) > 0 {
+			if load := n.StartLoad(n.lacking[0]); load != nil {
+				n.must(load.Run())
+				load.Finish()
+			}
+			n.lacking = n.lacking[1:]
 		} else if !n.stalled && n.host.log.Buffered() > 0 {
 			w := n.host.StartSync()
 			n.must(w.Run())

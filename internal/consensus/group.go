@@ -31,6 +31,9 @@ type Owner interface {
 	// LeaderChanged is called when the term or the leader changes, before any
 	// message shows it.
 	LeaderChanged(was Standing)
+	// Lacks tells a leader that follower will get no more entries until StartLoad
+	// has read some back. It is called again for as long as that is so.
+	Lacks(follower ranges.ReplicaID)
 }
 
 // Entry is one entry of a group's log.
@@ -281,7 +284,10 @@ func (g *Group) process() {
 	if g.heir != 0 && g.node != nil {
 		g.hurryHeir()
 	}
-	g.queued, g.haste, g.repairing = false, Lazy, false
+	if g.storage.missed && g.node != nil && g.Leading() {
+		g.reportLacks()
+	}
+	g.queued, g.haste, g.repairing, g.storage.missed = false, Lazy, false, false
 }
 
 // announces reports whether a commit index is news that cannot wait, given the

@@ -27,8 +27,6 @@ type Host struct {
 	// syncUrgent means that somebody waits for the next log write.
 	syncUrgent bool
 	writing    bool
-	// wantLoad lists the leaders that need entries read back from the disk.
-	wantLoad []*Group
 
 	scratch []raftlog.Entry
 	// outgoing is reused for every message handed to an Owner.

@@ -6,25 +6,40 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"tallybrook.example/leasekeeper/internal/raftlog"
+	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
 // Load reads applied entries back from the disk, for a follower that is behind.
 type Load struct {
-	group   *Group
-	read    *raftlog.Load
-	entries []raftlog.Entry
+	group    *Group
+	follower ranges.ReplicaID
+	read     *raftlog.Load
+	entries  []raftlog.Entry
 }
 
-// StartLoad returns the next load that a leader waits for, or nil. The caller
-// runs it on another goroutine, and then calls Finish on this one.
-func (h *Host) StartLoad() *Load {
-	for len(h.wantLoad) > 0 {
-		g := h.wantLoad[0]
-		h.wantLoad = h.wantLoad[1:]
-		if s := &g.storage; g.node != nil && g.Leading() && s.wanted > s.log.Base().Index {
-			return &Load{group: g, read: s.log.StartLoad(s.wanted, s.applied+1, maxMessageBytes)}
+// onDisk reports whether the next entry for f is in the log, and not in memory.
+func (g *Group) onDisk(f Follower) bool { return !f.NeedsSnapshot && f.next <= g.storage.applied }
+
+// reportLacks follows Raft's asking for entries that are only on the disk.
+func (g *Group) reportLacks() {
+	var scratch [8]Follower
+	for _, f := range g.Followers(scratch[:0]) {
+		if g.onDisk(f) {
+			g.owner.Lacks(f.Replica)
 		}
-		g.storage.wanted = 0
+	}
+}
+
+// StartLoad returns the load that follower waits for, or nil. The caller runs it on
+// another goroutine, and then calls Finish on this one.
+func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
+	if g.node == nil || !g.Leading() {
+		return nil
+	}
+	for _, f := range g.Followers(nil) {
+		if f.Replica == follower && g.onDisk(f) {
+			return &Load{group: g, follower: follower, read: g.storage.log.StartLoad(f.next, g.storage.applied+1, maxMessageBytes)}
+		}
 	}
 	return nil
 }
@@ -37,18 +52,17 @@ func (l *Load) Run() (err error) {
 	return err
 }
 
-// Finish sends the entries to the followers that need them.
-func (l *Load) Finish() {
+// Finish sends the entries to the follower, and returns how many bytes they hold.
+func (l *Load) Finish() (bytes int) {
 	g := l.group
-	g.storage.wanted = 0
 	if g.node == nil || !g.Leading() || len(l.entries) == 0 {
-		return
+		return 0
 	}
 	g.storage.loaded = l.entries
-	for _, f := range g.Followers(nil) {
-		if f.next-l.entries[0].Index < uint64(len(l.entries)) {
-			g.hearsay(pb.MsgHeartbeatResp, f.Replica, 0)
-		}
-	}
+	g.hearsay(pb.MsgHeartbeatResp, l.follower, 0)
 	g.storage.loaded = nil
+	for i := range l.entries {
+		bytes += len(l.entries[i].Data)
+	}
+	return bytes
 }

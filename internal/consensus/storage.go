@@ -29,9 +29,9 @@ type storage struct {
 	stamps []stamp
 	opened clock.Mono
 
-	// wanted is the first entry to read back for a follower, or zero.
-	wanted uint64
-	// loaded has those entries, only while Raft is being offered them.
+	// missed means that Raft has asked for entries that are only on the disk.
+	missed bool
+	// loaded has some of those, only while Raft is being offered them.
 	loaded []raftlog.Entry
 }
 
@@ -108,10 +108,14 @@ func (s *storage) cached(index uint64) (pb.Entry, bool) {
 	return entry, ok
 }
 
-// Entries returns ErrCompacted for entries that are only on the disk, and asks
-// for them to be loaded. Raft then tries a snapshot, is told that there is none
-// just now, and leaves the follower as it was.
+// Entries returns ErrCompacted for entries that are only on the disk, of which the
+// owner is then told. Raft tries a snapshot, hears that there is none just now, and
+// leaves the follower as it was.
 func (s *storage) Entries(lo, hi, maxBytes uint64) ([]pb.Entry, error) {
+	if _, ok := s.cached(lo); !ok {
+		s.missed = true
+		return nil, raft.ErrCompacted
+	}
 	entries := make([]pb.Entry, 0, min(hi-lo, 64))
 	var bytes uint64
 	for index := lo; index < hi; index++ {
@@ -121,14 +125,7 @@ func (s *storage) Entries(lo, hi, maxBytes uint64) ([]pb.Entry, error) {
 		}
 		entries = append(entries, e)
 	}
-	if len(entries) > 0 {
-		return entries, nil
-	}
-	if s.wanted == 0 {
-		s.wanted = lo
-		s.group.host.wantLoad = append(s.group.host.wantLoad, s.group)
-	}
-	return nil, raft.ErrCompacted
+	return entries, nil
 }
 
 func (s *storage) Term(index uint64) (uint64, error) {

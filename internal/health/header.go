@@ -20,7 +20,16 @@ const (
 	Willing
 	// Behind means that the receiver lags in some range that the sender leads.
 	Behind
-	// Strained means that the sender gets entries faster than it can apply them.
+)
+
+// Strain says how far a node is from keeping up with its work.
+type Strain uint8
+
+const (
+	AtEase Strain = iota
+	// Busy nodes are spared work that can wait: more leases, and entries to catch up on.
+	Busy
+	// Strained nodes get entries faster than they can apply them.
 	Strained
 )
 
@@ -43,8 +52,9 @@ type Header struct {
 	// Witness is the furthest that the sender has seen the receiver's log reach.
 	Witness raftlog.Witness
 
-	Flags Flags
-	Work  Work
+	Flags  Flags
+	Strain Strain
+	Work   Work
 }
 
 // Work is how busy a node is.
@@ -61,7 +71,8 @@ func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
 	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
 	buf = wire.Append(wire.Append(buf, h.Witness.Process), h.Witness.Position)
-	return wire.Append(wire.Append(wire.Append(buf, h.Flags), h.Work.Leases), h.Work.Load)
+	buf = wire.Append(wire.Append(buf, h.Flags), h.Strain)
+	return wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
 }
 
 // Decode is the inverse of Encode.
@@ -78,6 +89,7 @@ func (h *Header) Decode(r *wire.Reader) error {
 	wire.Read(r, &h.Witness.Process)
 	wire.Read(r, &h.Witness.Position)
 	wire.Read(r, &h.Flags)
+	wire.Read(r, &h.Strain)
 	wire.Read(r, &h.Work.Leases)
 	wire.Read(r, &h.Work.Load)
 	return r.Err()

@@ -36,7 +36,7 @@ func FuzzHeader(f *testing.F) {
 	}
 	seed := Header{
 		Process: 1, Sent: clock.Time{Wall: -2, Mono: 3}, Progress: 4, EchoProcess: 5, Echo: 6, EchoHeld: 7, Started: 8, Synced: 9,
-		Witness: raftlog.Witness{Process: 10, Position: 11}, Flags: Sharing | Strained, Work: Work{Leases: 12, Load: 13},
+		Witness: raftlog.Witness{Process: 10, Position: 11}, Flags: Sharing | Behind, Strain: Strained, Work: Work{Leases: 12, Load: 13},
 	}
 	check(f, seed)
 	f.Add(seed.Encode(nil))

@@ -87,16 +87,20 @@ type Urgency struct {
 	Action Action
 	// Lapses is when the lease to be renewed runs out.
 	Lapses clock.Mono
-	Load   int
+	// Rank is as in Decision.
+	Rank int
+	Load int
 }
 
 // Compare puts system ranges first. Then come renewals, those about to lapse
-// first; then missing leases, busiest first; then moves.
+// first; then missing leases, those that are this node's to take first and then the
+// busiest; then moves.
 func (u Urgency) Compare(other Urgency) int {
 	return cmp.Or(
 		compareBool(other.System, u.System),
 		cmp.Compare(u.Action, other.Action),
 		cmp.Compare(u.Lapses, other.Lapses),
+		cmp.Compare(u.Rank, other.Rank),
 		cmp.Compare(other.Load, u.Load),
 	)
 }

@@ -38,10 +38,11 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	case !hearsMajority(r, nodes, health.Silence):
 		return wait(NoMajority, clock.Never)
 	}
-	if turn := max(vacant, r.Restraint).Add(time.Duration(rank(r, nodes)) * stagger); now < turn {
+	ahead := rank(r, nodes)
+	if turn := max(vacant, r.Restraint).Add(time.Duration(ahead) * stagger); now < turn {
 		return wait(reason, turn)
 	}
-	return Decision{Action: Campaign, Reason: reason, Next: now.Add(ElectionTime)}
+	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
 }
 
 // rank returns how many replicas should get to campaign before this one. Every

@@ -109,6 +109,8 @@ type Decision struct {
 	Reason Reason
 	// Target is where to Move.
 	Target ranges.Replica
+	// Rank is how many replicas had their turn to Campaign before this one.
+	Rank int
 	// Next is when to look again if nothing else happens.
 	Next clock.Mono
 }

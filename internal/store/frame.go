@@ -78,6 +78,7 @@ func (s *Store) hear(l *link, h *health.Header, a arrival) bool {
 	}
 	if h.EchoProcess == s.cfg.Process {
 		l.out.echoed(h.Echo, a.at)
+		l.measureLag()
 	}
 	if earlier != 0 && earlier != h.Process {
 		s.peerRestarted(l)
@@ -131,7 +132,7 @@ func (s *Store) sendFrame(l *link) {
 	h := health.Header{
 		Process: s.cfg.Process, Sent: s.now, Progress: s.self.disk.Progress(),
 		Started: s.self.startPosition, Synced: s.log.Position(), Witness: s.log.Witness(l.node),
-		Work: health.Work{Leases: s.self.leases, Load: s.self.load.rate},
+		Strain: s.strain(), Work: health.Work{Leases: s.self.leases, Load: s.self.load.rate},
 	}
 	l.Echo(&h)
 	if l.shared > 0 {
@@ -139,9 +140,6 @@ func (s *Store) sendFrame(l *link) {
 	}
 	if s.self.willing {
 		h.Flags |= health.Willing
-	}
-	if s.backlog() > strainedBacklog || s.starvation() > starvedMax/2 {
-		h.Flags |= health.Strained
 	}
 	if l.behindAt != 0 && s.now.Mono.Sub(l.behindAt) < 2*followerCheck {
 		h.Flags |= health.Behind

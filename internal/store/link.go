@@ -26,6 +26,7 @@ type link struct {
 	node     ranges.NodeID
 	out      outbox
 	vouching linkVouching
+	catchUps linkCatchUps
 
 	// shared counts the local replicas whose range has a replica there.
 	shared int
@@ -33,7 +34,7 @@ type link struct {
 	wantedAt clock.Mono
 	// behindAt is when it was last found lagging in a range that this node leads.
 	behindAt clock.Mono
-	// bestTrip is the shortest round trip since the peer was last silent.
+	// bestTrip is the round trip with no queue on the way.
 	bestTrip time.Duration
 	// quickSnapshots means that the last one of a user range soon got there.
 	quickSnapshots bool

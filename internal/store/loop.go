@@ -53,7 +53,9 @@ func (s *Store) Run(ctx context.Context) error {
 			continue
 		case <-timer.C:
 		}
-		s.keepPace(min(time.Since(roundEnds), time.Since(turned)))
+		late := min(time.Since(roundEnds), time.Since(turned))
+		s.noteWake(late)
+		s.pulse.round = nextRound(s.pulse.round, late)
 		timer.Reset(idle - time.Since(turned))
 		select {
 		case <-s.inbox.wake:
@@ -97,7 +99,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	s.review()
 
 	s.startReads()
-	s.startLoads()
+	s.startCatchUps()
 	s.startSnapshots()
 	s.startApply()
 	wake = min(wake, s.startSync())
@@ -130,6 +132,8 @@ func (s *Store) beat() {
 	}
 	s.pulse.syncOwed = true
 	s.schedule.budget.Refill(s.self.leases)
+	s.paceElections()
+	s.refillCatchUps()
 	s.retryParked()
 	s.checkFollowers()
 	s.applier.shelves.beat()

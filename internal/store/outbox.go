@@ -41,6 +41,9 @@ type outbox struct {
 	soonAt clock.Mono
 	// prompt means that the next frame's header should not wait for one either.
 	prompt bool
+	// gap is the least time from sentAt to a frame that is neither full nor prompt.
+	gap    time.Duration
+	sentAt clock.Mono
 
 	window  int
 	flights []flight
@@ -81,11 +84,11 @@ func (o *outbox) due(now clock.Mono) clock.Mono {
 	case o.haste == consensus.Lazy, !open && len(o.system) == 0:
 		return clock.Never
 	case o.haste == consensus.Urgent:
-		return now
+		return max(now, o.sentAt.Add(o.gap))
 	case o.soonAt == 0:
 		o.soonAt = now.Add(soon)
 	}
-	return o.soonAt
+	return max(o.soonAt, o.sentAt.Add(o.gap))
 }
 
 // frame returns header followed by as much as may go in one frame.
@@ -99,6 +102,7 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 		user, o.filling = o.filling, o.filling[:0]
 	}
 	frame := slices.Concat(header, o.system, user)
+	o.sentAt = now
 	if len(user) > 0 {
 		o.flights = append(o.flights, flight{now, len(user)})
 		o.queued, o.flying = o.queued-len(user), o.flying+len(user)

@@ -2,17 +2,23 @@ package store
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
-// A node sheds writes in three steps, by how much waits for its log and its engine.
-// Renewals share each range's log with the writes, so it is the leaders that must
-// hold back, before a majority has to drop anything.
+// A node's strain has two measures: how much waits for its log and its engine, and
+// how long its loop has waited for a core. It gives up work in steps, so that what
+// keeps leases alive goes last. Renewals share each range's log with the writes, so
+// it is the leaders that must hold back, before a majority has to drop anything.
 const (
-	// Past strainedBacklog it says so, and a range refuses writes unless it has a
+	// Past busyBacklog it takes no leases, which it could not serve until then, and
+	// its peers pause its catching up.
+	busyBacklog = 2 << 20
+	// Past strainedBacklog a range refuses writes unless it has a
 	// majority without such nodes.
 	strainedBacklog = 6 << 20
 	// Past maxFollowerBacklog it drops user ranges' appends. Their leaders go on
@@ -28,14 +34,59 @@ const (
 	writeOverhead    = 4 << 10
 )
 
+// A loop that waits for a core longer than starvedWake has more runnable work than
+// longer rounds can save. Its frames wait as long at each goroutine that they pass,
+// so it must refuse requests before its peers take it for failed.
+const (
+	starvedWake = 20 * time.Millisecond
+	// Starvation builds up by the time waited, and wears off as the rounds go by. One
+	// pause, however long, adds only starvedStep.
+	starvedStep = 100 * time.Millisecond
+	// From busyStarvation the node refuses a share of its requests, which rises to
+	// nearly all at maxStarvation. Other leaders' writes are held back only when that
+	// has not helped, or one hot range would stop all that share a node with it.
+	busyStarvation, strainedStarvation, maxStarvation = 2 * starvedStep, 9 * starvedStep, 10 * starvedStep
+	// Below starvedLoad requests a second it is not requests that the CPU goes on.
+	starvedLoad = 1000
+)
+
 func (s *Store) backlog() int { return s.log.Buffered() + s.applier.bytes }
+
+func (s *Store) starvation() time.Duration { return time.Duration(s.board.starved.Load()) }
+
+func (s *Store) strain() health.Strain {
+	switch backlog, starved := s.backlog(), s.starvation(); {
+	case backlog > strainedBacklog || starved > strainedStarvation:
+		return health.Strained
+	case backlog > busyBacklog || starved > busyStarvation:
+		return health.Busy
+	default:
+		return health.AtEase
+	}
+}
+
+// noteWake follows a round that ended late by so much.
+func (s *Store) noteWake(late time.Duration) {
+	starved := max(s.starvation()-s.pulse.round, 0)
+	if late > starvedWake && s.self.work.rate >= starvedLoad {
+		starved = min(s.starvation()+min(late, starvedStep), maxStarvation)
+	}
+	s.board.starved.Store(int64(starved))
+}
+
+// sheds reports whether to refuse a user's request for want of CPU. It is safe from
+// any goroutine.
+func (s *Store) sheds() bool {
+	excess := s.starvation() - busyStarvation
+	return excess > 0 && rand.N(maxStarvation-busyStarvation+starvedStep/2) < excess
+}
 
 // admit returns the refusal of a write that the range should not take on, or nil.
 func (r *localReplica) admit(q *request) *api.Response {
 	s, desc := r.store, r.state.Desc
 	unstrained := func(member ranges.Replica) bool {
 		l := s.links.find(member.Node)
-		return l == nil || l.Latest.Flags&health.Strained == 0 && l.Condition() != health.Silent
+		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
 	}
 	var why string
 	switch {

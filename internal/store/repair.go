@@ -21,7 +21,6 @@ const (
 	// maxTakeOverLag is what 5,000 posts a second put in flight to the farthest
 	// follower, whose appends and replies each wait for a beat.
 	maxTakeOverLag = 2500
-	maxLoads       = 8
 )
 
 // repairs finds followers that have fallen behind. Only a range with entries that
@@ -29,7 +28,6 @@ const (
 type repairs struct {
 	// watched is in order of time.
 	watched []watch
-	loads   int
 	scratch []consensus.Follower
 }
 
@@ -46,43 +44,11 @@ type followers struct {
 	watched bool
 	// behind lists those that failed the last check.
 	behind []ranges.ReplicaID
+	// lacking lists those that wait for entries to be read back.
+	lacking []*lack
 	// absent says when each was first reported to have no replica.
 	absent map[ranges.ReplicaID]clock.Mono
-	// commitTrip is the round trip to the follower that completes a majority, as of
-	// the last check, or zero.
-	commitTrip time.Duration
-}
-
-// haste says how soon a write must reach a follower that is roundTrip away. One in
-// the leader's own region has time in hand, and one in the farthest is needed only
-// if two others fail, so their frames can be fewer and fuller.
-func (f *followers) haste(roundTrip time.Duration) consensus.Haste {
-	switch margin := 2 * (soon + minRound); {
-	case f.commitTrip == 0:
-		return consensus.Urgent
-	case roundTrip < f.commitTrip-margin:
-		return consensus.Soon
-	case roundTrip > f.commitTrip+margin/2:
-		return consensus.Lazy
-	default:
-		return consensus.Urgent
-	}
-}
-
-// measureCommitTrip goes by the followers that are keeping up.
-func (r *localReplica) measureCommitTrip() {
-	f, trips := &r.tenure.followers, make([]time.Duration, 0, 8)
-	for _, member := range r.state.Desc.Replicas {
-		if member.ID != r.self && member.Votes() && !slices.Contains(f.behind, member.ID) {
-			trips = append(trips, r.store.links.find(member.Node).RoundTrip)
-		}
-	}
-	slices.Sort(trips)
-	if needed := len(r.state.Desc.Replicas) / 2; needed > 0 && needed <= len(trips) {
-		f.commitTrip = trips[needed-1]
-	} else {
-		f.commitTrip = 0
-	}
+	quorum quorum
 }
 
 func (r *localReplica) watchFollowers() {
@@ -133,12 +99,13 @@ func (r *localReplica) findBehind(index uint64) (behind, reachable bool) {
 			continue // Its return is an event.
 		}
 		l.behindAt = s.now.Mono
-		behind, reachable = true, reachable || !l.out.congested()
+		behind, reachable = true, reachable || !l.out.congested() && !f.lacks(follower.Replica)
 		if follower.NeedsSnapshot {
 			s.wantSnapshot(r, follower.Replica)
 		}
 	}
-	r.measureCommitTrip()
+	r.chooseQuorum()
+	r.hastenCatchUps()
 	return behind, reachable
 }
 
@@ -200,18 +167,4 @@ func (r *localReplica) mayTakeOver(id ranges.ReplicaID) bool {
 	s := r.store
 	return s.now.Mono >= r.tenure.movesResumeAt && !s.links.find(r.member(id).Node).out.congested() &&
 		slices.ContainsFunc(r.followerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.caughtUp(f) })
-}
-
-func (s *Store) startLoads() {
-	for s.repairs.loads < maxLoads {
-		load := s.host.StartLoad()
-		if load == nil {
-			return
-		}
-		s.repairs.loads++
-		s.work(ChoreLane, load.Run, func() {
-			s.repairs.loads--
-			load.Finish()
-		})
-	}
 }

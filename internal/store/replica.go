@@ -71,7 +71,7 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 		return false
 	}
 	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.tenure != nil {
-		m.Haste = r.tenure.followers.haste(link.RoundTrip)
+		m.Haste = r.tenure.followers.quorum.haste(m.To, link.trip())
 	}
 	return link.enqueue(m, r.state.Desc.System())
 }

@@ -78,7 +78,7 @@ func (s *Store) pokeAll() {
 
 // holdBack gives an election that is under way time to finish.
 func (r *localReplica) holdBack() {
-	r.notes.restraint = max(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime))
+	r.notes.restraint = max(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.electionLag()))
 }
 
 // SetPlacement says where leases belong from now on.
@@ -95,7 +95,7 @@ func (s *Store) SetPlacement(table *placement.Table) {
 // review carries out the keeper's decisions for every replica that is due.
 func (s *Store) review() {
 	plan, now := &s.schedule, s.now.Mono
-	plan.budget.Elections = electionsPerTurn
+	plan.budget.Elections = min(electionsPerTurn, s.lag.electionsLeft)
 	for pass := 0; ; pass++ {
 		if s.host.Process(); plan.agenda.Next() > now || pass == reviewPasses {
 			return
@@ -104,7 +104,7 @@ func (s *Store) review() {
 			r := plan.agenda.Take()
 			facts := r.facts()
 			d := keeper.Decide(facts, plan.nodes, now)
-			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Load: facts.Load}
+			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Load: facts.Load}
 			if d.Action == keeper.Renew {
 				urgency.Lapses = facts.Lapses
 			}
@@ -126,7 +126,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
 	}
 	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
-		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
+		if d.Next = s.pulse.next; d.Action == keeper.Campaign && s.lag.electionsLeft > 0 {
 			d.Next = now.Add(minRound)
 		}
 		d.Action = keeper.Wait
@@ -138,7 +138,8 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	case keeper.Wait:
 		s.counters.countRefusal(d.Reason)
 	case keeper.Campaign:
-		r.notes.restraint = now.Add(keeper.Backoff(r.notes.campaigns, s.random.Float64()))
+		r.notes.restraint = now.Add(keeper.Backoff(r.notes.campaigns, s.random.Float64()) + s.electionLag())
+		s.lag.electionsLeft--
 		r.notes.campaigns++
 		r.group.Campaign()
 		s.counters.Campaigns++

@@ -17,9 +17,9 @@ const (
 	// witnessWait is how long a starting node gives its peers to say that its disk
 	// is old. Those that answer later are still heeded.
 	witnessWait = time.Second
-	// maxWillingBacklog is how much may wait to be applied at a node that is given
-	// a lease, which it cannot serve until then.
-	maxWillingBacklog = 2 << 20
+	// restFor is how long a node takes no leases after it was busy or crowded. It
+	// spans the gap between two snapshots, or two spells of catching up.
+	restFor = 2 * time.Second
 )
 
 // self is what a node knows of its own health.
@@ -42,6 +42,7 @@ type self struct {
 	// leaving means that the node should give its leases away, and willing that it
 	// would take more.
 	leaving, willing bool
+	restUntil        clock.Mono
 
 	leases int
 	// load counts the requests that the node serves, and work its followers' writes too.
@@ -99,7 +100,10 @@ func (s *Store) examineSelf() {
 		me.leaving = leaving
 		s.pokeAll()
 	}
-	me.willing = !s.crowded() && s.starvation() <= starvedFrom && me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && s.applier.bytes < maxWillingBacklog
+	if s.gaugeLag(); s.crowded() || s.strain() >= health.Busy {
+		me.restUntil = now.Add(restFor)
+	}
+	me.willing = me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && now >= me.restUntil
 }
 
 func (s *Store) tryAdmit() {

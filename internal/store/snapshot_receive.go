@@ -5,39 +5,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"time"
 
-	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/state"
 )
 
-const (
-	maxSnapshotsIn = 48
-	// Snapshots crowd a link once they add crowdedTrip to its round trip. The node
-	// counts as crowded for crowdedFor more, which spans the gap between two of them.
-	crowdedTrip = 10 * time.Millisecond
-	crowdedFor  = 2 * time.Second
-)
-
-// crowded reports whether incoming snapshots hold up frames from most peers. A lease
-// that came now would be slow to arrive, and so would each write under it, however
-// current its own replica is.
-func (s *Store) crowded() bool {
-	slowed := 0
-	for _, l := range s.links {
-		if l.Condition() == health.Silent || l.bestTrip == 0 || l.RoundTrip < l.bestTrip {
-			l.bestTrip = l.RoundTrip
-		} else if l.RoundTrip > l.bestTrip+crowdedTrip {
-			slowed++
-		}
-	}
-	q := &s.snapshots
-	if len(q.incoming) > 0 && 2*slowed > len(s.links) {
-		q.crowdedUntil = s.now.Mono.Add(crowdedFor)
-	}
-	return s.now.Mono < q.crowdedUntil
-}
+const maxSnapshotsIn = 48
 
 // errNotNeeded is a success to the sender: the replica is already that far.
 var errNotNeeded = errors.New("the replica has already applied the snapshot's entries")

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/raftlog"
 	"tallybrook.example/leasekeeper/internal/ranges"
@@ -32,8 +31,6 @@ type snapshots struct {
 	incoming []*incoming
 	// installs lists the ranges being replaced, as they were and as they will be.
 	installs []*ranges.Descriptor
-	// crowdedUntil is when the node may be given leases again.
-	crowdedUntil clock.Mono
 }
 
 type outgoing struct {

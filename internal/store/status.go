@@ -107,7 +107,7 @@ func (s *Store) publishStatus() {
 	s.board.clusterAhead.Store(int64(cluster) - int64(now))
 
 	status := &Status{
-		Admitted: me.admitted, CaughtUp: me.admitted && s.applier.bytes < maxWillingBacklog,
+		Admitted: me.admitted, CaughtUp: me.admitted && s.applier.bytes < busyBacklog,
 		Draining: me.draining, DiskFull: me.diskFull, DiskSlow: me.disk.Ailing(),
 		ClockAstray: me.time.Astray, ClockOffset: s.now.Wall.Sub(cluster),
 		Replicas: len(s.replicas), Leases: me.leases, Load: me.load.rate, Parked: s.admission.parked,

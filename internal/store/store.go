@@ -96,6 +96,8 @@ type Store struct {
 	admission   admission
 	applier     applier
 	repairs     repairs
+	catchUps    catchUps
+	lag         lag
 	snapshots   snapshots
 	checkpoints checkpoints
 	counters    Counters
@@ -138,7 +140,7 @@ func New(cfg Config) (*Store, error) {
 	s.inbox.wake, s.inbox.prompt = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.board.changed = make(chan struct{}, 1)
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
-	s.pulse.round = minRound
+	s.pulse.round, s.lag.elections = minRound, minElections
 	s.applier.writer = cfg.Engine.NewWriter()
 	s.schedule.nodes, s.vouching.until = s.node, s.vouchedUntil
 	s.host.SetTime(s.now.Mono)

@@ -1,0 +1,65 @@
+package store
+
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/health"
+)
+
+func TestCatchUpAllowance(t *testing.T) {
+	const some = 4 * minAllowance
+	for _, c := range []struct {
+		name       string
+		was        linkCatchUps
+		busy       bool
+		want, left int
+	}{
+		{"a new link gets the least", linkCatchUps{}, false, minAllowance, minAllowance},
+		{"one that is not used up stays", linkCatchUps{allowance: some, spent: some - 1}, false, some, some},
+		{"one that is used up grows", linkCatchUps{allowance: some, spent: some}, false, some + some/4, some + some/4},
+		{"and an overdraft is carried over", linkCatchUps{allowance: some, spent: some + 10}, false, some + some/4, some + some/4 - 10},
+		{"up to a limit", linkCatchUps{allowance: maxAllowance, spent: maxAllowance}, false, maxAllowance, maxAllowance},
+		{"a busy end halves it, and gets nothing", linkCatchUps{allowance: some}, true, some / 2, 0},
+	} {
+		if c.was.refill(c.busy); c.was.allowance != c.want || c.was.allowance-c.was.spent != c.left {
+			t.Errorf("%s: %d of %d is spent, want %d of %d left", c.name, c.was.spent, c.was.allowance, c.left, c.want)
+		}
+	}
+}
+
+// fallBehind keeps a write from the given nodes until the holder has only its disk's copy.
+func fallBehind(c *cluster, holder *node, away ...*node) {
+	for _, n := range away {
+		n.stalled[LogLane] = true
+	}
+	c.await("silence", func() bool { return holder.node(away[0].cfg.Node).Condition == health.Silent })
+	holder.add("k")
+	for _, n := range away {
+		n.stalled[LogLane] = false
+	}
+}
+
+func (n *node) applied() uint64 { return n.replicas[theRange].state.Applied.Index }
+
+func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
+	for name, relieve := range map[string]func(c *cluster, busy *node){
+		"at ease": func(_ *cluster, busy *node) { busy.board.starved.Store(0) },
+		"needed":  func(c *cluster, busy *node) { c.other(busy).stalled[LogLane] = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, holder := newCluster(t, voters(3)...)
+			busy := c.other(holder)
+			busy.board.starved.Store(int64(busyStarvation + 1))
+			fallBehind(c, holder, busy)
+			written := holder.applied()
+			if c.advance(4 * followerCheck); busy.applied() >= written {
+				t.Fatal("a busy follower was sent old entries that its range could do without")
+			}
+			relieve(c, busy)
+			c.await("the follower to catch up", func() bool { return busy.applied() >= written })
+			if !holder.serving() || holder.counters.Acquisitions != 1 {
+				t.Error("the holder lost its lease meanwhile")
+			}
+		})
+	}
+}

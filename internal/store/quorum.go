@@ -1,0 +1,55 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/ranges"
+)
+
+// quorum is the followers that a leader counts on for its writes: the nearest that
+// make a majority with it. Frames to the others can be fewer and fuller.
+type quorum struct {
+	// members is nearest first, and is empty while too few are keeping up.
+	members []ranges.ReplicaID
+	// trip is the round trip to the last of them.
+	trip time.Duration
+}
+
+// haste says how soon a write must reach a follower that is trip away.
+func (q *quorum) haste(follower ranges.ReplicaID, trip time.Duration) consensus.Haste {
+	switch margin := 2 * (soon + minRound); {
+	case len(q.members) == 0:
+		return consensus.Urgent
+	case trip < q.trip-margin:
+		return consensus.Soon // It has time in hand.
+	case slices.Contains(q.members, follower):
+		return consensus.Urgent
+	case trip <= q.trip+margin/2:
+		return consensus.Soon // It stands in for a member that is slow or has failed.
+	default:
+		return consensus.Lazy // It is needed only if two others fail.
+	}
+}
+
+// trip ignores small lags, so that all of a node's ranges count on the same few peers.
+func (l *link) trip() time.Duration { return l.bestTrip + l.lag().Truncate(2*soon) }
+
+func (r *localReplica) chooseQuorum() {
+	f, desc := &r.tenure.followers, r.state.Desc
+	trip := func(id ranges.ReplicaID) time.Duration { return r.store.links.find(r.member(id).Node).trip() }
+	near := f.quorum.members[:0]
+	for _, member := range desc.Replicas {
+		if member.ID != r.self && member.Votes() && !slices.Contains(f.behind, member.ID) {
+			near = append(near, member.ID)
+		}
+	}
+	slices.SortFunc(near, func(a, b ranges.ReplicaID) int { return cmp.Compare(trip(a), trip(b)) })
+	if needed := len(desc.Replicas) / 2; needed > 0 && needed <= len(near) {
+		f.quorum = quorum{near[:needed], trip(near[needed-1])}
+	} else {
+		f.quorum = quorum{members: near[:0]}
+	}
+}
