@@ -3,10 +3,12 @@ package store
 import (
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
@@ -37,6 +39,8 @@ type node struct {
 	cluster *cluster
 	jobs    [ChoreLane + 1][]func()
 	stalled [ChoreLane + 1]bool
+	// onRead, if set, is called before the next read of a file.
+	onRead atomic.Pointer[func()]
 }
 
 // newCluster returns once the range has a holder, which it returns too. Node i has replica i.
@@ -47,7 +51,8 @@ func newCluster(t testing.TB, roles ...api.Role) (*cluster, *node) {
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Role: role})
 	}
 	for _, member := range desc.Replicas {
-		fs, n := vfs.NewMem(), &node{cluster: c}
+		n := &node{cluster: c}
+		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(n.watchDisk))
 		engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 		c.must(err)
 		w := engine.NewWriter()
@@ -82,6 +87,15 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) Now() clock.Time { return c.now }
+
+func (n *node) watchDisk(op errorfs.Op) error {
+	if op.Kind == errorfs.OpFileReadAt {
+		if hook := n.onRead.Swap(nil); hook != nil {
+			(*hook)()
+		}
+	}
+	return nil
+}
 
 func (n *node) Go(lane Lane, job func()) { n.jobs[lane] = append(n.jobs[lane], job) }
 

@@ -29,8 +29,9 @@ type pulse struct {
 }
 
 // Run turns the loop until ctx ends or the store fails, and then stops it. The
-// error may wrap ErrOldDisk.
+// error may wrap ErrOldDisk. It returns once no read or worker is in the engine.
 func (s *Store) Run(ctx context.Context) error {
+	defer s.awaitReads()
 	if s.cfg.Workers == nil {
 		workers := startGoroutines()
 		s.cfg.Workers = workers
@@ -61,6 +62,13 @@ func (s *Store) Run(ctx context.Context) error {
 		case <-s.inbox.wake:
 		case <-timer.C:
 		}
+	}
+}
+
+// awaitReads follows Stop, after which no more reach the engine.
+func (s *Store) awaitReads() {
+	for s.board.readsFinished.Load() != s.board.readsStarted.Load() {
+		time.Sleep(time.Millisecond)
 	}
 }
 

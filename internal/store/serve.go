@@ -135,6 +135,11 @@ func (s *Store) read(q *request) *api.Response {
 		return nil
 	}
 	watch := s.timeRead(s.board.readsStarted.Add(1))
+	if door.grant.Load() == nil {
+		// The store may have stopped, too soon to wait for this read.
+		s.board.readsFinished.Add(1)
+		return nil
+	}
 	resp, err := s.cfg.Engine.Read(q.Request, before.desc)
 	s.board.readsFinished.Add(1)
 	if err != nil {
