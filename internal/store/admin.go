@@ -29,8 +29,8 @@ type transfer struct {
 }
 
 func (r *localReplica) finishTransfer(err error) {
-	if done := r.notes.transfer.done; done != nil {
-		r.notes.transfer = transfer{}
+	if done := r.transfer.done; done != nil {
+		r.transfer = transfer{}
 		done(err)
 	}
 }
@@ -114,7 +114,7 @@ func (s *Store) Transfer(id ranges.ID, to ranges.NodeID, done func(error)) {
 			s.counters.countRefusal(keeper.NoFitTarget)
 			return fmt.Errorf("%w: node %d is draining or slow, or has only just come back", ErrTargetUnready, to)
 		default:
-			r.notes.transfer = transfer{target.ID, done}
+			r.transfer = transfer{target.ID, done}
 			r.move(target, keeper.Ordered)
 		}
 		return nil

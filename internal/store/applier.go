@@ -128,8 +128,8 @@ func (a *applier) next() (taken [2]uint64, bytes int) {
 		case t.alone != nil:
 			a.commits++
 			fallthrough
-		case t.replica != nil && t.replica.notes.savedIn != a.commits:
-			t.replica.notes.savedIn = a.commits
+		case t.replica != nil && t.replica.savedIn != a.commits:
+			t.replica.savedIn = a.commits
 		default:
 			t.superseded = true
 		}

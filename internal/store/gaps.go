@@ -37,13 +37,13 @@ func (r *localReplica) leased() bool {
 		return r.door.grant.Load().valid(r.store.now)
 	}
 	held := r.state.Lease
-	return r.notes.reason == keeper.Learning ||
-		r.notes.reason == keeper.Following && held.Held() && held.Term == r.group.Standing().Term
+	return r.keeping.reason == keeper.Learning ||
+		r.keeping.reason == keeper.Following && held.Held() && held.Term == r.group.Standing().Term
 }
 
 // watchGap opens or closes the replica's gap.
 func (r *localReplica) watchGap() {
-	s, g := r.store, &r.notes.gap
+	s, g := r.store, &r.gap
 	switch leased := r.leased(); {
 	case leased:
 		r.closeGap()
@@ -63,7 +63,7 @@ func (r *localReplica) watchGap() {
 
 // closeGap notes that the range has a lease. Only its holder times the gap.
 func (r *localReplica) closeGap() {
-	s, g := r.store, &r.notes.gap
+	s, g := r.store, &r.gap
 	if g.since != 0 && g.timed && r.tenure != nil {
 		histograms := &s.timings.Recoveries
 		if r.handedOver(g.since) {
@@ -84,7 +84,7 @@ func (r *localReplica) handedOver(after clock.Mono) bool {
 // sumGaps also closes those that ended without a word to the keeper.
 func (s *Store) sumGaps() (sums [2]Gaps) {
 	s.gaps = slices.DeleteFunc(s.gaps, func(r *localReplica) bool {
-		g := &r.notes.gap
+		g := &r.gap
 		if !r.closed {
 			r.watchGap()
 		}

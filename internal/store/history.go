@@ -38,7 +38,7 @@ func (r *localReplica) record() {
 		Released: now.Released, Target: r.member(now.Target).Node,
 	}
 	if now.Holder == (lease.Holder{Replica: r.self, Process: r.store.cfg.Process}) {
-		change.Cause = r.notes.cause
+		change.Cause = r.cause
 	}
 	if len(r.history) == historyLength {
 		r.history = slices.Delete(r.history, 0, 1)
@@ -49,7 +49,7 @@ func (r *localReplica) record() {
 // acquisitionCause says why the leader may replace the applied lease.
 func (r *localReplica) acquisitionCause() string {
 	switch old := r.state.Lease; {
-	case len(r.history) == 0 && r.notes.cause == causeSplit:
+	case len(r.history) == 0 && r.cause == causeSplit:
 		return causeSplit
 	case old.Holder.Replica == 0:
 		return "the range had never had a lease"

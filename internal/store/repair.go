@@ -130,12 +130,12 @@ func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 		// A voter that skips a split, by a snapshot of the parent or by leaving it,
 		// never gets the right half. It cannot vote until it has one, so if most are
 		// like that there will never be a leader to send it.
-		if _, member := r.state.Desc.Replica(id); member && (r.notes.campaigns > 1 || r.state.Desc.System()) {
+		if _, member := r.state.Desc.Replica(id); member && (r.keeping.campaigns > 1 || r.state.Desc.System()) {
 			r.store.wantSnapshot(r, id)
 			if r.state.Desc.System() {
 				// It is refused until the parent has caught up there, and only the
 				// next campaign sends another.
-				r.notes.restraint = min(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime))
+				r.keeping.restraint = min(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime))
 				r.poke()
 			}
 		}

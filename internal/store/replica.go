@@ -32,6 +32,10 @@ type localReplica struct {
 	// saved is the last entry that the applier has been told of, and durable the
 	// last that the engine has flushed.
 	saved, durable uint64
+	// savedIn is the applier's latest commit to save its progress.
+	savedIn uint64
+	// written counts the bytes of the writes that this process has applied.
+	written uint64
 
 	// leaseSeen is when this process appended the lease's latest entry, or opened
 	// the replica.
@@ -43,11 +47,17 @@ type localReplica struct {
 	// tenure is nil unless the replica leads.
 	tenure    *tenure
 	proposals []proposal
+	transfer  transfer
 	parked    []request
 	sharing   sharing
+	// waiting and asking mean that it is in admission.waiting and in vouching.waiting.
+	waiting, asking bool
 
-	notes   notes
+	keeping keeping
+	gap     gap
 	history history
+	// cause explains the next change of lease, if this node is behind it.
+	cause string
 }
 
 // member returns the replica with the given ID, or the zero Replica.
@@ -105,7 +115,7 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 	}
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.group.Standing().Term &&
-		keeper.Shuns(r.notes.restraint, from.Heard(), s.now.Mono):
+		keeper.Shuns(r.keeping.restraint, from.Heard(), s.now.Mono):
 	case m.Kind == consensus.Aside:
 		r.receiveLookups(m)
 	case m.Kind == consensus.Absent:
@@ -135,7 +145,7 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 	r.door.leader.Store(uint32(r.leader().Node))
 	switch standing := r.group.Standing(); {
 	case standing.Leader != 0:
-		r.notes.campaigns = 0
+		r.keeping.campaigns = 0
 	case standing.Term > was.Term:
 		r.holdBack() // An election is under way.
 	}
@@ -191,7 +201,7 @@ func (r *localReplica) Apply(e consensus.Entry) {
 }
 
 func (r *localReplica) applyWrite(request []byte, respond respondFunc, before *replica.State) {
-	r.notes.written += uint64(len(request))
+	r.written += uint64(len(request))
 	if respond == nil {
 		r.door.requests.Add(1) // So that a follower knows which ranges are busy.
 	}
@@ -246,7 +256,7 @@ func (r *localReplica) applySplit(right *replica.State) {
 	}
 	// It must not serve before its parent's writes have reached the engine.
 	born.ticket = r.ticket
-	born.notes.cause = causeSplit
+	born.cause = causeSplit
 }
 
 func (r *localReplica) applyMembership(before *ranges.Descriptor) {

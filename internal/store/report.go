@@ -92,12 +92,12 @@ func (s *Store) Report(id ranges.ID, done func(Report, bool)) {
 
 func (r *localReplica) report() Report {
 	s, desc := r.store, r.state.Desc
-	r.notes.load.read(r.door.requests.Load(), s.now.Mono)
+	r.keeping.load.read(r.door.requests.Load(), s.now.Mono)
 	report := Report{
 		Desc: desc, Lease: r.state.Lease, Leader: r.leader().Node, LeaderFor: s.now.Mono.Sub(r.since),
 		Term: r.group.Standing().Term, Applied: r.state.Applied.Index,
 		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
-		Reason: r.notes.reason, Load: r.notes.load.rate, Written: r.notes.written,
+		Reason: r.keeping.reason, Load: r.keeping.load.rate, Written: r.written,
 	}
 	if r.state.Lease.Held() {
 		report.Holder = r.member(r.state.Lease.Holder.Replica).Node

@@ -38,8 +38,8 @@ type decided struct {
 	urgency  keeper.Urgency
 }
 
-// notes are the small things that the loop remembers about a replica.
-type notes struct {
+// keeping is what the keeper remembers about a replica from one look to the next.
+type keeping struct {
 	slot   keeper.Slot
 	reason keeper.Reason
 	// campaigns counts those since a leader was last known, and restraint is the
@@ -47,21 +47,10 @@ type notes struct {
 	campaigns int
 	restraint clock.Mono
 	load      meter
-	// written counts the bytes of the writes that this process has applied.
-	written uint64
-	// cause explains the next change of lease, if this node is behind it.
-	cause    string
-	transfer transfer
-	gap      gap
-	// waiting and asking mean that the replica is in admission.waiting and in
-	// vouching.waiting.
-	waiting, asking bool
-	// savedIn is the latest commit to save its progress.
-	savedIn uint64
 }
 
 // Slot implements keeper.Scheduled.
-func (r *localReplica) Slot() *keeper.Slot { return &r.notes.slot }
+func (r *localReplica) Slot() *keeper.Slot { return &r.keeping.slot }
 
 // poke has the keeper look at the replica in this turn.
 func (r *localReplica) poke() {
@@ -78,7 +67,7 @@ func (s *Store) pokeAll() {
 
 // holdBack gives an election that is under way time to finish.
 func (r *localReplica) holdBack() {
-	r.notes.restraint = max(r.notes.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.electionLag()))
+	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.electionLag()))
 }
 
 // SetPlacement says where leases belong from now on.
@@ -131,16 +120,16 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 		}
 		d.Action = keeper.Wait
 	}
-	r.notes.reason = d.Reason
+	r.keeping.reason = d.Reason
 	s.schedule.agenda.Set(r, min(d.Next, r.expireProposals(d.Reason)))
 
 	switch d.Action {
 	case keeper.Wait:
 		s.counters.countRefusal(d.Reason)
 	case keeper.Campaign:
-		r.notes.restraint = now.Add(keeper.Backoff(r.notes.campaigns, s.random.Float64()) + s.electionLag())
+		r.keeping.restraint = now.Add(keeper.Backoff(r.keeping.campaigns, s.random.Float64()) + s.electionLag())
 		s.lag.electionsLeft--
-		r.notes.campaigns++
+		r.keeping.campaigns++
 		r.group.Campaign()
 		s.counters.Campaigns++
 	case keeper.Ask:
@@ -170,7 +159,7 @@ func (r *localReplica) expireProposals(reason keeper.Reason) clock.Mono {
 	if reason == keeper.NoMajority || reason == keeper.DiskStalled {
 		r.releaseWaiters()
 	}
-	if r.tenure != nil || len(r.proposals) == 0 && r.notes.transfer.done == nil {
+	if r.tenure != nil || len(r.proposals) == 0 && r.transfer.done == nil {
 		return clock.Never
 	}
 	if deadline := r.since.Add(abandonAfter); r.store.now.Mono < deadline {
@@ -183,11 +172,11 @@ func (r *localReplica) expireProposals(reason keeper.Reason) clock.Mono {
 // facts returns what the keeper needs. It is good until the next call for any replica.
 func (r *localReplica) facts() *keeper.Range {
 	s, held := r.store, r.state.Lease
-	r.notes.load.read(r.door.requests.Load(), s.now.Mono)
+	r.keeping.load.read(r.door.requests.Load(), s.now.Mono)
 	facts := &s.schedule.facts
 	*facts = keeper.Range{
-		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.notes.load.rate,
-		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.notes.restraint,
+		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.keeping.load.rate,
+		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint,
 	}
 	t := r.tenure
 	if t == nil {

@@ -185,12 +185,12 @@ func (s *Store) route(q request) {
 	}
 	switch {
 	case s.now.Mono >= q.deadline || !r.hearsMajority():
-		q.done(refusal(api.Code_CODE_UNAVAILABLE, e.desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.cfg.Node, e.desc.ID, r.notes.reason)))
+		q.done(refusal(api.Code_CODE_UNAVAILABLE, e.desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.cfg.Node, e.desc.ID, r.keeping.reason)))
 	case a.parked+len(a.reads) >= maxParked && !q.system():
 		q.done(refusal(api.Code_CODE_OVERLOADED, e.desc, parkFull))
 	default:
-		if !r.notes.waiting {
-			r.notes.waiting, a.waiting = true, append(a.waiting, r)
+		if !r.waiting {
+			r.waiting, a.waiting = true, append(a.waiting, r)
 		}
 		r.parked = append(r.parked, q)
 		a.parked++
@@ -235,7 +235,7 @@ func (s *Store) retryParked() {
 	waiting := slices.Clone(s.admission.waiting)
 	s.admission.waiting = s.admission.waiting[:0]
 	for _, r := range waiting {
-		r.notes.waiting = false
+		r.waiting = false
 		r.unpark()
 	}
 }

@@ -146,7 +146,7 @@ func (s *Store) sendSnapshot(o *outgoing) {
 		if r.tenure != nil {
 			r.group.Installed(o.to.ID, at.Applied.Index)
 		} else if o.tenure == nil {
-			r.notes.restraint = 0 // A candidate sent it for the sake of a vote.
+			r.keeping.restraint = 0 // A candidate sent it for the sake of a vote.
 			r.poke()
 		}
 	}

@@ -122,7 +122,7 @@ func (r *localReplica) acquire() {
 	// Leases taken in one storm would otherwise be renewed in one, for ever.
 	renew := keeper.TimingOf(r.state.Desc).Renew
 	r.tenure.renewAt = r.tenure.renewAt.Add(-time.Duration(r.store.random.Int64N(int64(renew) * 4 / 5)))
-	r.notes.cause = r.acquisitionCause()
+	r.cause = r.acquisitionCause()
 	r.setPhase(keeper.Acquiring)
 	r.addProposal(proposal{position: r.group.Propose(c.Encode(), consensus.Announced)})
 }
@@ -162,8 +162,8 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 		}
 	}
 	r.tenure.settledAt = s.now.Mono.Add(keeper.MoveTime(slowest))
-	r.notes.cause = string(reason)
-	s.give(target.Node, r.notes.load.rate)
+	r.cause = string(reason)
+	s.give(target.Node, r.keeping.load.rate)
 	s.counters.Moves++
 }
 
@@ -236,9 +236,9 @@ func (r *localReplica) leaseChanged() {
 	r.poke()
 	switch {
 	case now.Released:
-	case now.Holder.Replica == r.notes.transfer.target:
+	case now.Holder.Replica == r.transfer.target:
 		r.finishTransfer(nil)
-	case r.notes.transfer.done != nil:
+	case r.transfer.done != nil:
 		r.finishTransfer(fmt.Errorf("%w: node %d took the lease instead", ErrTargetUnready, r.member(now.Holder.Replica).Node))
 	}
 }

@@ -99,7 +99,7 @@ func (s *Store) hearNote(l *link, h *health.Header, note *vouch.Note) {
 	}
 	if v.inquiry.Hear(note, h.Echo) {
 		for _, r := range s.vouching.waiting {
-			r.notes.asking = false
+			r.asking = false
 			r.poke()
 		}
 		clear(s.vouching.waiting)
@@ -130,8 +130,8 @@ func (r *localReplica) askVoters() {
 			l.out.prompt = true
 		}
 	}
-	if !r.notes.asking {
-		r.notes.asking, s.vouching.waiting = true, append(s.vouching.waiting, r)
+	if !r.asking {
+		r.asking, s.vouching.waiting = true, append(s.vouching.waiting, r)
 	}
 }
 
