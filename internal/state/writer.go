@@ -28,6 +28,7 @@ type Writer struct {
 	view      view
 	ids       cursor
 	seen      uint64
+	decoder   batch.Decoder
 	evaluator batch.Evaluator
 	recorder  recorder
 	player    player
@@ -103,12 +104,12 @@ func (w *Writer) run(request []byte, at *replica.State, found Lookups, resp *api
 
 func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *api.Response) error {
 	w.recorder.found = w.recorder.found[:0]
-	var req api.Request
-	if err := req.UnmarshalVTUnsafe(request); err != nil {
+	req, err := w.decoder.Decode(request)
+	if err != nil {
 		return fmt.Errorf("%w: the logged request: %w", ErrCorrupt, err)
 	}
 	var shape batch.Shape
-	if shape, resp.Error = admit(&req, at.Desc); resp.Error != nil {
+	if shape, resp.Error = admit(req, at.Desc); resp.Error != nil {
 		return nil
 	}
 	if imported := batch.Imported(req.Batch); imported != nil {
