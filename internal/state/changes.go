@@ -18,6 +18,9 @@ type changes struct {
 	list []change
 	// data has each change's key, and then its value.
 	data []byte
+	// held lists the rows of the keys that have been moved and not committed.
+	rows *rows
+	held []*row
 }
 
 // change marks out its part of data. A later one starts further on.
@@ -42,20 +45,33 @@ func (c *changes) delete(key []byte) {
 
 func (c *changes) key(ch change) []byte { return c.data[ch.key:ch.value] }
 
-// moveTo leaves c empty, even if it fails.
+// moveTo leaves no changes, even if it fails.
 func (c *changes) moveTo(b *pebble.Batch) (err error) {
 	slices.SortFunc(c.list, func(x, y change) int { return cmp.Or(bytes.Compare(c.key(x), c.key(y)), x.key-y.key) })
 	for i, ch := range c.list {
-		switch key := c.key(ch); {
-		case i+1 < len(c.list) && bytes.Equal(key, c.key(c.list[i+1])):
-		case ch.deletes:
+		key, value := c.key(ch), c.data[ch.value:ch.end]
+		if i+1 < len(c.list) && bytes.Equal(key, c.key(c.list[i+1])) {
+			continue
+		}
+		if r := c.rows.hold(key, value); r != nil {
+			c.held = append(c.held, r)
+		}
+		if ch.deletes {
 			err = cmp.Or(err, b.Delete(key, nil))
-		default:
-			err = cmp.Or(err, b.Set(key, c.data[ch.value:ch.end], nil))
+		} else {
+			err = cmp.Or(err, b.Set(key, value, nil))
 		}
 	}
 	if c.list, c.data = c.list[:0], c.data[:0]; cap(c.data) > maxSpareChanges {
-		*c = changes{}
+		c.list, c.data = nil, nil
 	}
 	return err
+}
+
+// committed follows the commit of all that has been moved.
+func (c *changes) committed() {
+	for _, r := range c.held {
+		r.release()
+	}
+	c.held = c.held[:0]
 }

@@ -35,7 +35,7 @@ var (
 type Options struct {
 	FS  vfs.FS
 	Dir string
-	// CacheBytes is the block cache, 256 MiB if zero.
+	// CacheBytes is the block cache and the rows together, 256 MiB if zero.
 	CacheBytes int64
 	// MemTableBytes is the size of one write buffer, 32 MiB if zero. Two are
 	// usually in use, on top of the cache.
@@ -52,6 +52,7 @@ type Engine struct {
 	db      *pebble.DB
 	options *pebble.Options
 	fs      vfs.FS
+	rows    rows
 
 	// stagingDir holds the tables of incoming snapshots, numbered by staged.
 	stagingDir string
@@ -71,8 +72,10 @@ func Open(opts Options) (*Engine, error) {
 	opts.CacheBytes = cmp.Or(opts.CacheBytes, 256<<20)
 	opts.MemTableBytes = cmp.Or(opts.MemTableBytes, 32<<20)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
+	table := make([]row, max(opts.CacheBytes/rowShare/rowBytes, 1))
+	opts.CacheBytes -= opts.CacheBytes / rowShare
 	e := &Engine{
-		options: pebbleOptions(opts), fs: opts.FS,
+		options: pebbleOptions(opts), fs: opts.FS, rows: rows{table: table},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
 	e.flushed <- 0

@@ -88,6 +88,8 @@ func (in *Incoming) installTables(spans []keys.Span) error {
 	}
 	e.installing.RLock()
 	defer e.installing.RUnlock()
+	e.rows.suspend()
+	defer e.rows.resume()
 	defer e.commits.Add(1)
 	_, err = e.db.IngestAndExcise(context.Background(), in.tables.paths, nil, nil, pebble.KeyRange{Start: excised.lo, End: excised.hi})
 	return err

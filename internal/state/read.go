@@ -34,11 +34,11 @@ func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response,
 	var err error
 	if b := req.Batch; len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil && !req.WantRevision {
 		// One lookup is one instant by itself.
-		r.view.cursor, r.view.latest = cursor{}, e.db
+		r.view.cursor, r.view.latest, r.view.rows = cursor{}, e.db, &e.rows
 		err = r.read(req, desc, resp)
 	} else {
 		err = withCursor(e.db, func(c *cursor) error {
-			r.view.cursor, r.view.latest = *c, nil
+			r.view.cursor, r.view.latest, r.view.rows = *c, nil, nil
 			return r.read(req, desc, resp)
 		})
 	}

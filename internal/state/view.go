@@ -16,7 +16,9 @@ type view struct {
 	// latest, if set, serves Get in place of the cursor, and so not at one instant.
 	// For a single key it is the cheaper: it stops at the newest level that has it.
 	latest *pebble.DB
-	space  api.Space
+	// rows, if set, is asked first. The view must then show the latest commit.
+	rows  *rows
+	space api.Space
 
 	// Spare memory.
 	buf   extent
@@ -24,6 +26,20 @@ type view struct {
 }
 
 func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
+	if v.rows == nil {
+		return v.read(key)
+	}
+	value, hit, claim := v.rows.get(key, v.value[:0])
+	if v.value = value; hit {
+		return value, len(value) > 0, nil
+	}
+	if value, found, err = v.read(key); err == nil && found == (len(value) > 0) {
+		claim.fill(key, value)
+	}
+	return value, found, err
+}
+
+func (v *view) read(key []byte) (value []byte, found bool, err error) {
 	if v.latest == nil {
 		return v.get(key)
 	}

@@ -23,6 +23,8 @@ type Writer struct {
 	// changes come after all that is in batch, which is written directly only after look.
 	batch   *pebble.Batch
 	changes changes
+	// clearing means that the batch clears a span, for which the rows are suspended.
+	clearing bool
 	// The cursors are opened on demand, and show the first seen commits. IDs have
 	// their own, or each request would close and open a table in every level twice.
 	view      view
@@ -44,7 +46,9 @@ type Writer struct {
 }
 
 // NewWriter returns a Writer with no changes.
-func (e *Engine) NewWriter() *Writer { return &Writer{engine: e, batch: e.db.NewIndexedBatch()} }
+func (e *Engine) NewWriter() *Writer {
+	return &Writer{engine: e, batch: e.db.NewIndexedBatch(), changes: changes{rows: &e.rows}, view: view{rows: &e.rows}}
+}
 
 // fail records err, if it is the first, and reports whether there has been any.
 func (w *Writer) fail(err error) bool {
@@ -210,6 +214,10 @@ func (w *Writer) clear(space api.Space, span keys.Span) {
 	if w.fail(w.look()) {
 		return
 	}
+	if !w.clearing {
+		w.clearing = true
+		w.engine.rows.suspend()
+	}
 	extents, err := w.view.extents(space, span, 0)
 	w.fail(err)
 	for _, x := range extents {
@@ -234,6 +242,9 @@ func (w *Writer) Commit() error {
 		w.fail(w.engine.commit(w.batch))
 	}
 	w.batch.Reset()
+	if w.err == nil {
+		w.releaseRows()
+	}
 	if w.err == nil && w.forget > w.forgotten {
 		w.fail(w.forgetIDs())
 	}
@@ -241,4 +252,12 @@ func (w *Writer) Commit() error {
 		return fmt.Errorf("committing to the state: %w", w.err)
 	}
 	return nil
+}
+
+// releaseRows follows a commit. After a failure the rows would show what Pebble lacks.
+func (w *Writer) releaseRows() {
+	if w.changes.committed(); w.clearing {
+		w.clearing = false
+		w.engine.rows.resume()
+	}
 }
