@@ -53,6 +53,7 @@ type Engine struct {
 	options *pebble.Options
 	fs      vfs.FS
 	rows    rows
+	horizon horizon
 
 	// stagingDir holds the tables of incoming snapshots, numbered by staged.
 	stagingDir string
@@ -73,9 +74,10 @@ func Open(opts Options) (*Engine, error) {
 	opts.MemTableBytes = cmp.Or(opts.MemTableBytes, 32<<20)
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	table := make([]row, max(opts.CacheBytes/rowShare/rowBytes, 1))
+	slots := make([]atomic.Int64, max(opts.CacheBytes/horizonShare, 1))
 	opts.CacheBytes -= opts.CacheBytes / rowShare
 	e := &Engine{
-		options: pebbleOptions(opts), fs: opts.FS, rows: rows{table: table},
+		options: pebbleOptions(opts), fs: opts.FS, rows: rows{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
 	e.flushed <- 0
@@ -84,7 +86,7 @@ func Open(opts Options) (*Engine, error) {
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)
 	}
 	if err = e.checkFormat(); err == nil {
-		err = e.emptyStaging()
+		err = cmp.Or(withCursor(e.db, e.horizon.load), e.emptyStaging())
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("opening the state in %s: %w", opts.Dir, err), e.db.Close())

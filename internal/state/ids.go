@@ -28,7 +28,7 @@ func (w *Writer) recall(id *api.RequestID, mark clock.Wall, resp *api.Response) 
 			formatMilli(id.UnixMilli), formatMilli(mark.UnixMilli()))}
 		return true, nil
 	}
-	first, found, err := w.ids.get(w.id)
+	first, found, err := w.findID()
 	switch {
 	case err != nil:
 		return false, err
@@ -42,10 +42,21 @@ func (w *Writer) recall(id *api.RequestID, mark clock.Wall, resp *api.Response) 
 	return false, nil
 }
 
+func (w *Writer) findID() (response []byte, found bool, err error) {
+	if !w.engine.horizon.mayHave(w.id) {
+		return nil, false, nil
+	}
+	if err := w.ids.refresh(w.batch); err != nil {
+		return nil, false, err
+	}
+	return w.ids.get(w.id)
+}
+
 func formatMilli(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339) }
 
 // remember stores resp under the key w.id.
 func (w *Writer) remember(resp *api.Response) error {
+	w.engine.horizon.note(w.id)
 	_, err := resp.MarshalToSizedBufferVT(w.changes.set(w.id, resp.SizeVT()))
 	return err
 }

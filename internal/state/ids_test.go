@@ -38,6 +38,34 @@ func TestRetryGetsTheFirstResponse(t *testing.T) {
 	}
 }
 
+func TestRetryIsKnownHoweverTheIDWasStored(t *testing.T) {
+	bucketEnd := clock.Wall(0).Add(time.Duration(firstBucket(now)+1) << bucketBits * time.Millisecond)
+	for _, at := range []clock.Wall{now, bucketEnd.Add(-time.Millisecond), bucketEnd} {
+		n, req := newNode(t), request(id(at, 1), add("k", 1))
+		st := n.create(1, "", "")
+		first := n.write(st, req)
+		must(t, n.Flush())
+		joined := newNode(t)
+		_, err := joined.install(n.snapshot(st), nil)
+		must(t, err)
+		for name, n := range map[string]*node{"a restart": n.crashed(), "a snapshot": joined} {
+			if again := n.write(new(*st), req); !proto.Equal(again, first) {
+				t.Errorf("after %s, an ID from %v got %v, want %v", name, at, again, first)
+			}
+		}
+	}
+}
+
+func TestANewIDIsNotLookedUp(t *testing.T) {
+	n := newNode(t)
+	st := n.create(1, "", "")
+	for i := range 1000 {
+		if n.apply(st, request(id(now.Add(time.Duration(i)*time.Millisecond), i), add("k", 1))); n.w.ids.it != nil {
+			t.Fatalf("ID %d was", i)
+		}
+	}
+}
+
 func TestFollowerRemembersWhatItDidNotAnswer(t *testing.T) {
 	holder, follower := newNode(t), newNode(t)
 	st, followed := holder.create(1, "", ""), follower.create(1, "", "")

@@ -56,14 +56,14 @@ func (w *Writer) fail(err error) bool {
 	return w.err != nil
 }
 
-// look makes the cursors show every change and commit so far.
+// look makes the view show every change and commit so far, and ids once it is refreshed.
 func (w *Writer) look() error {
 	if commits := w.engine.commits.Load(); commits != w.seen {
 		// Such as a snapshot of the range that is about to be written.
 		w.closeCursors()
 		w.seen = commits
 	}
-	return cmp.Or(w.changes.moveTo(w.batch), w.view.refresh(w.batch), w.ids.refresh(w.batch))
+	return cmp.Or(w.changes.moveTo(w.batch), w.view.refresh(w.batch))
 }
 
 func (w *Writer) closeCursors() { w.fail(cmp.Or(w.view.close(), w.ids.close())) }
