@@ -13,6 +13,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -83,6 +85,9 @@ func Open(opts Options) (*Engine, error) {
 	e.flushed <- 0
 	var err error
 	if e.db, err = pebble.Open(opts.Dir, e.options); err != nil {
+		if lostFiles(err) {
+			err = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)
 	}
 	if err = e.checkFormat(); err == nil {
@@ -92,6 +97,13 @@ func Open(opts Options) (*Engine, error) {
 		return nil, errors.Join(fmt.Errorf("opening the state in %s: %w", opts.Dir, err), e.db.Close())
 	}
 	return e, nil
+}
+
+// lostFiles recognizes the damage that Pebble does not mark as corruption. A wrong byte
+// in its manifest shows this way too, since it takes that for the manifest's end.
+func lostFiles(err error) bool {
+	// It has no error value for a table of the wrong size.
+	return errors.Is(err, os.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || strings.Contains(err.Error(), "object size mismatch")
 }
 
 // checkFormat marks a new store. The mark is its first write, so no other can be
