@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -106,7 +107,7 @@ type Store struct {
 }
 
 // New loads the replicas in cfg.Engine and replays their log. The error may wrap
-// raftlog.ErrCorrupt.
+// raftlog.ErrCorrupt or ErrOldDisk.
 func New(cfg Config) (*Store, error) {
 	states, tombstones, err := cfg.Engine.Load()
 	if err != nil {
@@ -127,7 +128,9 @@ func New(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-
+	if err := checkBothKept(log, states, len(tombstones)); err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	if torn := log.Torn(); torn > 0 {
 		cfg.Logger.Info("cut an unfinished write off the log", "bytes", torn)
 	}
@@ -159,6 +162,20 @@ func New(cfg Config) (*Store, error) {
 	s.index.publish()
 	s.publishStatus()
 	return s, nil
+}
+
+// checkBothKept notices a log or an engine that has lost all its files, and so has
+// opened as new. Each shows what the other must have: no lease comes before the log's
+// first write, and no group before its replica, or its parent, is flushed.
+func checkBothKept(log *raftlog.Log, states []replica.State, tombstones int) error {
+	leased := func(st replica.State) bool { return st.Lease.Sequence > 0 }
+	switch {
+	case log.Position() == 0 && slices.ContainsFunc(states, leased):
+		return fmt.Errorf("%w: its log is empty, and its state is not", ErrOldDisk)
+	case len(states)+tombstones == 0 && len(log.Keys()) > 0:
+		return fmt.Errorf("%w: its state is empty, and its log is not", ErrOldDisk)
+	}
+	return nil
 }
 
 // open starts the local replica of st's range.

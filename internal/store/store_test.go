@@ -1,0 +1,33 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/state"
+)
+
+// The log and the engine each open as new in an emptied directory. No peer need be in
+// reach to say so.
+func TestEmptiedLogOrStateIsAnOldDisk(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	holder.add("k")
+	c.must(holder.Stop())
+
+	cfg := holder.cfg
+	cfg.FS = vfs.NewMem()
+	if _, err := New(cfg); !errors.Is(err, ErrOldDisk) {
+		t.Errorf("with no log: got %v", err)
+	}
+
+	cfg = holder.cfg
+	var err error
+	cfg.Engine, err = state.Open(state.Options{FS: vfs.NewMem(), Dir: "state"})
+	c.must(err)
+	defer cfg.Engine.Close()
+	if _, err := New(cfg); !errors.Is(err, ErrOldDisk) {
+		t.Errorf("with no state: got %v", err)
+	}
+}
