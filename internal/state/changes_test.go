@@ -22,3 +22,12 @@ func TestTheLastChangeToAKeyWins(t *testing.T) {
 		t.Errorf("the store has %q, want %q", got, want)
 	}
 }
+
+// A follower that has the holder's lookups never looks, so nothing is moved before Commit.
+func TestSizeCountsChangesThatHaveNotBeenMoved(t *testing.T) {
+	n := newNode(t)
+	n.w.set([]byte("ua"), make([]byte, 1000))
+	if size := n.w.Size(); size < 1000 {
+		t.Errorf("the size is %d", size)
+	}
+}

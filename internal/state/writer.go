@@ -232,7 +232,7 @@ func (w *Writer) clear(space api.Space, span keys.Span) {
 }
 
 // Size returns the bytes of the changes so far. The caller must keep it far below 4 GB.
-func (w *Writer) Size() int { return w.batch.Len() }
+func (w *Writer) Size() int { return w.batch.Len() + len(w.changes.data) }
 
 // Commit makes the changes visible, all at once. They are durable after the next
 // Flush. The Writer can then be used again.
