@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -205,4 +207,39 @@ func TestFailedApplyLeavesNothingOpen(t *testing.T) {
 	if err == nil || n.w.view.it != nil || n.w.ids.it != nil {
 		t.Errorf("got %v, with cursors %p and %p: want an error, and both closed", err, n.w.view.it, n.w.ids.it)
 	}
+}
+
+func TestAKeyIsShownAsItWasAtTheRevisionGiven(t *testing.T) {
+	n := newNode(t)
+	st := n.create(1, "", "")
+	read, desc := request(nil, get("k")), st.Desc
+	read.WantRevision = true
+	n.write(st, request(nil, put("k", "")))
+
+	var reading sync.WaitGroup
+	var stop atomic.Bool
+	reading.Go(func() {
+		for !stop.Load() {
+			resp, err := n.Read(read, desc)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			// Every entry writes the key, and one in three deletes it.
+			found, deleted := resp.Result.Results[0].Kvs, resp.Revision%3 == 0
+			if deleted != (len(found) == 0) || !deleted && found[0].ModRevision != resp.Revision {
+				t.Errorf("got %v", resp)
+				return
+			}
+		}
+	})
+	for range 5000 {
+		op := put("k", "")
+		if (st.Applied.Index+1)%3 == 0 {
+			op = &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte("k")}}}
+		}
+		n.write(st, request(nil, op))
+	}
+	stop.Store(true)
+	reading.Wait()
 }

@@ -32,11 +32,16 @@ func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response,
 	defer readers.Put(r)
 	resp := new(api.Response)
 	var err error
-	if b := req.Batch; len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil && !req.WantRevision {
+	b := req.Batch
+	done := len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil
+	if done {
 		// One lookup is one instant by itself.
 		r.view.cursor, r.view.latest, r.view.rows = cursor{}, e.db, &e.rows
 		err = r.read(req, desc, resp)
-	} else {
+		done = err != nil || !req.WantRevision || unchanged(resp)
+	}
+	if !done {
+		resp.Reset()
 		err = withCursor(e.db, func(c *cursor) error {
 			r.view.cursor, r.view.latest, r.view.rows = *c, nil, nil
 			return r.read(req, desc, resp)
@@ -48,10 +53,20 @@ func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response,
 	return resp, nil
 }
 
+// unchanged reports whether a key, looked up after the revision was, is as it was at
+// that revision. One that is missing may have been deleted since.
+func unchanged(resp *api.Response) bool {
+	if resp.Result == nil {
+		return false
+	}
+	found := resp.Result.Results[0].Kvs
+	return len(found) == 1 && found[0].ModRevision <= resp.Revision
+}
+
 func (r *reader) read(req *api.Request, desc *ranges.Descriptor, resp *api.Response) error {
 	r.view.space = desc.Space
 	if req.WantRevision {
-		data, found, err := r.view.get(rangeKey(nil, desc.ID, progressSuffix))
+		data, found, err := r.view.read(rangeKey(nil, desc.ID, progressSuffix))
 		if err != nil {
 			return err
 		}
