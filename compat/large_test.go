@@ -94,3 +94,35 @@ func TestResultPastTheLimitIsRefused(t *testing.T) {
 	}
 	must(kv.Delete(ctx, "huge/", prefix))(t)
 }
+
+func TestLargeRequestsMeetEtcdsLimit(t *testing.T) {
+	d, ctx := newDuel(t), bounded(t)
+	const limit = 3 << 19
+	key := []byte(groups[0])
+	get := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key}}}
+	txn := func(size int, op *pb.RequestOp) *pb.RequestOp {
+		r := &pb.TxnRequest{Failure: []*pb.RequestOp{op}}
+		padding := &pb.Compare_Value{Value: make([]byte, 1<<19)}
+		for _, value := range []*pb.Compare_Value{{Value: make([]byte, 1<<20-100)}, padding} {
+			r.Compare = append(r.Compare, &pb.Compare{Key: key, Target: pb.Compare_VALUE, TargetUnion: value})
+		}
+		padding.Value = make([]byte, len(padding.Value)+size-proto.Size(r))
+		return &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: r}}
+	}
+	const tooLarge = "etcdserver: request is too large"
+	for name, test := range map[string]struct {
+		op   *pb.RequestOp
+		want string
+	}{
+		"a write with room for etcd's header": {txn(limit-18, put), "TxnResponse"},
+		"a write with none":                   {txn(limit-16, put), tooLarge},
+		"a read past the limit":               {txn(limit+1000, get), "TxnResponse"},
+		"a put with no room":                  {&pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: make([]byte, limit-len(key))}}}, tooLarge},
+		"a delete past the limit":             {&pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: make([]byte, limit)}}}, tooLarge},
+	} {
+		if got, err := d.send(ctx, groups[0], test.op); got != test.want {
+			t.Errorf("%s: got %q, want %q: %.300v", name, got, test.want, err)
+		}
+	}
+}

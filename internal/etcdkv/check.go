@@ -2,6 +2,7 @@ package etcdkv
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -58,7 +59,21 @@ func checkTxn(r *pb.TxnRequest) error {
 			return rpctypes.ErrGRPCDuplicateKey
 		}
 	}
-	if proto.Size(r) > maxRequestBytes {
+	if onlyRanges(r.Success) && onlyRanges(r.Failure) {
+		return nil // etcd does not log it, so its limit on size does not apply
+	}
+	return checkSize(&pb.InternalRaftRequest{Txn: r})
+}
+
+func onlyRanges(ops []*pb.RequestOp) bool {
+	return !slices.ContainsFunc(ops, func(op *pb.RequestOp) bool { return op.GetRequestRange() == nil })
+}
+
+// checkSize measures what etcd would log. The ID in its header takes 9 or 10 bytes,
+// depending on the member.
+func checkSize(entry *pb.InternalRaftRequest) error {
+	entry.Header = &pb.RequestHeader{ID: math.MaxInt64}
+	if proto.Size(entry) > maxRequestBytes {
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil

@@ -16,6 +16,9 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	if err := checkDelete(r); err != nil {
 		return nil, err
 	}
+	if err := checkSize(&pb.InternalRaftRequest{DeleteRange: r}); err != nil {
+		return nil, err
+	}
 	if r.PrevKv && len(r.RangeEnd) > 0 {
 		// Values that are too large to return must be refused before they are gone.
 		if _, err := s.latest(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd}); err != nil {

@@ -11,7 +11,6 @@ import (
 	"hash/fnv"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
@@ -79,8 +78,8 @@ func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 	if err := checkPut(r); err != nil {
 		return nil, err
 	}
-	if len(r.Key)+len(r.Value) > maxRequestBytes {
-		return nil, rpctypes.ErrGRPCRequestTooLarge
+	if err := checkSize(&pb.InternalRaftRequest{Put: r}); err != nil {
+		return nil, err
 	}
 	op, err := putOp(r)
 	if err != nil {
