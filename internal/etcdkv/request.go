@@ -81,7 +81,8 @@ func branchOps(requests []*pb.RequestOp) ([]*api.Op, error) {
 		var err error
 		switch r := request.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			if r.RequestRange.Revision > 0 {
+			// Only here does etcd take a revision below -1 to be compacted, and not the latest.
+			if revision := r.RequestRange.Revision; revision > 0 || revision < -1 {
 				return nil, errOldRevision
 			}
 			ops[i] = rangeOp(r.RequestRange)

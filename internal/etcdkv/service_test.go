@@ -191,3 +191,13 @@ func TestOnlyThePresentRevisionCanBeNamed(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRevisionCanBeNamedInATxn(t *testing.T) {
+	_, s := newFake(nil, "a")
+	for revision, want := range map[int64]codes.Code{-2: codes.Unimplemented, -1: codes.OK, 0: codes.OK, 1: codes.Unimplemented} {
+		get := &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a"), Revision: revision}}
+		if _, err := s.Txn(t.Context(), &pb.TxnRequest{Success: []*pb.RequestOp{{Request: get}}}); status.Code(err) != want {
+			t.Errorf("revision %d: got %v, want %v", revision, err, want)
+		}
+	}
+}
