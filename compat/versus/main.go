@@ -8,6 +8,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,9 +28,14 @@ import (
 
 const nodes = 5
 
+// ballastBytes makes the load generator collect garbage seldom. Its own heap is so
+// small that it would do little else, and its pauses would pass for the servers'.
+const ballastBytes = 256 << 20
+
 type settings struct {
 	bin, dir         string
 	profiles         []string
+	contenders       []string
 	rates            []float64
 	from             float64
 	steps, repeats   int
@@ -42,9 +48,10 @@ type settings struct {
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.profiles, "profiles", []string{"day", "night"}, "traffic profiles")
+	pflag.StringSliceVar(&s.contenders, "contenders", []string{"etcd", "compat", "native"}, "etcd, or ours through etcd's client (compat) or our own (native)")
 	pflag.Float64SliceVar(&s.rates, "rates", nil, "requests a second to try, instead of searching")
 	pflag.Float64Var(&s.from, "from", 4000, "the rate at which the search starts")
-	pflag.IntVar(&s.steps, "steps", 7, "trials of each contender in a search")
+	pflag.IntVar(&s.steps, "steps", 6, "trials of each contender in each of the two searches")
 	pflag.IntVar(&s.repeats, "repeats", 1, "times to repeat it all; the summary takes the median")
 	pflag.IntVar(&s.ranges, "ranges", 60, "ranges of 75 merchants, a multiple of 3")
 	pflag.IntVar(&s.preload, "preload", 10, "entries that each merchant starts with")
@@ -56,9 +63,11 @@ func main() {
 	pflag.StringVar(&s.dir, "dir", os.TempDir(), "where the clusters keep their data: a real disk, or syncs cost nothing")
 	pflag.Parse()
 
+	ballast := make([]byte, ballastBytes)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := s.run(ctx)
 	stop()
+	runtime.KeepAlive(ballast)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "versus:", err)
 		os.Exit(1)
@@ -84,44 +93,51 @@ func (s settings) run(ctx context.Context) error {
 			return err
 		}
 	}
+	racing, err := contendersNamed(s.contenders)
+	if err != nil {
+		return err
+	}
 
 	fmt.Printf("%d cores, %d threads a server, %d ranges, %d entries a merchant, %v a trial, seed %d\n\n%s\n",
 		runtime.NumCPU(), s.threads, s.ranges, s.preload, s.duration, s.seed, heading)
-	var summary string
+	summaries := make([]string, len(bars))
 	for _, profile := range profiles {
 		var rounds [][]search
 		for range s.repeats {
-			round, err := s.race(ctx, profile)
+			round, err := s.race(ctx, racing, profile)
 			if err != nil {
 				return err
 			}
 			rounds, s.seed = append(rounds, round), s.seed+1
 		}
-		summary += summarize(profile, rounds)
+		for i, b := range bars {
+			summaries[i] += summarize(racing, profile, b, rounds)
+		}
 	}
-	fmt.Printf("\nAt the best rate that kept p99 within %v, %v and %v ms:\n%s\n%s", balanceBudget, listBudget, postBudget, heading, summary)
+	for i, b := range bars {
+		fmt.Printf("\nAt the highest rate that kept %v:\n%s\n%s", b, heading, summaries[i])
+	}
 	return nil
 }
 
 // race returns a search for each contender. They take turns, so that a change in
 // the machine falls on all alike.
-func (s settings) race(ctx context.Context, profile workload.Profile) ([]search, error) {
-	searches := make([]search, len(contenders))
-	if len(s.rates) > 0 {
-		s.steps = len(s.rates)
-	}
-	for step := range s.steps {
-		for i, c := range contenders {
-			rate := searches[i].next(s.from)
-			if len(s.rates) > 0 {
-				rate = s.rates[step]
+func (s settings) race(ctx context.Context, racing []contender, profile workload.Profile) ([]search, error) {
+	searches := make([]search, len(racing))
+	for step := range cmp.Or(len(s.rates), len(bars)*s.steps) {
+		for i, c := range racing {
+			var rate float64
+			if len(s.rates) == 0 {
+				rate = searches[i].next(bars[step/s.steps], s.from)
+			} else if rate = s.rates[step]; searches[i].hopeless(rate) {
+				continue
 			}
 			report, err := s.trial(ctx, c, profile, rate)
 			if err != nil {
 				return nil, fmt.Errorf("%s, %s at %.0f a second: %w", c.name, profile.Name, rate, err)
 			}
 			fmt.Println(row(c, report), verdict(report))
-			searches[i].note(report)
+			searches[i] = append(searches[i], report)
 		}
 	}
 	return searches, nil

@@ -21,34 +21,41 @@ func verdict(r workload.Report) string {
 	switch {
 	case r.Err() != nil:
 		return fmt.Sprintf(" failed at %.0f a second: %.200q", r.TargetRate, r.Err())
-	case !kept(r):
+	case !keepingUp.clearedBy(r):
+		return fmt.Sprintf(" behind at %.0f a second", r.TargetRate)
+	case !budgets.clearedBy(r):
 		return " over budget"
 	}
 	return " ok"
 }
 
-// summarize gives each contender's median round, by requests per core.
-func summarize(profile workload.Profile, rounds [][]search) string {
-	var b strings.Builder
+// summarize gives each contender's median round and its range, by requests per core,
+// and compares it with the first contender's. A round that never cleared b counts as 0.
+func summarize(racing []contender, profile workload.Profile, b bar, rounds [][]search) string {
+	var out strings.Builder
 	var baseline float64
-	for i, c := range contenders {
+	for i, c := range racing {
 		var bests []workload.Report
 		for _, round := range rounds {
-			bests = append(bests, round[i].best)
+			bests = append(bests, round[i].best(b))
 		}
 		slices.SortFunc(bests, func(a, b workload.Report) int { return cmp.Compare(a.RequestsPerServerCore, b.RequestsPerServerCore) })
 		median := bests[(len(bests)-1)/2]
+		if median.TargetRate == 0 {
+			fmt.Fprintf(&out, "%-7s %-19s at no rate tried\n", profile.Name, c.name)
+			continue
+		}
 		if i == 0 {
 			baseline = median.RequestsPerServerCore
 		}
-		switch {
-		case median.TargetRate == 0:
-			fmt.Fprintf(&b, "%-7s %-19s no rate tried kept the budgets\n", profile.Name, c.name)
-		case baseline == 0:
-			fmt.Fprintln(&b, row(c, median))
-		default:
-			fmt.Fprintf(&b, "%s  %.2fx\n", row(c, median), median.RequestsPerServerCore/baseline)
+		out.WriteString(row(c, median))
+		if baseline > 0 {
+			fmt.Fprintf(&out, "  %.2fx", median.RequestsPerServerCore/baseline)
 		}
+		if len(bests) > 1 {
+			fmt.Fprintf(&out, "  (%.0f to %.0f)", bests[0].RequestsPerServerCore, bests[len(bests)-1].RequestsPerServerCore)
+		}
+		out.WriteByte('\n')
 	}
-	return b.String()
+	return out.String()
 }

@@ -1,44 +1,69 @@
 package main
 
 import (
+	"fmt"
 	"math"
 
 	"tallybrook.example/leasekeeper/internal/workload"
 )
 
-// The budgets for p99. A post's is a round trip to another region, here 0, and 15 ms.
-const balanceBudget, listBudget, postBudget workload.Millis = 5, 10, 15
+// bar is what a trial must do to count: answer everything, with p99 within these.
+type bar struct{ balance, list, post workload.Millis }
 
-func kept(r workload.Report) bool {
-	return r.Err() == nil && r.Balance.P99 <= balanceBudget && r.List.P99 <= listBudget && r.Post.P99 <= postBudget
+var (
+	// A post's budget is a round trip to another region, here 0, and 15 ms.
+	budgets = bar{5, 10, 15}
+	// A server that falls 4% behind for 5 s fails this one.
+	keepingUp = bar{200, 200, 200}
+
+	bars = []bar{budgets, keepingUp}
+)
+
+func (b bar) String() string {
+	return fmt.Sprintf("p99 within %v, %v and %v ms", b.balance, b.list, b.post)
 }
 
-// search looks for the highest rate that keeps the budgets.
-type search struct {
-	// best is the trial at the highest such rate, and zero until there is one.
-	best workload.Report
-	// missed is the latest rate that broke them, or 0.
-	missed float64
+func (b bar) clearedBy(r workload.Report) bool {
+	return r.Err() == nil && r.Balance.P99 <= b.balance && r.List.P99 <= b.list && r.Post.P99 <= b.post
 }
 
-func (s *search) note(r workload.Report) {
-	if !kept(r) {
-		s.missed = r.TargetRate
-	} else if r.TargetRate > s.best.TargetRate {
-		s.best = r
+// search is one contender's trials so far.
+type search []workload.Report
+
+// best returns the trial at the highest rate that cleared b, or the zero Report.
+func (s search) best(b bar) (best workload.Report) {
+	for _, r := range s {
+		if b.clearedBy(r) && r.TargetRate > best.TargetRate {
+			best = r
+		}
 	}
+	return best
 }
 
-// next doubles or halves until the answer is bracketed, and then bisects.
-func (s *search) next(first float64) float64 {
-	switch held := s.best.TargetRate; {
-	case held == 0 && s.missed == 0:
+// next doubles or halves until the highest rate that clears b is bracketed, and
+// then bisects.
+func (s search) next(b bar, first float64) float64 {
+	held, missed := s.best(b).TargetRate, math.Inf(1)
+	for _, r := range s {
+		if r.TargetRate > held {
+			missed = min(missed, r.TargetRate)
+		}
+	}
+	switch {
+	case len(s) == 0:
 		return first
-	case s.missed == 0:
+	case math.IsInf(missed, 1):
 		return 2 * held
 	case held == 0:
-		return s.missed / 2
+		return missed / 2
 	default:
-		return math.Round(math.Sqrt(held * s.missed))
+		return math.Round(math.Sqrt(held * missed))
 	}
+}
+
+// hopeless reports whether the latest two trials fell behind at lower rates than
+// this. One alone may be the machine's fault.
+func (s search) hopeless(rate float64) bool {
+	behind := func(r workload.Report) bool { return r.TargetRate < rate && !keepingUp.clearedBy(r) }
+	return len(s) >= 2 && behind(s[len(s)-1]) && behind(s[len(s)-2])
 }

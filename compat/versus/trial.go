@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/compat/cluster"
@@ -16,16 +18,28 @@ import (
 
 // contender is a kind of server and a way to reach it.
 type contender struct {
-	name    string
-	start   func(context.Context, cluster.Options) (*cluster.Cluster, error)
-	connect func(context.Context, *cluster.Cluster) (workload.Ledger, io.Closer, error)
+	// flag is its name in --contenders.
+	flag, name string
+	start      func(context.Context, cluster.Options) (*cluster.Cluster, error)
+	connect    func(context.Context, *cluster.Cluster) (workload.Ledger, io.Closer, error)
 }
 
-// The first is what the others are compared with.
 var contenders = []contender{
-	{"etcd", cluster.Etcd, etcdClient},
-	{"ours, etcd's client", cluster.Leasekeeper, etcdClient},
-	{"ours, our client", cluster.Leasekeeper, ourClient},
+	{"etcd", "etcd", cluster.Etcd, etcdClient},
+	{"compat", "ours, etcd's client", cluster.Leasekeeper, etcdClient},
+	{"native", "ours, our client", cluster.Leasekeeper, ourClient},
+}
+
+func contendersNamed(flags []string) ([]contender, error) {
+	named := make([]contender, len(flags))
+	for i, flag := range flags {
+		at := slices.IndexFunc(contenders, func(c contender) bool { return c.flag == flag })
+		if at < 0 {
+			return nil, fmt.Errorf("there is no contender %q: see --help", flag)
+		}
+		named[i] = contenders[at]
+	}
+	return named, nil
 }
 
 func etcdClient(_ context.Context, c *cluster.Cluster) (workload.Ledger, io.Closer, error) {
