@@ -7,7 +7,10 @@ import (
 	"log"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -25,9 +28,11 @@ const (
 	patience = 15 * time.Minute
 	// warmup lets the client learn where the ranges are.
 	warmup = 3 * time.Second
+	// backupDir is in the lab's directory.
+	backupDir = "backup"
 )
 
-// cluster is a lab of five nodes, so each has a replica of every range.
+// cluster is a lab, and connections to it.
 type cluster struct {
 	*lab.Lab
 	layout *lab.Cluster
@@ -38,10 +43,10 @@ type cluster struct {
 
 // onCluster removes the nodes' data afterwards, since it is large. If the run
 // failed, their logs are kept.
-func onCluster(ctx context.Context, opts *options, ranges int, run func(context.Context, *cluster) error) (err error) {
+func onCluster(ctx context.Context, opts *options, nodes, ranges int, run func(context.Context, *cluster) error) (err error) {
 	port := opts.port
 	if port == 0 {
-		if port, err = lab.FreePort(lab.MinNodes); err != nil {
+		if port, err = lab.FreePort(nodes); err != nil {
 			return err
 		}
 	}
@@ -49,12 +54,12 @@ func onCluster(ctx context.Context, opts *options, ranges int, run func(context.
 	if err != nil {
 		return err
 	}
-	log.Printf("starting %d nodes with %d ranges in %s", lab.MinNodes, ranges, dir)
+	log.Printf("starting %d nodes with %d ranges in %s", nodes, ranges, dir)
 	starting, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	c := &cluster{opts: opts}
 	c.Lab, err = lab.Up(starting, lab.Options{
-		Dir: dir, Nodes: lab.MinNodes, Ranges: ranges, RTT: &opts.rtt, Port: port, Binary: opts.binary,
+		Dir: dir, Nodes: nodes, Ranges: ranges, RTT: &opts.rtt, Port: port, Binary: opts.binary,
 		StartFlags: []string{fmt.Sprintf("--cache=%dMiB", opts.cacheMiB)},
 	})
 	if err != nil {
@@ -63,6 +68,7 @@ func onCluster(ctx context.Context, opts *options, ranges int, run func(context.
 	if err = errors.Join(c.connected(ctx, run), c.Down(context.WithoutCancel(ctx))); err == nil || c.layout == nil {
 		return errors.Join(err, os.RemoveAll(dir))
 	}
+	err = errors.Join(err, os.RemoveAll(filepath.Join(dir, backupDir)))
 	for _, id := range c.layout.IDs() {
 		err = errors.Join(err, c.Wipe(context.WithoutCancel(ctx), id))
 	}
@@ -73,17 +79,30 @@ func (c *cluster) connected(ctx context.Context, run func(context.Context, *clus
 	if c.layout, err = c.Cluster(); err != nil {
 		return err
 	}
-	if c.kv, err = client.Dial(ctx, c.layout.Addrs(), client.Options{}); err != nil {
+	if err := c.dial(ctx); err != nil {
 		return err
 	}
-	defer c.kv.Close()
-	conn, err := rpc.Dial(c.layout.Nodes[0].Addr, nil)
+	defer func() { _ = c.kv.Close() }()
+	conn, err := rpc.Dial(c.layout.Nodes[0].Addr, nil, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
 	c.admin = api.NewAdminClient(conn)
 	return run(ctx, c)
+}
+
+// dial replaces the client, which is bound to the cluster that it first reached.
+func (c *cluster) dial(ctx context.Context) error {
+	kv, err := client.Dial(ctx, c.layout.Addrs(), client.Options{})
+	if err != nil {
+		return err
+	}
+	if c.kv != nil {
+		err = c.kv.Close()
+	}
+	c.kv = kv
+	return err
 }
 
 // underLoad runs during with traffic flowing, and then makes the final checks.
@@ -119,6 +138,12 @@ func (c *cluster) clusterID(ctx context.Context, node lab.NodeID) (id uint32, er
 		return id != 0, err
 	})
 	return id, err
+}
+
+// emptied reports whether no range names the node any more.
+func (c *cluster) emptied(ctx context.Context, node uint32) (bool, error) {
+	left, err := c.admin.Remaining(ctx, &api.NodeRef{NodeId: node})
+	return left.GetReplicas() == 0 && !left.GetUnknown(), err
 }
 
 // until asks done at each interval, until it says yes.

@@ -44,6 +44,11 @@ func (c *cluster) fullRanges(size int) filler {
 	}}
 }
 
+// giantGroup puts the given number of bytes in one key group.
+func giantGroup(size int) filler {
+	return filler{size / blockBytes, func(block int) string { return fmt.Sprintf("%s/filler/%07d/", giant, block) }}
+}
+
 func (f filler) bytes() int { return f.blocks * blockBytes }
 
 func (f filler) content(block int) (keys []string, values [][]byte) {

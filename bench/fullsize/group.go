@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"errors"
-	"fmt"
 	"path/filepath"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 const (
 	// giant is the key group of a merchant in the east, who gets ledger traffic too.
 	giant = "east/{00000001}"
-	// leaver is one of the two nodes in the east.
+	// leaver is the second node in the east.
 	leaver lab.NodeID = 4
 	// snapshotRate is a node's default limit, in bytes a second.
 	snapshotRate = 64 * MB
@@ -38,7 +37,7 @@ func groupCommand(opts *options) *cobra.Command {
 			if g.sizeMB < 100 {
 				return errors.New("--size-mb must be at least 100")
 			}
-			return onCluster(cmd.Context(), opts, len(lab.Regions), g.run)
+			return onCluster(cmd.Context(), opts, lab.MinNodes, len(lab.Regions), g.run)
 		},
 	}
 	cmd.Flags().IntVar(&g.sizeMB, "size-mb", 1000, "the data in the key group")
@@ -47,7 +46,7 @@ func groupCommand(opts *options) *cobra.Command {
 
 func (g *group) run(ctx context.Context, c *cluster) error {
 	g.cluster = c
-	data := filler{g.sizeMB * MB / blockBytes, func(block int) string { return fmt.Sprintf("%s/filler/%07d/", giant, block) }}
+	data := giantGroup(g.sizeMB * MB)
 	if err := data.write(ctx, g.kv); err != nil {
 		return err
 	}
@@ -117,8 +116,7 @@ func (g *group) replace(ctx context.Context) (uint32, error) {
 			return false, err
 		}
 		g.mostResident = max(g.mostResident, r.most(resident))
-		left, err := g.admin.Remaining(ctx, &api.NodeRef{NodeId: old})
-		return left.GetReplicas() == 0 && !left.GetUnknown(), err
+		return g.emptied(ctx, old)
 	})
 }
 

@@ -49,7 +49,7 @@ func laggingCommand(opts *options) *cobra.Command {
 			if l.rangeMB < 1 || l.linkMB < 1 {
 				return errors.New("--range-mb and --link-mb must be at least 1")
 			}
-			return onCluster(cmd.Context(), opts, l.ranges, l.run)
+			return onCluster(cmd.Context(), opts, lab.MinNodes, l.ranges, l.run)
 		},
 	}
 	f := cmd.Flags()

@@ -1,6 +1,6 @@
 // Fullsize runs real nodes with ranges that are full of data, under checked ledger
-// traffic. Each command prints its figures, and exits with 1 if an answer was wrong
-// or a limit was passed.
+// traffic, and times commands on large inputs. Each command prints its figures, and
+// exits with 1 if an answer was wrong or a limit was passed.
 package main
 
 import (
@@ -28,7 +28,7 @@ const MB = 1_000_000
 
 func main() {
 	opts := &options{rtt: lab.DefaultRTT}
-	cmd := &cobra.Command{Use: "fullsize", Short: "Test a five-node cluster with full ranges", SilenceUsage: true}
+	cmd := &cobra.Command{Use: "fullsize", Short: "Test a cluster with full ranges, and with large inputs", SilenceUsage: true}
 	f := cmd.PersistentFlags()
 	f.StringVar(&opts.binary, "binary", "", "the leasekeeper program to measure")
 	f.IntVar(&opts.port, "port", 0, "the cluster's first port (default: free ones)")
@@ -36,7 +36,7 @@ func main() {
 	f.Float64Var(&opts.rate, "rate", 2000, "ledger requests a second")
 	f.IntVar(&opts.cacheMiB, "cache-mib", 128, "each node's block cache")
 	cobra.CheckErr(cmd.MarkPersistentFlagRequired("binary"))
-	cmd.AddCommand(laggingCommand(opts), groupCommand(opts), steadyCommand(opts))
+	cmd.AddCommand(laggingCommand(opts), groupCommand(opts), steadyCommand(opts), largeCommand(opts))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := cmd.ExecuteContext(ctx)

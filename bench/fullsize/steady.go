@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/lab"
 	"tallybrook.example/leasekeeper/internal/workload"
 )
 
@@ -34,7 +35,7 @@ func steadyCommand(opts *options) *cobra.Command {
 			if s.duration < 4*time.Minute || s.churnMB < 1 || s.rangeMB < 1 {
 				return errors.New("--duration must be at least 4m, and --churn-mb and --range-mb at least 1")
 			}
-			return onCluster(cmd.Context(), opts, s.ranges, s.run)
+			return onCluster(cmd.Context(), opts, lab.MinNodes, s.ranges, s.run)
 		},
 	}
 	f := cmd.Flags()
