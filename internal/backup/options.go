@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"io"
+	"math"
+	"math/big"
 	"sync/atomic"
 	"time"
 
@@ -73,21 +75,28 @@ func (r meteredReader) Read(p []byte) (int, error) {
 func spread(ctx context.Context, workers, total int, progress *Progress, work func(ctx context.Context, worker, i int) error) error {
 	progress.Total.Store(int64(total))
 	group, ctx := errgroup.WithContext(ctx)
-	// Neighbouring ranges share a home region, so those in hand are taken from far apart.
 	var taken atomic.Int64
-	stride := (total + workers - 1) / workers
+	stride := strideOver(int64(total))
 	for worker := range workers {
 		group.Go(func() error {
-			for turn := int(taken.Add(1) - 1); turn < stride*workers; turn = int(taken.Add(1) - 1) {
-				if i := turn%workers*stride + turn/workers; i < total {
-					if err := work(ctx, worker, i); err != nil {
-						return err
-					}
-					progress.Ranges.Add(1)
+			for turn := taken.Add(1) - 1; turn < int64(total); turn = taken.Add(1) - 1 {
+				if err := work(ctx, worker, int(turn*stride%int64(total))); err != nil {
+					return err
 				}
+				progress.Ranges.Add(1)
 			}
 			return nil
 		})
 	}
 	return group.Wait()
+}
+
+// strideOver returns a step that comes to each of total ranges once. Neighbouring
+// ranges share a home region, and at the golden ratio any few steps lie far apart.
+func strideOver(total int64) int64 {
+	for stride := int64(float64(total) / math.Phi); ; stride++ {
+		if new(big.Int).GCD(nil, nil, big.NewInt(stride), big.NewInt(total)).Int64() == 1 {
+			return stride
+		}
+	}
 }

@@ -9,14 +9,21 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
-// loadBytes is where a batch is cut. With the largest key and value after it, the
-// batch is still within batch.MaxRequestBytes.
-const loadBytes = 512 << 10
+const (
+	// loadBytes bounds a batch's keys and values. A range takes one batch for each
+	// commit, so this sets its speed. The rest of a request is for their framing.
+	loadBytes = batch.MaxRequestBytes - 8*batch.MaxImportKeys
+	// A small range costs only the wait for its commit, so up to smallPerPlace of
+	// them share the place, and the memory, of a large one.
+	smallPerPlace = 16
+)
 
 // Outcome says what a restore did.
 type Outcome struct {
@@ -59,8 +66,13 @@ func (r restorer) fill(ctx context.Context, pieces []Piece) error {
 	if err != nil {
 		return err
 	}
-	err = spread(ctx, r.opts.Parallel, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
-		p := pieces[i]
+	room := semaphore.NewWeighted(int64(r.opts.Parallel) * loadBytes)
+	err = spread(ctx, r.opts.Parallel*smallPerPlace, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
+		p, share := pieces[i], min(pieces[i].Bytes, loadBytes)
+		if err := room.Acquire(ctx, share); err != nil {
+			return err
+		}
+		defer room.Release(share)
 		after := sort.Search(len(places), func(j int) bool { return bytes.Compare(places[j].span.Start, p.Start) > 0 })
 		if err := r.load(ctx, p, r.near(ctx, places[after-1], p.Start)); err != nil {
 			return fmt.Errorf("restoring range %v: %w", p.span(), err)
@@ -98,12 +110,15 @@ func (r restorer) load(ctx context.Context, p Piece, nodes func(int) ([]string, 
 		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
 			return nil
 		}
+		if size+kv.SizeVT() > loadBytes || len(kvs) == batch.MaxImportKeys {
+			if err := send(); err != nil {
+				return err
+			}
+		}
 		kvs = append(kvs, &api.KeyValue{
 			Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version,
 		})
-		if size += kv.SizeVT(); size >= loadBytes || len(kvs) == batch.MaxImportKeys {
-			return send()
-		}
+		size += kv.SizeVT()
 		return nil
 	})
 	if err != nil || len(kvs) == 0 {
