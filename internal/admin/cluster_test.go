@@ -163,6 +163,15 @@ func (s *fakeStore) Reports(done func([]store.Report)) {
 	done(append([]store.Report{}, s.reports...))
 }
 
+func (s *fakeStore) ReportPage(p store.Page, done func([]store.Report)) {
+	s.Reports(func(all []store.Report) {
+		all = slices.DeleteFunc(all, func(r store.Report) bool {
+			return r.Desc.Space != p.Space || string(r.Desc.Span.Start) < string(p.From) || !p.Keep(r.Desc)
+		})
+		done(all[:min(len(all), p.Limit)])
+	})
+}
+
 func (s *fakeStore) Report(id ranges.ID, done func(store.Report, bool)) {
 	if i := slices.IndexFunc(s.reports, func(r store.Report) bool { return r.Desc.ID == id }); i >= 0 && !s.stopped {
 		done(s.reports[i], true)

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -25,6 +24,7 @@ type Store interface {
 	Traffic(ranges.ID) measure.Traffic
 	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
 	Reports(done func([]store.Report))
+	ReportPage(p store.Page, done func([]store.Report))
 	Report(id ranges.ID, done func(store.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
@@ -59,14 +59,14 @@ func await[T any](ctx context.Context, start func(done func(T))) (result T, err 
 	}
 }
 
-func (l *Local) reports(ctx context.Context) ([]store.Report, error) {
+func (l *Local) reports(ctx context.Context, take func(done func([]store.Report))) ([]store.Report, error) {
 	select {
 	case l.reporting <- struct{}{}:
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	reports, err := await(ctx, func(done func([]store.Report)) {
-		l.store.Reports(func(reports []store.Report) {
+		take(func(reports []store.Report) {
 			<-l.reporting
 			done(reports)
 		})
@@ -79,7 +79,7 @@ func (l *Local) reports(ctx context.Context) ([]store.Report, error) {
 
 // Survey sums up the node's replicas.
 func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.SurveyResponse, error) {
-	reports, err := l.reports(ctx)
+	reports, err := l.reports(ctx, l.store.Reports)
 	if err != nil {
 		return nil, err
 	}
@@ -143,23 +143,19 @@ func (l *Local) Replicas(ctx context.Context, req *api.ReplicasRequest) (*api.Re
 	if req.GetOne() != nil {
 		return l.one(ctx, req.GetOne())
 	}
-	reports, err := l.reports(ctx)
+	page, only := req.GetPage(), req.GetOnly()
+	limit, span := min(max(1, int(page.GetLimit())), maxNodePage), keys.Span{Start: page.GetStart(), End: page.GetEnd()}
+	chosen := store.Page{Space: page.GetSpace(), From: page.GetResume(), Limit: limit + 1, Keep: func(desc *ranges.Descriptor) bool {
+		_, listed := slices.BinarySearch(only, uint64(desc.ID))
+		return (listed || len(only) == 0) && desc.Span.Overlaps(span)
+	}}
+	reports, err := l.reports(ctx, func(done func([]store.Report)) { l.store.ReportPage(chosen, done) })
 	if err != nil {
 		return nil, err
 	}
-	page := req.GetPage()
-	var chosen []*store.Report
-	for i, r := range reports {
-		_, listed := slices.BinarySearch(req.GetOnly(), uint64(r.Desc.ID))
-		if (listed || len(req.GetOnly()) == 0) && r.Desc.Space == page.GetSpace() &&
-			r.Desc.Span.Overlaps(keys.Span{Start: page.GetStart(), End: page.GetEnd()}) && bytes.Compare(r.Desc.Span.Start, page.GetResume()) >= 0 {
-			chosen = append(chosen, &reports[i])
-		}
-	}
-	limit := min(len(chosen), max(1, int(page.GetLimit())), maxNodePage)
-	resp, judge := &api.ReplicasResponse{More: len(chosen) > limit}, newJudge(l.node, l.view())
-	for _, r := range chosen[:limit] {
-		resp.Replicas = append(resp.Replicas, judge.brief(r))
+	resp, judge := &api.ReplicasResponse{More: len(reports) > limit}, newJudge(l.node, l.view())
+	for i := range min(len(reports), limit) {
+		resp.Replicas = append(resp.Replicas, judge.brief(&reports[i]))
 	}
 	return resp, nil
 }

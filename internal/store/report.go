@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 	"tallybrook.example/leasekeeper/internal/lease"
@@ -56,17 +57,40 @@ type FollowerReport struct {
 // Reports describes every local replica, in key order, over a few turns of the loop.
 func (s *Store) Reports(done func([]Report)) {
 	all := *s.index.published.Load()
-	reports := make([]Report, 0, len(all))
+	s.reportOn(all, len(all), func(*ranges.Descriptor) bool { return true }, done)
+}
+
+// Page chooses up to Limit of a space's replicas: the first that start at or after
+// From, and that Keep accepts. Keep runs on the loop.
+type Page struct {
+	Space api.Space
+	From  []byte
+	Limit int
+	Keep  func(*ranges.Descriptor) bool
+}
+
+// ReportPage is Reports for one page, so that listing them all page by page takes
+// the loop past each replica once.
+func (s *Store) ReportPage(p Page, done func([]Report)) {
+	all := *s.index.published.Load()
+	first, _ := all.search(p.Space, p.From)
+	end, _ := all.search(p.Space+1, nil)
+	s.reportOn(all[first:end], p.Limit, p.Keep, done)
+}
+
+// reportOn gives done nil only if the store has stopped.
+func (s *Store) reportOn(left entries, limit int, keep func(*ranges.Descriptor) bool, done func([]Report)) {
+	reports := make([]Report, 0, min(limit, len(left)))
 	var next func()
 	stopped := func() { done(nil) }
 	next = func() {
-		page := all[:min(len(all), reportsPerTurn)]
-		for _, e := range page {
-			if !e.replica.closed {
+		turn := left[:min(len(left), reportsPerTurn)]
+		for _, e := range turn {
+			if len(reports) < limit && keep(e.desc) && !e.replica.closed {
 				reports = append(reports, e.replica.report())
 			}
 		}
-		if all = all[len(page):]; len(all) == 0 {
+		if left = left[len(turn):]; len(left) == 0 || len(reports) == limit {
 			done(reports)
 			return
 		}
