@@ -44,7 +44,7 @@ func manyRanges(c *cluster, ranges int) []step {
 	return slices.Concat([]step{
 		{"put a key in each range", 1, put},
 		{"get", repeats, c.prints(last, "get", last)},
-		{"status", repeats, c.prints(fmt.Sprintf(`"total": %d`, ranges), "status", "--json")},
+		{"status", repeats, c.prints(fmt.Sprintf(`"total":%d,`, ranges), "status", "--json")},
 		{"node list", repeats, c.printsLines(1+len(c.layout.Nodes), "node", "list")},
 		{"node safe-to-stop", repeats, c.prints("safe", "node", "safe-to-stop", "1")},
 		{"range list", 1, c.printsLines(1+ranges, "range", "list")},
