@@ -149,6 +149,9 @@ func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *a
 	for key, record := range w.evaluator.Writes() {
 		w.write(req.Space, key, record)
 	}
+	if shape.Spans {
+		w.bridgeDeleted(req.Space)
+	}
 	if req.Id != nil {
 		return w.remember(resp)
 	}
