@@ -824,7 +824,7 @@ type LocateRequest struct {
 	// How many ranges to return, starting with the one that has key.
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Start with the range that has the keys just below key. With an empty key,
-	// that is the last range.
+	// that is the last range. If that range ends at key, the page runs downwards.
 	Before        bool `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -150,8 +150,10 @@ func TestPages(t *testing.T) {
 	n.expect("k05{x}/y", 3, "k05-k06 k06-k07 k07-k08")
 	n.expect("k38", 100, "k38-k39 k39-")
 	n.expect("k20"+strings.Repeat("z", batch.MaxKeyBytes-3), 1, "k20-k21")
-	for key, want := range map[string]string{"k05": "k04-k05", "k05\x00": "k05-k06", "": "k39-"} {
-		if got := n.locate(&api.LocateRequest{Key: []byte(key), Before: true}); got != want {
+	for key, want := range map[string]string{
+		"k05": "k04-k05 k03-k04 k02-k03", "k05\x00": "k05-k06 k06-k07 k07-k08", "": "k39- k38-k39 k37-k38", "k01": "k00-k01 -k00",
+	} {
+		if got := n.locate(&api.LocateRequest{Key: []byte(key), Before: true, Limit: 3}); got != want {
 			t.Errorf("before %q: got %q, want %q", key, got, want)
 		}
 	}

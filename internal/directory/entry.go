@@ -76,7 +76,22 @@ func readPage(ctx context.Context, do system.Do, at position, limit int) ([]*ran
 	if err != nil {
 		return nil, fmt.Errorf("reading the directory: %w", err)
 	}
-	page := make([]*ranges.Descriptor, len(kvs))
+	return decodeEntries(kvs)
+}
+
+// readBelow returns, in key order, some of the entries just before that of d.
+func readBelow(ctx context.Context, do system.Do, d *ranges.Descriptor, limit int) ([]*ranges.Descriptor, error) {
+	scan := &api.Scan{Start: []byte(byEnd), End: entryKey(d.Span.End), Reverse: true, MaxKeys: uint32(limit)}
+	result, err := do.Batch(ctx, &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Scan{Scan: scan}}}})
+	if err != nil {
+		return nil, fmt.Errorf("reading the directory: %w", err)
+	}
+	slices.Reverse(result.Results[0].Kvs)
+	return decodeEntries(result.Results[0].Kvs)
+}
+
+func decodeEntries(kvs []*api.KeyValue) (page []*ranges.Descriptor, err error) {
+	page = make([]*ranges.Descriptor, len(kvs))
 	for i, kv := range kvs {
 		if page[i], err = decodeEntry(kv.Value); err != nil {
 			return nil, err

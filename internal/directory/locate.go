@@ -46,6 +46,18 @@ func (p position) in(span keys.Span) bool {
 	return span.Contains(p.key)
 }
 
+// descends reports whether p is the very end of span, which is where a reverse scan
+// comes into a range. A page from there runs downwards, as the scan will.
+func (p position) descends(span keys.Span) bool { return p.before && slices.Equal(p.key, span.End) }
+
+// past returns the position that follows span. Its key is empty if there is none.
+func past(span keys.Span, down bool) position {
+	if down {
+		return position{span.Start, true}
+	}
+	return position{key: span.End}
+}
+
 // located is a descriptor, or nil, and its holder if that is known.
 type located struct {
 	desc   *ranges.Descriptor
@@ -105,6 +117,13 @@ func (d *Directory) fromDirectory(ctx context.Context, req *api.LocateRequest) (
 	if err != nil {
 		return nil, err
 	}
+	if pageSize(req) > 1 && len(page) > 0 && start(req).descends(page[0].Span) {
+		below, err := readBelow(ctx, d.cfg.Do, page[0], pageSize(req)-1)
+		if err != nil {
+			return nil, err
+		}
+		page = slices.Concat(below, page[:1])
+	}
 	d.cache.add(page...)
 	found := walk(req, d.local(api.Space_SPACE_USER), func(at position) located {
 		i := sort.Search(len(page), func(i int) bool { return at.in(keys.Span{End: page[i].Span.End}) })
@@ -137,11 +156,11 @@ func walk(req *api.LocateRequest, sources ...source) (found []located) {
 			}
 		}
 		// One that does not start where the last ended is from before a split.
-		if newest.desc == nil || len(found) > 0 && !slices.Equal(newest.desc.Span.Start, at.key) {
+		if newest.desc == nil || len(found) > 0 && !slices.Equal(past(newest.desc.Span, !at.before).key, at.key) {
 			break
 		}
 		found = append(found, newest)
-		if at = (position{key: newest.desc.Span.End}); len(at.key) == 0 {
+		if at = past(newest.desc.Span, at.descends(newest.desc.Span)); len(at.key) == 0 {
 			break
 		}
 		keyBytes += 2 * len(at.key)
