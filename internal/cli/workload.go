@@ -86,7 +86,7 @@ Nothing else may post to its merchants while it runs.
 
 To use several load machines, give each the same --rate and --seed and its own
 --shard, and pass their --json results to 'workload merge'.`,
-		Example: `  leasekeeper workload ledger --dir /tmp/lab --rate 20000 --duration 1m
+		Example: `  leasekeeper workload ledger --dir mylab --rate 2000 --duration 1m
   leasekeeper workload ledger --addr 10.0.0.1:7001 --merchants 9000000 --rate 400000 --seed 7 --shard 0/8 --json`,
 		Args: arguments(0, 0),
 	}
@@ -185,7 +185,7 @@ func newWorkloadCheckCommand() *cobra.Command {
 		Short: "Check that the posts saved by 'workload ledger --save' are all stored",
 		Long: `Check that each post saved by 'workload ledger --save' is stored as its receipt
 said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
-		Example: "  leasekeeper workload check --dir /tmp/lab posts.jsonl",
+		Example: "  leasekeeper workload check --dir mylab posts.jsonl",
 		Args:    arguments(1, 1),
 	}
 	target := addLedgerTargetFlags(cmd)
