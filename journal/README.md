@@ -17,6 +17,7 @@ their day. [docs/](../docs) describes the present.
 
 | File | Subject |
 |---|---|
+| [key-groups](key-groups.md) | Atomic batches within a key group, in place of transactions |
 | [one-loop](one-loop.md) | One event loop for every range on a node |
 | [rounds](rounds.md) | Syncing and sending in rounds, to save CPU |
 | [shared-log](shared-log.md) | One append-only file for every Raft log |
@@ -30,6 +31,7 @@ their day. [docs/](../docs) describes the present.
 
 | File | Subject |
 |---|---|
+| [forming-a-cluster](forming-a-cluster.md) | Making `init` safe to repeat, and to run twice at once |
 | [system-ranges](system-ranges.md) | The directory, membership and liveness, and serving without them |
 | [replica-layout](replica-layout.md) | Which nodes keep a range, and how many peers that gives a node |
 | [allocator](allocator.md) | Moving replicas with no master |
