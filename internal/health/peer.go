@@ -49,6 +49,9 @@ type Peer struct {
 	LatestAt clock.Mono
 	// RoundTrip is the latest measured.
 	RoundTrip time.Duration
+	// Patience is how much of the peer's quiet may be this node's own slowness. The
+	// caller sets it. It puts off every judgement, and no heartbeat rests on it.
+	Patience time.Duration
 
 	// echoed and progressed are the latest frames to bring each half of a heartbeat.
 	echoed, progressed passage
@@ -132,11 +135,14 @@ func (p *Peer) Heartbeat() (sent clock.Time, arrived clock.Mono) {
 // Heard returns when that heartbeat arrived.
 func (p *Peer) Heard() clock.Mono { return min(p.echoed.arrived, p.progressed.arrived) }
 
-// Quiet returns how long ago the peer's last heartbeat was. For a Distant peer it
-// is Silence or more.
+// Quiet returns how long ago the peer's last heartbeat was, less Patience. For a
+// Distant peer it is Silence or more.
 func (p *Peer) Quiet(now clock.Mono) time.Duration {
-	return max(since(p.Heard(), now), since(p.usableAt, now)-(distantAfter-Silence))
+	return max(since(p.Heard(), now), since(p.usableAt, now)-(distantAfter-Silence)) - p.Patience
 }
+
+// SilentAt returns when the peer falls silent, unless a heartbeat comes first.
+func (p *Peer) SilentAt() clock.Mono { return p.Heard().Add(Silence + p.Patience) }
 
 // Condition returns what Judge last found.
 func (p *Peer) Condition() Condition { return p.condition }
@@ -153,9 +159,11 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 			}
 			p.silencedAt = now
 		}
-		if p.condition = Distant; since(p.Heard(), now) >= Silence {
+		if p.condition = Distant; since(p.Heard(), now)-p.Patience >= Silence {
 			p.condition = Silent
 		}
+	case was < Healthy && p.Quiet(now)+p.Patience >= Silence:
+		// More patience is no sign of life.
 	case was < Healthy:
 		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
 	case p.RoundTrip >= slowRoundTrip:

@@ -106,7 +106,7 @@ func (u Urgency) Compare(other Urgency) int {
 }
 
 // Budget limits how much the keeper starts at once. What it refuses is asked
-// again at the next beat, or for elections at the next turn of the node's loop.
+// again at the next beat. Elections are the caller's to allow, and to queue.
 type Budget struct {
 	Renewals, Elections, Moves, Balances int
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
 )
 
 // A link's lag is what queues add to its round trip: in the network, and in both
@@ -17,21 +16,21 @@ const (
 	lagMemory = 200
 	// Snapshots crowd a node once they give it crowdedLag.
 	crowdedLag = 10 * time.Millisecond
-
-	// The elections that a node may start in one beat are halved while it has
-	// stormLag, and otherwise rise by half. They start low, since all of a new
-	// cluster's nodes want theirs at once. The least is 1,333 in four seconds.
-	stormLag                   = 100 * time.Millisecond
-	minElections, maxElections = 32, 2048
+	// Above usualLag a node is patient with its peers. With maxPatience a system
+	// range still fails over within 3 s.
+	usualLag    = 25 * time.Millisecond
+	maxPatience = time.Second
 )
 
-// lag is the node's own: the least that most of its links have.
+// lag is a node's own: the least that most of its links have.
 type lag struct {
-	// median counts a silent peer as lagging.
-	median time.Duration
-	// elections is the allowance for a beat, and electionsLeft the rest of this one's.
-	elections, electionsLeft int
+	// lasting follows latest over about a second, so that one hiccup hardly shows.
+	latest, lasting time.Duration
 }
+
+// patience is added to each time that the node gives another to answer. A node to
+// which most peers seem slow is the likelier to be slow itself.
+func (g lag) patience() time.Duration { return min(max(3*(g.lasting-usualLag), 0), maxPatience) }
 
 func (l *link) lag() time.Duration { return max(l.RoundTrip-l.bestTrip, 0) }
 
@@ -44,38 +43,35 @@ func (l *link) measureLag() {
 	l.out.gap = min(l.lag()/4, health.Beat/2)
 }
 
-// gaugeLag runs on each beat.
+// gaugeLag runs on each beat. A peer that is silent and still sends frames counts as
+// lagging, and a dead one not at all.
 func (s *Store) gaugeLag() {
 	lags := make([]time.Duration, 0, 32)
 	for _, l := range s.links {
 		if l.Condition() == health.Silent {
-			lags = append(lags, stormLag)
+			if l.LatestAt != 0 && s.now.Mono.Sub(l.LatestAt) < 2*health.Silence {
+				lags = append(lags, stormLag)
+			}
 			continue
 		}
 		if lags = append(lags, l.lag()); len(s.snapshots.incoming) == 0 {
 			l.bestTrip += l.lag() / lagMemory
 		}
 	}
-	if slices.Sort(lags); len(lags) > 0 {
-		s.lag.median = lags[(len(lags)-1)/2]
+	g := &s.self.lag
+	if g.latest = 0; len(lags) > 0 {
+		slices.Sort(lags)
+		g.latest = lags[(len(lags)-1)/2]
+	}
+	g.lasting += (min(g.latest, maxPatience/2) - g.lasting) / 8
+	for _, l := range s.links {
+		l.Patience = g.patience()
 	}
 }
 
 // crowded reports whether incoming snapshots hold up frames from most peers. A lease
 // that came now would be slow to arrive, and so would each write under it, however
 // current its own replica is.
-func (s *Store) crowded() bool { return len(s.snapshots.incoming) > 0 && s.lag.median > crowdedLag }
-
-// paceElections starts a beat.
-func (s *Store) paceElections() {
-	g := &s.lag
-	if g.median >= stormLag {
-		g.elections = max(g.elections/2, minElections)
-	} else {
-		g.elections = min(g.elections+g.elections/2, maxElections)
-	}
-	g.electionsLeft = g.elections
+func (s *Store) crowded() bool {
+	return len(s.snapshots.incoming) > 0 && s.self.lag.latest > crowdedLag
 }
-
-// electionLag is what the lag adds to the three round trips of an election.
-func (s *Store) electionLag() time.Duration { return min(3*s.lag.median, 2*keeper.ElectionTime) }

@@ -119,7 +119,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	}
 	s.index.publish()
 
-	wake = min(wake, s.pulse.next, s.schedule.agenda.Next())
+	wake = min(wake, s.pulse.next, s.schedule.agenda.Next(), s.elections.due(s.now.Mono))
 	if s.pulse.framesAt != 0 {
 		wake = min(wake, s.pulse.framesAt)
 	}
@@ -140,7 +140,7 @@ func (s *Store) beat() {
 	}
 	s.pulse.syncOwed = true
 	s.schedule.budget.Refill(s.self.leases)
-	s.paceElections()
+	s.elections.refill(s.self.lag.latest)
 	s.refillCatchUps()
 	s.retryParked()
 	s.checkFollowers()

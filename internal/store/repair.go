@@ -54,7 +54,7 @@ type followers struct {
 func (r *localReplica) watchFollowers() {
 	if f, s := &r.tenure.followers, r.store; !f.watched {
 		f.watched = true
-		s.repairs.watched = append(s.repairs.watched, watch{r, r.tenure, r.group.Last(), s.now.Mono.Add(followerCheck)})
+		s.repairs.watched = append(s.repairs.watched, watch{r, r.tenure, r.group.Last(), s.now.Mono.Add(followerCheck + s.self.lag.patience())})
 	}
 }
 

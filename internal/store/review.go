@@ -11,13 +11,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/replica"
 )
 
-const (
-	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
-	// that system ranges and heartbeats never wait long for the next.
-	electionsPerTurn = 128
-	// reviewPasses bounds how often one turn goes back for what it has just caused.
-	reviewPasses = 4
-)
+// reviewPasses bounds how often one turn goes back for what it has just caused.
+const reviewPasses = 4
 
 // schedule is the keeper's working state.
 type schedule struct {
@@ -46,7 +41,9 @@ type keeping struct {
 	// earliest time for the next.
 	campaigns int
 	restraint clock.Mono
-	load      meter
+	// queued means that it is in elections.queue.
+	queued bool
+	load   meter
 }
 
 // Slot implements keeper.Scheduled.
@@ -65,11 +62,6 @@ func (s *Store) pokeAll() {
 	}
 }
 
-// holdBack gives an election that is under way time to finish.
-func (r *localReplica) holdBack() {
-	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.electionLag()))
-}
-
 // SetPlacement says where leases belong from now on.
 func (s *Store) SetPlacement(table *placement.Table) {
 	s.board.placement.Store(table)
@@ -84,7 +76,7 @@ func (s *Store) SetPlacement(table *placement.Table) {
 // review carries out the keeper's decisions for every replica that is due.
 func (s *Store) review() {
 	plan, now := &s.schedule, s.now.Mono
-	plan.budget.Elections = min(electionsPerTurn, s.lag.electionsLeft)
+	plan.budget.Elections = s.elections.admit()
 	for pass := 0; ; pass++ {
 		if s.host.Process(); plan.agenda.Next() > now || pass == reviewPasses {
 			return
@@ -115,8 +107,9 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
 	}
 	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
-		if d.Next = s.pulse.next; d.Action == keeper.Campaign && s.lag.electionsLeft > 0 {
-			d.Next = now.Add(minRound)
+		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
+			d.Next = clock.Never
+			s.elections.wait(r)
 		}
 		d.Action = keeper.Wait
 	}
@@ -127,11 +120,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	case keeper.Wait:
 		s.counters.countRefusal(d.Reason)
 	case keeper.Campaign:
-		r.keeping.restraint = now.Add(keeper.Backoff(r.keeping.campaigns, s.random.Float64()) + s.electionLag())
-		s.lag.electionsLeft--
-		r.keeping.campaigns++
-		r.group.Campaign()
-		s.counters.Campaigns++
+		r.campaign()
 	case keeper.Ask:
 		r.ask()
 	case keeper.Acquire:

@@ -44,6 +44,8 @@ type self struct {
 	leaving, willing bool
 	restUntil        clock.Mono
 
+	lag lag
+
 	leases int
 	// load counts the requests that the node serves, and work its followers' writes too.
 	load, work meter
@@ -123,7 +125,7 @@ func (s *Store) tryAdmit() {
 func (s *Store) judge() (next clock.Mono) {
 	me, now := &s.self, s.now.Mono
 	condition := health.Healthy
-	if me.disk.Quiet(now) >= health.Silence {
+	if me.disk.Quiet(now)-me.lag.patience() >= health.Silence {
 		condition = health.Silent
 	}
 	if condition != me.condition {
@@ -140,51 +142,13 @@ func (s *Store) judge() (next clock.Mono) {
 			s.peerChanged(l, was)
 		}
 		if l.Condition() != health.Silent {
-			next, heard = min(next, l.Heard().Add(health.Silence)), max(heard, l.Heard())
+			next, heard = min(next, l.SilentAt()), max(heard, l.Heard())
 		}
 	}
+	next = min(next, s.spreadNews())
 	s.board.progress.Store(int64(me.disk.Progress()))
 	s.board.heard.Store(int64(heard))
 	return next
-}
-
-// peerChanged is the only time that the keeper looks at many replicas at once.
-func (s *Store) peerChanged(l *link, was health.Condition) {
-	returned, turned := was == health.Silent, (was < health.Healthy) != (l.Condition() < health.Healthy)
-	switch {
-	case l.Condition() == health.Silent:
-		l.out.reset()
-		s.snapshots.forsakeAll(l.node)
-		l.quickSnapshots = false
-		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
-	case l.Condition() == health.Distant:
-		s.cfg.Logger.Warn("peer is heard too late to hold leases", "peer", l.node, "round_trip", l.RoundTrip)
-	case turned:
-		s.cfg.Logger.Info("peer is healthy", "peer", l.node)
-	case l.Condition() != health.Fit:
-		return
-	}
-	for _, e := range s.index.current {
-		r := e.replica
-		if _, member := e.desc.On(l.node); !member && r.stranger.Node != l.node {
-			continue
-		}
-		if r.tenure != nil && returned {
-			r.repair()
-		}
-		if r.tenure != nil || turned {
-			r.poke()
-		}
-	}
-}
-
-// peerRestarted makes followers forget leaders that a new process knows nothing of.
-func (s *Store) peerRestarted(l *link) {
-	for _, e := range s.index.current {
-		if e.replica.leader().Node == l.node {
-			e.replica.group.ForgetLeader()
-		}
-	}
 }
 
 // node implements keeper.Nodes.
@@ -192,7 +156,7 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 	me, now := &s.self, s.now.Mono
 	if id == s.cfg.Node {
 		return keeper.Node{
-			Condition: me.condition, Quiet: me.disk.Quiet(now), Leaving: me.leaving,
+			Condition: me.condition, Quiet: me.disk.Quiet(now) - me.lag.patience(), Leaving: me.leaving,
 			Work: health.Work{Leases: me.leases, Load: me.load.rate - s.schedule.givenLoad},
 		}
 	}

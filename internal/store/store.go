@@ -91,6 +91,7 @@ type Store struct {
 	placement   *placement.Table
 	self        self
 	links       links
+	news        news
 	vouching    vouching
 	pulse       pulse
 	schedule    schedule
@@ -98,7 +99,7 @@ type Store struct {
 	applier     applier
 	repairs     repairs
 	catchUps    catchUps
-	lag         lag
+	elections   elections
 	snapshots   snapshots
 	checkpoints checkpoints
 	counters    Counters
@@ -143,7 +144,8 @@ func New(cfg Config) (*Store, error) {
 	s.inbox.wake, s.inbox.prompt = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.board.changed = make(chan struct{}, 1)
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
-	s.pulse.round, s.lag.elections = minRound, minElections
+	s.pulse.round = minRound
+	s.elections = elections{allowance: firstElections, left: firstElections}
 	s.applier.writer = cfg.Engine.NewWriter()
 	s.schedule.nodes, s.vouching.until = s.node, s.vouchedUntil
 	s.host.SetTime(s.now.Mono)

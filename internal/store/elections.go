@@ -1,0 +1,87 @@
+package store
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/keeper"
+)
+
+const (
+	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
+	// that system ranges and heartbeats never wait long for the next.
+	electionsPerTurn = 128
+	// The allowance for a beat is halved while campaigns meet stormLag, and rises by a
+	// quarter while the node has under half of that. It starts low, since all of a new
+	// cluster's nodes want theirs at once. At the least, four peers still share out
+	// 1,333 leases within 9 s.
+	stormLag                                   = 100 * time.Millisecond
+	minElections, firstElections, maxElections = 4, 32, 2048
+)
+
+// elections paces the campaigns of user ranges.
+type elections struct {
+	// left is the rest of this beat's allowance.
+	allowance, left int
+	// queue has the replicas that were refused a campaign. They cost nothing there,
+	// whereas deciding for thousands again on each beat would take most of a core.
+	queue []*localReplica
+}
+
+// refill starts a beat.
+func (e *elections) refill(lag time.Duration) {
+	switch used := e.left < e.allowance; {
+	case lag < stormLag/2:
+		e.allowance += e.allowance / 4
+	case lag < stormLag:
+		e.allowance++
+	case used:
+		e.allowance /= 2
+	}
+	e.allowance = min(max(e.allowance, minElections), maxElections)
+	e.left = e.allowance
+}
+
+func (e *elections) wait(r *localReplica) {
+	if !r.keeping.queued {
+		r.keeping.queued, e.queue = true, append(e.queue, r)
+	}
+}
+
+// admit returns how many campaigns may start in this turn, and has the keeper look
+// at as many of those that wait.
+func (e *elections) admit() int {
+	room := min(e.left, electionsPerTurn)
+	admitted := e.queue[:min(room, len(e.queue))]
+	for _, r := range admitted {
+		r.keeping.queued = false
+		r.poke()
+	}
+	clear(admitted)
+	e.queue = e.queue[len(admitted):]
+	return room
+}
+
+// due returns when to admit more, if that is before the next beat.
+func (e *elections) due(now clock.Mono) clock.Mono {
+	if len(e.queue) > 0 && e.left > 0 {
+		return now.Add(minRound)
+	}
+	return clock.Never
+}
+
+func (r *localReplica) campaign() {
+	s, k := r.store, &r.keeping
+	k.restraint = s.now.Mono.Add(keeper.Backoff(k.campaigns, s.random.Float64()) + s.self.lag.patience())
+	k.campaigns++
+	r.group.Campaign()
+	if !r.state.Desc.System() {
+		s.elections.left--
+	}
+	s.counters.Campaigns++
+}
+
+// holdBack gives an election that is under way time to finish.
+func (r *localReplica) holdBack() {
+	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.self.lag.patience()))
+}

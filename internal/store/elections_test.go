@@ -1,0 +1,27 @@
+package store
+
+import (
+	"testing"
+	"time"
+)
+
+func TestElectionAllowance(t *testing.T) {
+	for _, c := range []struct {
+		name            string
+		allowance, left int
+		lag             time.Duration
+		want            int
+	}{
+		{"it rises with no lag", 100, 100, stormLag/2 - 1, 125},
+		{"up to a limit", maxElections, 0, 0, maxElections},
+		{"it creeps up with some", 100, 0, stormLag - 1, 101},
+		{"campaigns that meet a storm halve it", 100, 99, stormLag, 50},
+		{"but never stop", minElections, 0, time.Hour, minElections},
+		{"a lag that they had no part in leaves it for the next failover", maxElections, maxElections, time.Hour, maxElections},
+	} {
+		e := elections{allowance: c.allowance, left: c.left}
+		if e.refill(c.lag); e.left != c.want {
+			t.Errorf("%s: got %d, want %d", c.name, e.left, c.want)
+		}
+	}
+}
