@@ -166,3 +166,15 @@ func TestEchoLetsThePeerMeasureTheTrip(t *testing.T) {
 		t.Errorf("got %v", here.RoundTrip)
 	}
 }
+
+func TestPatiencePutsOffSilenceAndDoesNotEndIt(t *testing.T) {
+	r := fit(t)
+	r.Patience = time.Second
+	if before, after := r.wait(Silence+r.Patience-1), r.wait(1); before != Fit || after != Silent || r.SilentAt() != r.now {
+		t.Errorf("the condition is %d just before the patience runs out, and %d at it", before, after)
+	}
+	r.Patience *= 2
+	if got := r.wait(0); got != Silent {
+		t.Errorf("with more patience and no heartbeat the condition is %d", got)
+	}
+}
