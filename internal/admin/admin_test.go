@@ -65,6 +65,21 @@ func TestStatusCountsEachRangeOnce(t *testing.T) {
 	}
 }
 
+func TestVitalsSayWhatAnOperatorMustActOn(t *testing.T) {
+	const draining, stalled = "the node is draining", "the disk makes no progress"
+	for name, tc := range map[string]struct {
+		status store.Status
+		want   string
+	}{
+		"healthy":          {store.Status{CaughtUp: true}, ""},
+		"drained":          {store.Status{CaughtUp: true, Draining: true, NotReady: draining}, ""},
+		"full":             {store.Status{CaughtUp: true, DiskFull: true}, "the disk is nearly full, so it takes only reads and deletes"},
+		"full and stalled": {store.Status{DiskFull: true, NotReady: stalled}, stalled},
+	} {
+		equal(t, name, vitals(tc.status, 0, 0).GetNotReady(), tc.want)
+	}
+}
+
 func (c *cluster) list(t testing.TB, req *api.RangesRequest) (ids []uint64, unserved int) {
 	for {
 		page := must(c.Ranges(t.Context(), req))

@@ -127,6 +127,10 @@ func vitals(now store.Status, replicas, leases int) *api.NodeVitals {
 	if now.Draining && now.CaughtUp {
 		now.NotReady = "" // It turns load balancers away, and nothing is wrong with it.
 	}
+	if now.DiskFull && now.NotReady == "" {
+		// Load balancers may still send it reads, but an operator must hear of it.
+		now.NotReady = "the disk is nearly full, so it takes only reads and deletes"
+	}
 	return &api.NodeVitals{
 		NotReady: now.NotReady, CaughtUp: now.CaughtUp, Load: float64(now.Load), Version: Version(),
 		Replicas: uint64(replicas), Leases: uint64(leases),
