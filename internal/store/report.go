@@ -149,6 +149,8 @@ func (s *Store) preferred(desc *ranges.Descriptor) bool {
 
 // Held is a lease that this node serves.
 type Held struct {
+	// Desc says which keys are served, and must not be taken for the range's descriptor.
+	// While a split is in the log it is the left half, which may never commit.
 	Desc     *ranges.Descriptor
 	Sequence lease.Sequence
 	// Preferred is as in Report.

@@ -144,7 +144,7 @@ func (s *Store) read(q *request) *api.Response {
 	s.board.readsFinished.Add(1)
 	if err != nil {
 		s.inbox.post(func() { s.fail(err) }, nil)
-		return refusal(api.Code_CODE_UNAVAILABLE, before.desc, err.Error())
+		return refusal(api.Code_CODE_UNAVAILABLE, e.desc, err.Error())
 	}
 	if !door.stillGrants(before, s.cfg.Clock) {
 		return nil
