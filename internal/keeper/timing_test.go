@@ -34,7 +34,7 @@ func TestTimingsRelate(t *testing.T) {
 		{"a pre-vote arrives before the next follower's turn", trip / 2, stagger},
 		{"an election fits in ElectionTime", 2*trip + trip/2, ElectionTime},
 		{"a new leader can commit twice within the shortest grace", 2 * trip, systemTiming.Grace / 2},
-		{"an idle holder hears a promise before the last runs out", 4*health.Beat + trip, vouch.Period - lease.Stasis},
+		{"a promise reaches an idle holder before the last runs out", 3*health.Beat + trip, vouch.Period - lease.Stasis},
 		{"a crash is over in 1.5 s", vouch.Period + trip/2 + trip, 1500 * time.Millisecond},
 		{"a release, a hand-over, a vote and an append fit in MoveTime", 3 * trip, MoveTime(trip)},
 		{"a busy holder looks again by the time that it has settled", placeEvery, Settle},

@@ -145,7 +145,7 @@ func (s *Store) sendFrame(l *link) {
 		h.Flags |= health.Behind
 	}
 	kind := routineFrame
-	if l.out.haste != consensus.Lazy || l.out.prompt {
+	if l.out.haste != consensus.Lazy || l.out.prompt || l.far() {
 		kind = urgentFrame
 	}
 	var scratch [192]byte

@@ -5,9 +5,15 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/lease"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/vouch"
 )
+
+// leisurelyTrip is the longest round trip over which promises can ride the beats. An
+// idle holder's heartbeats are up to two apart, and its peer takes one more to answer.
+// The answer can lie unread for a fourth, but a request has the loop read it.
+const leisurelyTrip = vouch.Period - lease.Stasis - 3*health.Beat
 
 // vouching is a node's part in package vouch's protocol, beyond that in its links.
 type vouching struct {
@@ -25,6 +31,10 @@ type linkVouching struct {
 	inquiry vouch.Inquiry
 	reply   vouch.Reply
 }
+
+// far reports whether the link's heartbeats must be read and answered at once, or
+// its holders' promises would run out on the way.
+func (l *link) far() bool { return l.RoundTrip > leisurelyTrip }
 
 // vouchers are the streaks that a holder may count for one range.
 type vouchers struct {
@@ -83,7 +93,9 @@ func (s *Store) hearNote(l *link, h *health.Header, note *vouch.Note) {
 	v := &l.vouching
 	// Vouching keeps a link, so two nodes that share nothing would never part.
 	if sent, arrived := l.Heartbeat(); arrived != 0 && l.wanted(s.now.Mono) {
+		was := v.giver.Promise(h.Process)
 		v.giver.Heartbeat(h.Process, sent, arrived, s.now.Mono)
+		l.out.prompt = l.out.prompt || l.far() && v.giver.Promise(h.Process) != was
 	}
 	v.reply.Hear(note)
 	if h.EchoProcess != s.cfg.Process {

@@ -25,9 +25,8 @@ import (
 )
 
 // Period is most of the wait after a holder fails. A holder counts a heartbeat for
-// this less lease.Stasis, and an idle one needs up to four beats and a round trip
-// to hear that the next has arrived.
-const Period = 1100 * time.Millisecond
+// this less lease.Stasis, and must hear within that time that the next has arrived.
+const Period = time.Second
 
 // Promise is what a frame's sender vouches for: the process of the receiver's that
 // the frame echoes.

@@ -56,7 +56,7 @@ func TestPromiseOutlastsThePeersRestarts(t *testing.T) {
 }
 
 func TestCounts(t *testing.T) {
-	const last = 600*time.Millisecond - 1
+	const last = 500*time.Millisecond - 1
 	sent := at(start)
 	s := (*Streak)(nil).Take(1, Promise{Streak: 7, Heartbeat: sent}, new(Epoch))
 	for _, c := range []struct {
