@@ -76,7 +76,9 @@ type cluster struct {
 	ctx context.Context
 }
 
-func newCluster(t *testing.T) cluster {
+func newCluster(t *testing.T) cluster { return newClusterOf(t, nodes, *userRanges) }
+
+func newClusterOf(t *testing.T, nodes, userRanges int) cluster {
 	c := cluster{ctx: suite}
 	if deadline, ok := t.Deadline(); ok {
 		var cancel func()
@@ -95,7 +97,7 @@ func newCluster(t *testing.T) cluster {
 			check(t, os.RemoveAll(dir))
 		}
 	})
-	c.Lab = c.up(t, lab.Options{Dir: dir, Nodes: nodes, Ranges: *userRanges, RTT: &rtt, Port: first})
+	c.Lab = c.up(t, lab.Options{Dir: dir, Nodes: nodes, Ranges: userRanges, RTT: &rtt, Port: first})
 	t.Cleanup(func() { check(t, c.Down(context.Background())) })
 	c.Cluster = must(c.Lab.Cluster())(t)
 	return c

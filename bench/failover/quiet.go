@@ -6,12 +6,11 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"os/exec"
-	"runtime"
 	"text/tabwriter"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/lab"
+	"tallybrook.example/leasekeeper/internal/lab/drill"
 	"tallybrook.example/leasekeeper/internal/workload"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -72,25 +71,12 @@ func (c *cluster) awaitStill(ctx context.Context) error {
 	return nil
 }
 
-// hogCPU runs a busy process for each core. Goroutines would hold up the load
-// generator more than the nodes.
 func (c *cluster) hogCPU(ctx context.Context) error {
-	hogging, cancel := context.WithCancel(ctx)
-	var hogs []*exec.Cmd
-	defer func() {
-		cancel()
-		for _, hog := range hogs {
-			_ = hog.Wait() // It was killed.
-		}
-	}()
-	for range runtime.GOMAXPROCS(0) {
-		// The loop ends by itself if this process is killed.
-		hog := exec.CommandContext(hogging, "sh", "-c", `while kill -0 $PPID; do i=0; while [ $i -lt 99999 ]; do i=$((i+1)); done; done`)
-		if err := hog.Start(); err != nil {
-			return err
-		}
-		hogs = append(hogs, hog)
+	stop, err := drill.HogCPU(ctx)
+	if err != nil {
+		return err
 	}
+	defer stop()
 	return sleep(ctx, c.opts.stretch)
 }
 
