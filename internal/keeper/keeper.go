@@ -156,6 +156,10 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(NoMajority, onBeat(now.Add(retryEvery)))
 	case r.Unservable:
 		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
+	case now >= r.RenewAt && !hearsMajority(r, nodes, deposeAfter):
+		// If we are deaf, an election is about to start. An entry that reached some
+		// followers and not the candidate would cost it their votes.
+		return wait(Renewing, onBeat(now+1))
 	case now >= r.RenewAt:
 		// Before the next renewal is due, or the lease would never be placed.
 		return Decision{Action: Renew, Reason: Renewing, Next: onBeat(now + 1)}

@@ -91,6 +91,8 @@ func TestLeader(t *testing.T) {
 		{"no renewal with a stalled disk", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 1) }, Wait, DiskStalled, 0},
 		{"stalled for too long", func(s *scene) { s.quiet(resignAfter, 1) }, StepDown, DiskStalled, 0},
 		{"a bare majority", func(s *scene) { s.RenewAt = now; s.quiet(time.Hour, 4, 5) }, Renew, Renewing, 0},
+		{"a majority was heard lately", func(s *scene) { s.RenewAt = now; s.quiet(deposeAfter-1, 3, 4, 5) }, Renew, Renewing, 0},
+		{"it may be about to elect another", func(s *scene) { s.RenewAt = now; s.quiet(deposeAfter, 3, 4, 5) }, Wait, Renewing, 0},
 		{"no renewal without one", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 3, 4, 5) }, Wait, NoMajority, 0},
 		{"without one for too long", func(s *scene) { s.quiet(resignAfter, 3, 4, 5) }, StepDown, NoMajority, 0},
 		{"lapsed, within the grace", func(s *scene) { s.RenewAt, s.Lapses = now, now.Add(1-userTiming.Grace) }, Renew, Renewing, 0},

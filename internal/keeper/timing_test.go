@@ -30,6 +30,7 @@ func TestTimingsRelate(t *testing.T) {
 		{"a hiccup, with a beat on either side, elects nobody", hiccup + 2*health.Beat, health.Silence},
 		{"every follower backs the first to notice", deposeAfter + 2*health.Beat + trip, health.Silence},
 		{"and none does between two heartbeats", 2*health.Beat + trip, deposeAfter},
+		{"a deaf leader's last entry arrives before any election", max(deposeAfter, vouch.Period-lease.Stasis) + health.Beat + trip, health.Silence},
 		{"followers replace a leader before it steps down", health.Silence + stagger + ElectionTime, resignAfter},
 		{"a pre-vote arrives before the next follower's turn", trip / 2, stagger},
 		{"an election fits in ElectionTime", 2*trip + trip/2, ElectionTime},
