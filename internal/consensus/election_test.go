@@ -57,6 +57,30 @@ func TestCrossingPreVotesDoNotSplitTheVote(t *testing.T) {
 	}
 }
 
+func TestPreVoteIsWeighedAgainstAnEntryOfTheSameTurn(t *testing.T) {
+	for _, missed := range []bool{false, true} {
+		c, leader := ledByOne(t, 3)
+		c.isolate(2)
+		if missed {
+			leader.Propose(nil, Urgent)
+			leader.work()
+		}
+		c.heal()
+		c.nodes[2].Campaign()
+		c.nodes[2].work()
+		voter, backs := c.nodes[3], false
+		for i := range c.queue {
+			if m := &c.queue[i]; m.To == voter.id {
+				c.must(voter.Receive(m))
+				backs = voter.WillBack(m)
+			}
+		}
+		if backs == missed {
+			t.Errorf("the candidate missed an entry: %t, and is backed: %t", missed, backs)
+		}
+	}
+}
+
 func TestTransferWaitsForItsTargetToCatchUp(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	c.isolate(2)

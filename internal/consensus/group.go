@@ -173,8 +173,13 @@ func (g *Group) Receive(m *Message) error {
 		// Appends that share its turn are no more urgent for that.
 		g.step(m.toRaft(), min(m.Haste, Soon))
 	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn:
+	case m.Kind == PreVote:
+		// Raft will weigh it against entries that have come in this very turn.
+		if g.process(); g.node != nil {
+			g.withdrawn = g.withdrawn || g.givesWayTo(m)
+			g.step(m.toRaft(), m.Haste)
+		}
 	case m.Kind <= TakeOver:
-		g.withdrawn = g.withdrawn || g.givesWayTo(m)
 		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
 		g.step(m.toRaft(), m.Haste)
 	}
@@ -185,10 +190,10 @@ func (g *Group) Receive(m *Message) error {
 // back the other, both would stand, and they would split the vote.
 func (g *Group) givesWayTo(m *Message) bool { return m.From < g.key.Replica && g.WillBack(m) }
 
-// WillBack reports whether m is a pre-vote that Receive would grant. The grant itself
-// is sent only after the next sync.
+// WillBack reports whether m, which Receive has just been given, is a pre-vote that
+// has been granted. The grant is sent only after the next sync.
 func (g *Group) WillBack(m *Message) bool {
-	if m.Kind != PreVote || m.Term <= g.standing.Term {
+	if m.Kind != PreVote || m.Term <= g.standing.Term || g.node == nil {
 		return false
 	}
 	last := g.storage.log.Last()

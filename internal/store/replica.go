@@ -126,11 +126,11 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 			r.group.Ping() // The candidate has only lost track of its leader.
 		}
 	default:
-		if r.group.WillBack(m) {
-			r.holdBack() // Or its own turn could come before its answer has left, and split the vote.
-		}
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
+		}
+		if r.group.WillBack(m) {
+			r.holdBack() // Or its own turn could come before its answer has left, and split the vote.
 		}
 		if r.tenure != nil && r.tenure.phase == keeper.Elected {
 			r.hastenSnapshot(m.From)
