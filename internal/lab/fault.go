@@ -85,7 +85,7 @@ func (f Fault) check(c *Cluster) error {
 // Conditions are what the faults do to one node, its links apart.
 type Conditions struct {
 	Paused, ClockStopped, DiskStalled, DiskFull, PowerLost bool
-	SyncDelay, Skew                          time.Duration
+	SyncDelay, Skew                                        time.Duration
 	// InboundRate is in bytes a second, over all links. Zero is no limit.
 	InboundRate int64
 }
