@@ -68,6 +68,9 @@ type Engine struct {
 	// and is empty while a flush runs.
 	commits atomic.Uint64
 	flushed chan uint64
+	// damage fails every later commit. A compaction or a snapshot that finds it would
+	// otherwise be tried again for ever, and the node never rebuilt.
+	damage atomic.Pointer[error]
 }
 
 // Open opens the store in opts.Dir, or creates it.
@@ -79,9 +82,10 @@ func Open(opts Options) (*Engine, error) {
 	slots := make([]atomic.Int64, max(opts.CacheBytes/horizonShare, 1))
 	opts.CacheBytes -= opts.CacheBytes / rowShare
 	e := &Engine{
-		options: pebbleOptions(opts), fs: opts.FS, rows: rows{table: table}, horizon: horizon{slots: slots},
+		fs: opts.FS, rows: rows{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
+	e.options = pebbleOptions(opts, &e.damage)
 	e.flushed <- 0
 	var err error
 	if e.db, err = pebble.Open(opts.Dir, e.options); err != nil {
@@ -138,6 +142,9 @@ func (e *Engine) emptyStaging() error {
 }
 
 func (e *Engine) commit(b *pebble.Batch) error {
+	if err := e.damage.Load(); err != nil {
+		return *err
+	}
 	if b.Empty() {
 		return nil
 	}

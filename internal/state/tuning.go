@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +16,7 @@ import (
 // the guess that lookups succeed. Most of a write's lookups are for new keys.
 var iterOptions = pebble.IterOptions{UseL6Filters: true}
 
-func pebbleOptions(opts Options) *pebble.Options {
+func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options {
 	log := &pebbleLogger{Logger: opts.Logger, errors: rate.Sometimes{Interval: time.Second}}
 	o := &pebble.Options{
 		// With a file system given, Pebble adds no stall detector. The store's
@@ -43,7 +44,10 @@ func pebbleOptions(opts Options) *pebble.Options {
 				}
 			},
 			// The default ends the process. The read that found it fails instead.
-			DataCorruption: func(info pebble.DataCorruptionInfo) { log.Errorf("%v", info) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				log.Errorf("%v", info)
+				damage.Store(new(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details)))
+			},
 		},
 	}
 	if opts.SpareBytes > 0 {
