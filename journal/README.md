@@ -56,6 +56,7 @@ their day. [docs/](../docs) describes the present.
 | [lease-model](lease-model.md) | An exhaustive model of leases and vouching |
 | [simulation](simulation.md) | Running the real store from a seed |
 | [bugs-found](bugs-found.md) | The bugs that the simulation and other checks found |
+| [library-review](library-review.md) | Reading our use of Raft, Pebble and gRPC against their source |
 | [verify](verify.md) | Checking the promises on real processes |
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
