@@ -120,6 +120,12 @@ func (n *node) LeaderChanged(Standing) {}
 
 func (n *node) Lacks(follower ranges.ReplicaID) { n.lacking = append(n.lacking, follower) }
 
+func (n *node) pingAll() {
+	for _, f := range n.Followers(nil) {
+		n.Ping(f.Replica)
+	}
+}
+
 // work does all that the node can by itself.
 func (n *node) work() {
 	for {
@@ -188,7 +194,7 @@ func (n *node) change(step ranges.Step) {
 }
 
 func (n *node) ping() {
-	n.Ping()
+	n.pingAll()
 	n.settle()
 }
 

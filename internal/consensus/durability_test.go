@@ -123,7 +123,7 @@ func TestFollowerThatLostItsLogGetsAnErrorAndNoPanic(t *testing.T) {
 	c, leader := ledByOne(t, 2)
 	leader.write("a", Urgent)
 	emptied := c.start(2, vfs.NewCrashableMem(), c.origin())
-	leader.Ping()
+	leader.pingAll()
 	leader.work()
 	if err := emptied.Receive(&c.queue[0]); !errors.Is(err, ErrLostEntries) {
 		t.Errorf("got %v", err)

@@ -115,7 +115,7 @@ func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*
 		ID:      uint64(self),
 		Storage: &g.storage,
 		Applied: applied.Index,
-		// Only a leader is ever ticked, and each tick is one ping.
+		// Nothing is ever ticked.
 		HeartbeatTick: 1,
 		ElectionTick:  math.MaxInt32,
 		// CheckQuorum is off because its guard against needless elections never

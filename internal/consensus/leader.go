@@ -51,12 +51,20 @@ func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progres
 	}
 }
 
-// Ping asks every follower where it stands, and repairs those that are behind.
-// Without ticks nothing else retries a lost append.
-func (g *Group) Ping() {
-	g.flushProposals()
-	g.node.Tick()
-	g.touch(Urgent)
+// Ping asks a follower where it stands, and repairs it if it is behind. Without
+// ticks nothing else retries a lost append. A tick would ping every follower.
+func (g *Group) Ping(follower ranges.ReplicaID) {
+	if !g.Leading() {
+		return
+	}
+	var scratch [8]Follower
+	for _, f := range g.Followers(scratch[:0]) {
+		if f.Replica == follower {
+			// A follower takes a ping's commit index on trust, so it must have that entry.
+			commit := min(f.Match, g.storage.hard.Commit)
+			g.send(&pb.Message{Type: pb.MsgHeartbeat, From: uint64(g.key.Replica), To: uint64(follower), Term: g.standing.Term, Commit: commit}, Urgent)
+		}
+	}
 }
 
 // Transfer hands leadership to target once it has the whole log. Until that

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 )
 
@@ -28,9 +29,12 @@ type elections struct {
 	queue []*localReplica
 }
 
-// refill starts a beat.
-func (e *elections) refill(lag time.Duration) {
+// refill starts a beat. A node that is out of touch keeps to the first allowance: most
+// of its ranges have leaders and leases, which its logs do not show yet.
+func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 	switch used := e.left < e.allowance; {
+	case outOfTouch:
+		e.allowance = min(e.allowance, firstElections)
 	case lag < stormLag/2:
 		e.allowance += e.allowance / 4
 	case lag < stormLag:
@@ -40,6 +44,17 @@ func (e *elections) refill(lag time.Duration) {
 	}
 	e.allowance = min(max(e.allowance, minElections), maxElections)
 	e.left = e.allowance
+}
+
+// outOfTouch reports whether most of the node's peers are silent, or find it behind.
+func (s *Store) outOfTouch() bool {
+	count := 0
+	for _, l := range s.links {
+		if l.Condition() == health.Silent || l.Latest.Flags&health.Behind != 0 {
+			count++
+		}
+	}
+	return 2*count > len(s.links)
 }
 
 func (e *elections) wait(r *localReplica) {

@@ -67,23 +67,18 @@ func (s *Store) spreadNews() clock.Mono {
 
 // hear has the keeper look again, if a change could alter its last decision.
 func (r *localReplica) hear(changes []change) {
-	var concerned, returned bool
 	for _, c := range changes {
-		_, member := r.state.Desc.On(c.node)
+		member, shared := r.state.Desc.On(c.node)
 		switch {
-		case !member && r.stranger.Node != c.node:
+		case !shared && r.stranger.Node != c.node:
 		case r.tenure != nil:
-			concerned, returned = true, returned || c.returned
+			if r.poke(); shared && c.returned {
+				r.repair(member.ID)
+			}
 		case !c.turned || r.keeping.queued:
 		case r.keeping.reason != keeper.Following || r.leader().Node == c.node:
-			concerned = true
+			r.poke()
 		}
-	}
-	if returned {
-		r.repair()
-	}
-	if concerned {
-		r.poke()
 	}
 }
 

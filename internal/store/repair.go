@@ -74,19 +74,15 @@ func (s *Store) checkFollowers() {
 			continue
 		}
 		r.tenure.followers.watched = false
-		behind, reachable := r.findBehind(w.index)
-		if reachable {
-			r.group.Ping()
-		}
-		if behind || r.group.Last() > w.index {
+		if r.findBehind(w.index) || r.group.Last() > w.index {
 			r.watchFollowers()
 		}
 	}
 }
 
-// findBehind notes the followers that lack the entry at index. It reports whether
-// any of those is on a healthy node, and whether a ping could help one.
-func (r *localReplica) findBehind(index uint64) (behind, reachable bool) {
+// findBehind notes the followers that lack the entry at index, and pings those that
+// it could help. It reports whether any is on a healthy node.
+func (r *localReplica) findBehind(index uint64) (behind bool) {
 	s, f := r.store, &r.tenure.followers
 	f.behind = f.behind[:0]
 	for _, follower := range r.followerStates() {
@@ -99,20 +95,25 @@ func (r *localReplica) findBehind(index uint64) (behind, reachable bool) {
 			continue // Its return is an event.
 		}
 		l.behindAt = s.now.Mono
-		behind, reachable = true, reachable || !l.out.congested() && !f.lacks(follower.Replica)
+		if behind = true; !l.out.congested() && !f.lacks(follower.Replica) {
+			r.group.Ping(follower.Replica)
+		}
 		if follower.NeedsSnapshot {
 			s.wantSnapshot(r, follower.Replica)
 		}
 	}
 	r.chooseQuorum()
 	r.hastenCatchUps()
-	return behind, reachable
+	return behind
 }
 
-// repair brings back a follower whose node has returned.
-func (r *localReplica) repair() {
-	r.findBehind(r.state.Applied.Index)
-	r.group.Ping()
+// repair brings back a follower whose node has returned. It may not know who leads.
+func (r *localReplica) repair(follower ranges.ReplicaID) {
+	if f := &r.tenure.followers; !slices.Contains(f.behind, follower) {
+		f.behind = append(f.behind, follower)
+	}
+	r.store.links.find(r.member(follower).Node).behindAt = r.store.now.Mono
+	r.group.Ping(follower)
 	r.watchFollowers()
 }
 

@@ -123,7 +123,7 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
 		// A ping ends the campaign, so a leader that cannot serve must not send one.
 		if r.door.grant.Load().valid(s.now) {
-			r.group.Ping() // The candidate has only lost track of its leader.
+			r.group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
 		if err := r.group.Receive(m); err != nil {

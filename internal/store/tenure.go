@@ -101,7 +101,7 @@ func (r *localReplica) ask() {
 	r.askVoters()
 	if l := r.store.links.find(r.subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
 		t.pingedAt = now
-		r.group.Ping()
+		r.group.Ping(r.state.Lease.Holder.Replica)
 	}
 }
 
