@@ -153,6 +153,7 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 		r.unshelve()
 		r.tenure = new(tenure)
 		r.watchFollowers()
+		r.askEarly()
 	}
 	r.poke()
 }

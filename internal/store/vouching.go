@@ -147,6 +147,14 @@ func (r *localReplica) askVoters() {
 	}
 }
 
+// askEarly follows an election that a failure caused, so that the answers travel
+// while the leader's first entry commits. If that reveals a later lease, it asks again.
+func (r *localReplica) askEarly() {
+	if r.state.Lease.Held() && r.store.node(r.subject().Node).Condition < health.Healthy {
+		r.askVoters()
+	}
+}
+
 // disowned returns when a majority will have failed to vouch for the holder since
 // this leader's election, by the answers that are in.
 func (r *localReplica) disowned() clock.Mono {
