@@ -171,6 +171,12 @@ func (s *Store) route(q request) {
 		}
 		return
 	}
+	// The log decides a write, so it can follow the acquisition there and share its round
+	// trip. From a leader that is cut off, that would only make its outcome unknown.
+	if q.shape.Writes && r.acquiring() && q.shape.In(r.state.Desc.Span) && r.vouchersThrough(s.vouching.epoch).majority(r.state.Desc, s.now) {
+		r.write(q)
+		return
+	}
 
 	// The leader is the holder or soon will be, so a request waits best there.
 	if leader := r.leader(); leader.ID != 0 && leader.ID != r.self && s.node(leader.Node).Quiet < redirectQuiet {

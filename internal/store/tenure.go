@@ -49,6 +49,8 @@ type tenure struct {
 
 func (r *localReplica) holding() bool { return r.tenure != nil && r.tenure.phase == keeper.Holding }
 
+func (r *localReplica) acquiring() bool { return r.tenure != nil && r.tenure.phase == keeper.Acquiring }
+
 // setPhase is the only way into or out of Holding.
 func (r *localReplica) setPhase(phase keeper.Tenure) {
 	count := &r.store.self.leases
@@ -134,10 +136,13 @@ func (r *localReplica) renew(haste consensus.Haste) {
 	r.store.counters.RenewalEntries++
 }
 
-// propose logs c under the lease that the replica holds.
+// propose logs c under the lease that the replica holds, or is acquiring. If the
+// acquisition is refused, so is c.
 func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p proposal) {
 	s := r.store
-	c.Sequence = r.state.Lease.Sequence
+	if c.Sequence = r.state.Lease.Sequence; r.acquiring() {
+		c.Sequence++
+	}
 	if c.Kind == replica.Write && s.self.condition != health.Silent &&
 		s.now.Mono.Sub(r.tenure.extendedAt) >= keeper.TimingOf(r.state.Desc).Piggyback() {
 		r.stamp(c)

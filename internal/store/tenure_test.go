@@ -25,6 +25,26 @@ func TestNewHolderWaitsForItsEngine(t *testing.T) {
 	}
 }
 
+func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	target := c.other(holder)
+	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
+	holder.Transfer(theRange, target.cfg.Node, c.must)
+	r := target.replicas[theRange]
+	c.await("the acquisition to be proposed", r.acquiring)
+	target.stalled[LogLane] = true // So that it cannot apply.
+
+	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
+	write, read := target.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}}), target.get("k")
+	if c.advance(step); !r.acquiring() || target.counters.Writes != 1 || *write != nil || *read != nil {
+		t.Fatalf("it has proposed %d writes, and answered %v and %v", target.counters.Writes, *write, *read)
+	}
+	target.stalled[LogLane] = false
+	if sum := c.result(write).Number; sum != 1 {
+		t.Errorf("the sum is %d", sum)
+	}
+}
+
 func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	target := c.other(holder).cfg.Node
