@@ -46,8 +46,10 @@ func TestOpenReportsLostFilesAsDamage(t *testing.T) {
 func TestDamageThatNoRequestFoundFailsTheNextCommit(t *testing.T) {
 	for name, find := range map[string]func(*node, *replica.State){
 		"a compaction": func(n *node, st *replica.State) {
-			n.save(st) // A second table over the first starts one.
-			must(t, n.Flush())
+			for range flushesPerCompaction - 1 { // These tables, over the first, start one.
+				n.save(st)
+				must(t, n.Flush())
+			}
 		},
 		"an outgoing snapshot": func(n *node, st *replica.State) {
 			snap := n.Snapshot(*st, 7)

@@ -16,6 +16,10 @@ import (
 // the guess that lookups succeed. Most of a write's lookups are for new keys.
 var iterOptions = pebble.IterOptions{UseL6Filters: true}
 
+// flushesPerCompaction is how many flushes share one rewrite of the base level. Pebble's
+// default is two. Each that waits is one more table for a scan to read.
+const flushesPerCompaction = 4
+
 func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options {
 	log := &pebbleLogger{Logger: opts.Logger, errors: rate.Sometimes{Interval: time.Second}}
 	o := &pebble.Options{
@@ -35,7 +39,9 @@ func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options 
 		// Posts land all over the key space, so each compaction out of level 0 rewrites
 		// the whole base level. A larger one means fewer levels to search and rewrite.
 		LBaseMaxBytes: 256 << 20,
-		Logger:        log,
+		// Pebble counts each overlapping flush twice.
+		L0CompactionThreshold: 2 * flushesPerCompaction,
+		Logger:                log,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
 				// Installing a snapshot cancels compactions of its keys, and Pebble tries again.
@@ -56,6 +62,9 @@ func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options 
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	o.Experimental.FileCacheShards = 2
+	// Scans start no compactions. The keys that are read most are also written most, so
+	// the next flush would undo the work.
+	o.Experimental.ReadSamplingMultiplier = -1
 	// Deleting gigabytes at once holds up the log's syncs. Pebble goes faster when space is short.
 	o.TargetByteDeletionRate = 128 << 20
 	o.MaxOpenFiles = 16_000 // every table of 500 GiB
