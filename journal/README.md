@@ -23,6 +23,7 @@ their day. [docs/](../docs) describes the present.
 | [shared-log](shared-log.md) | One append-only file for every Raft log |
 | [shared-lookups](shared-lookups.md) | Evaluating a write once, or on every replica |
 | [state-speed](state-speed.md) | What a post, a read and a list cost in the state engine |
+| [cheaper-writes](cheaper-writes.md) | Shelving followers' writes, caching small keys, and what else cut a request's cost |
 | [request-ids](request-ids.md) | Where request IDs live, and how they are forgotten |
 | [snapshots-install](snapshots-install.md) | Installing snapshots, both tiny and large |
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |

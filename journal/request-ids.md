@@ -51,3 +51,5 @@ One replica whose mark is stuck holds back the clean-up of its whole node. That 
 With a million merchants, the ID lookup took 0.42 s of the 4.54 s that 50,000 posts spent in apply and commit.
 It nearly always finds nothing, so filters answer it. It has since been given an iterator of its own, whose
 tables stay open from one request to the next. That change was not measured alone.
+
+A new ID is now seldom looked up at all: see [cheaper writes](cheaper-writes.md).

@@ -61,3 +61,5 @@ With everything cached, a post's time in apply and commit is 66% lookups, 16% me
 the request, which makes nearly all of its allocations. The evaluator hardly shows, so neither an overlay in
 place of the indexed batch nor a decoder of our own was tried. The next thing to try is a cache of counters in
 front of Pebble, which would save the two lookups that read data blocks.
+
+[Cheaper writes](cheaper-writes.md) has that cache, and what followed.
