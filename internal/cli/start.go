@@ -52,6 +52,9 @@ for 'init' if they have none yet.`,
 			if os.Getenv("GOGC") == "" {
 				go paceGC(cmd.Context(), uint64(headroom))
 			}
+			if os.Getenv("GOMAXPROCS") == "" {
+				addThreads()
+			}
 			return node.Run(cmd.Context(), cfg)
 		},
 	}
