@@ -11,7 +11,7 @@ const (
 	TargetLagging Reason = "the replica that should hold the lease is still catching up"
 	LastResort    Reason = "no other replica can take the lease"
 	GoingHome     Reason = "sending the lease to a preferred region"
-	Leaving       Reason = "giving the lease away: the node is draining, slow or off time, or the replica is being removed"
+	Leaving       Reason = "giving the lease away: the node is draining, full, slow or off time, or the replica is being removed"
 	Balancing     Reason = "balancing leases"
 	Ordered       Reason = "moving the lease on command"
 

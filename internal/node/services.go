@@ -40,8 +40,8 @@ func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin 
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate, Closed: m.closed, Overloaded: m.store.CountOverload})
+	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true, Overloaded: m.store.CountOverload})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,

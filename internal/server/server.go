@@ -45,6 +45,8 @@ type Config struct {
 	System bool
 	// Closed, if set, says why users must be kept out for now, or "" if they need not.
 	Closed func() string
+	// Overloaded, if set, is told of each request that the server refuses for load.
+	Overloaded func()
 }
 
 // Server implements api.KVServer. Each instance has its own bound on requests
@@ -61,7 +63,7 @@ func New(cfg Config) *Server {
 	if !cfg.System {
 		cfg.Store = userStore{cfg.Store, cfg.Closed}
 	}
-	return &Server{cfg: cfg}
+	return &Server{cfg: cfg, budget: session.Budget{Refused: cfg.Overloaded}}
 }
 
 // userStore keeps users to what is open to them.
@@ -116,7 +118,7 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 	}
 	size := req.SizeVT()
 	if !s.budget.Take(size) {
-		return session.Overloaded(session.NodeLimit)
+		return s.budget.Overloaded(session.NodeLimit)
 	}
 	defer s.budget.Return(size)
 	return response(s.cfg.Router.Do(ctx, req))

@@ -62,7 +62,7 @@ func (s *Store) keep() LogSize {
 	c, now := &s.checkpoints, s.now.Mono
 	needed := len(s.snapshots.wanted) > 0
 	for _, l := range s.links {
-		needed = needed || l.shared > 0 && (l.Condition() == health.Silent || l.behindAt != 0 && now.Sub(l.behindAt) < 2*followerCheck)
+		needed = needed || l.shared > 0 && (l.Condition() == health.Silent || l.behind(now))
 	}
 	if needed {
 		c.extendedUntil = now.Add(extendedFor)

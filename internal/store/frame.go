@@ -141,7 +141,7 @@ func (s *Store) sendFrame(l *link) {
 	if s.self.willing {
 		h.Flags |= health.Willing
 	}
-	if l.behindAt != 0 && s.now.Mono.Sub(l.behindAt) < 2*followerCheck {
+	if l.behind(s.now.Mono) {
 		h.Flags |= health.Behind
 	}
 	kind := routineFrame

@@ -54,12 +54,14 @@ func (s *Store) gaugeLag() {
 			}
 			continue
 		}
-		if lags = append(lags, l.lag()); len(s.snapshots.incoming) == 0 {
+		lags = append(lags, l.lag())
+		if len(s.snapshots.incoming) == 0 {
 			l.bestTrip += l.lag() / lagMemory
 		}
 	}
 	g := &s.self.lag
-	if g.latest = 0; len(lags) > 0 {
+	g.latest = 0
+	if len(lags) > 0 {
 		slices.Sort(lags)
 		g.latest = lags[(len(lags)-1)/2]
 	}

@@ -71,6 +71,11 @@ func (l *link) ageGifts(now clock.Mono) {
 	}
 }
 
+// behind reports whether the peer has lately lagged in a range that this node leads.
+func (l *link) behind(now clock.Mono) bool {
+	return l.behindAt != 0 && now.Sub(l.behindAt) < 2*followerCheck+l.Patience
+}
+
 // enqueue adds m to the next frame, and reports false if it had to drop it.
 func (l *link) enqueue(m *consensus.Message, system bool) bool {
 	// Entries would only pile up at a node that cannot write them. Everything else

@@ -101,6 +101,13 @@ func (r *localReplica) admit(q *request) *api.Response {
 	default:
 		return nil
 	}
-	s.counters.Overloads++
+	return s.overloaded(why)
+}
+
+func (s *Store) overloaded(why string) *api.Response {
+	s.CountOverload()
 	return refusal(api.Code_CODE_OVERLOADED, nil, why)
 }
+
+// CountOverload counts a request that the node refused for load.
+func (s *Store) CountOverload() { s.board.overloads.Add(1) }

@@ -72,7 +72,8 @@ func (r *localReplica) hear(changes []change) {
 		switch {
 		case !shared && r.stranger.Node != c.node:
 		case r.tenure != nil:
-			if r.poke(); shared && c.returned {
+			r.poke()
+			if shared && c.returned {
 				r.repair(member.ID)
 			}
 		case !c.turned || r.keeping.queued:

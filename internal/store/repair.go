@@ -95,7 +95,8 @@ func (r *localReplica) findBehind(index uint64) (behind bool) {
 			continue // Its return is an event.
 		}
 		l.behindAt = s.now.Mono
-		if behind = true; !l.out.congested() && !f.lacks(follower.Replica) {
+		behind = true
+		if !l.out.congested() && !f.lacks(follower.Replica) {
 			r.group.Ping(follower.Replica)
 		}
 		if follower.NeedsSnapshot {

@@ -263,7 +263,8 @@ func (r *localReplica) applySplit(right *replica.State) {
 func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	s, desc := r.store, r.state.Desc
 	if desc.Removed(r.self) {
-		if r.state.Desc = before; r.tenure != nil {
+		r.state.Desc = before
+		if r.tenure != nil {
 			r.resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
 		s.destroy(r)

@@ -97,15 +97,16 @@ func (s *Store) examineSelf() {
 		s.cfg.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.now.Wall.Sub(me.time.Median))
 	}
 
-	leaving := me.draining || me.time.Astray || me.disk.Ailing()
+	leaving := me.draining || me.diskFull || me.time.Astray || me.disk.Ailing()
 	if leaving != me.leaving {
 		me.leaving = leaving
 		s.pokeAll()
 	}
-	if s.gaugeLag(); s.crowded() || s.strain() >= health.Busy {
+	s.gaugeLag()
+	if s.crowded() || s.strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)
 	}
-	me.willing = me.admitted && !leaving && !me.diskFull && !me.disk.Slow(now) && now >= me.restUntil
+	me.willing = me.admitted && !leaving && !me.disk.Slow(now) && now >= me.restUntil
 }
 
 func (s *Store) tryAdmit() {
@@ -175,5 +176,6 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 // has nobody else.
 func (s *Store) SetDraining(draining bool) { s.inbox.post(func() { s.self.draining = draining }, nil) }
 
-// SetDiskFull makes the node refuse users' writes that add data.
+// SetDiskFull makes the node give its leases away, and refuse users' writes that add
+// data to any that it keeps.
 func (s *Store) SetDiskFull(full bool) { s.inbox.post(func() { s.self.diskFull = full }, nil) }

@@ -28,6 +28,7 @@ type board struct {
 	// clusterAhead is the cluster's time less this process's monotonic clock.
 	clusterAhead                atomic.Int64
 	readsStarted, readsFinished atomic.Uint64
+	overloads                   atomic.Uint64
 	changed                     chan struct{}
 }
 
@@ -70,7 +71,6 @@ type PeerStatus struct {
 	RoundTrip    time.Duration
 	// ClockOffset is its wall clock less ours.
 	ClockOffset time.Duration
-	Leases      int
 }
 
 // Counters only rise, from when the process started.
@@ -114,13 +114,13 @@ func (s *Store) publishStatus() {
 		SnapshotsQueued: len(s.snapshots.wanted), ApplyBacklog: s.applier.bytes,
 		Peers: make([]PeerStatus, 0, len(s.links)), Counters: s.counters, Gaps: s.sumGaps(),
 	}
-	status.Reads = s.board.readsFinished.Load()
+	status.Reads, status.Overloads = s.board.readsFinished.Load(), s.board.overloads.Load()
 	status.LogBytes, _ = s.log.Size()
 	heard := false
 	for _, l := range s.links {
 		peer := PeerStatus{
 			Node: l.node, Healthy: l.Condition() != health.Silent, Fit: l.Condition() == health.Fit,
-			RoundTrip: l.RoundTrip, Leases: l.Latest.Work.Leases,
+			RoundTrip: l.RoundTrip,
 		}
 		if wall, ok := l.Wall(now); ok {
 			peer.ClockOffset = wall.Sub(s.now.Wall)

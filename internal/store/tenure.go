@@ -57,7 +57,8 @@ func (r *localReplica) setPhase(phase keeper.Tenure) {
 	if r.holding() {
 		*count--
 	}
-	if r.tenure.phase = phase; r.holding() {
+	r.tenure.phase = phase
+	if r.holding() {
 		*count++
 	}
 	r.publishGrant()

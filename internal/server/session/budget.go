@@ -30,6 +30,9 @@ var (
 // Budget bounds the requests that a node has taken and not yet answered, and
 // the responses that are unread. The zero value is ready, and is safe for concurrent use.
 type Budget struct {
+	// Refused, if set, is told of each request that a limit leaves no room for.
+	Refused func()
+
 	// working counts the workers that are running a request or giving way.
 	working                 atomic.Int64
 	requests, bytes, unread atomic.Int64
@@ -60,6 +63,9 @@ func Refusal(code api.Code, message string) *api.Response {
 }
 
 // Overloaded returns the answer to a request for which a limit leaves no room.
-func Overloaded(limit string) *api.Response {
+func (b *Budget) Overloaded(limit string) *api.Response {
+	if b.Refused != nil {
+		b.Refused()
+	}
 	return Refusal(api.Code_CODE_OVERLOADED, "overloaded at the limit of "+limit+": retry after backing off")
 }

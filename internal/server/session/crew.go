@@ -95,7 +95,7 @@ func (s *Session) work() {
 			case s.ctx.Err() != nil:
 				s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
 			case limit != "":
-				s.answer(j, Overloaded(limit))
+				s.answer(j, s.cfg.Budget.Overloaded(limit))
 			default:
 				s.run(j)
 			}

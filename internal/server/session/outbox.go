@@ -78,7 +78,7 @@ func (s *Session) charge(bytes int) {
 func (s *Session) post(req *api.Request, resp *api.Response, size int) {
 	o := &s.outbox
 	if limit := s.unreadLimit(size); limit != "" && size > smallResult {
-		resp, size = Overloaded(limit), 0
+		resp, size = s.cfg.Budget.Overloaded(limit), 0
 		if req.Id != nil {
 			resp = Refusal(api.Code_CODE_OUTCOME_UNKNOWN, "the result was dropped at the limit of "+limit+": retry with the same ID")
 		}

@@ -91,7 +91,7 @@ func (s *Session) Send(frame *api.Requests) error {
 		if limit := s.admit(j); limit == "" {
 			s.crew.queue.push(j)
 		} else {
-			s.post(req, Overloaded(limit), 0)
+			s.post(req, s.cfg.Budget.Overloaded(limit), 0)
 		}
 	}
 	s.startWork()
