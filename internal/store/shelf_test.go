@@ -1,13 +1,18 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strconv"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/replica"
 )
 
 func (n *node) put(serial int, key string, value []byte) {
@@ -79,5 +84,25 @@ func TestANewHolderServesWhatItHadShelved(t *testing.T) {
 	heir := others[slices.IndexFunc(others, (*node).serving)]
 	if found := c.result(heir.get("k")).Kvs; len(found) != 1 {
 		t.Errorf("the new holder found %v", found)
+	}
+}
+
+func TestFullShelvesGiveWayInKeyOrder(t *testing.T) {
+	s, write := new(Store), task{request: make([]byte, 10<<10)}
+	var replicas []*localReplica
+	for i := 999; i >= 0; i-- {
+		desc := &ranges.Descriptor{ID: ranges.ID(i), Span: keys.Span{Start: fmt.Appendf(nil, "%03d", i)}}
+		replicas = append(replicas, &localReplica{store: s, state: replica.State{Desc: desc}})
+	}
+	for _, r := range replicas {
+		if r.shelve(write, &r.state); s.applier.shelves.bytes > maxShelvedBytes {
+			t.Fatalf("%d bytes are shelved", s.applier.shelves.bytes)
+		}
+	}
+	if total := s.applier.bytes + s.applier.shelves.bytes; total != len(replicas)*write.size() {
+		t.Errorf("%d bytes are shelved or queued, of %d", total, len(replicas)*write.size())
+	}
+	if queued := s.applier.queues[api.Space_SPACE_USER].tasks; !slices.IsSortedFunc(queued, func(a, b task) int { return cmp.Compare(a.state.Desc.ID, b.state.Desc.ID) }) {
+		t.Error("the ranges were taken out of order")
 	}
 }
