@@ -40,7 +40,7 @@ func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.Clien
 	// The dialer resolves the name at each attempt. gRPC's own resolver would
 	// take up to 30 s to see a node's new address.
 	return grpc.NewClient("passthrough:///"+addr, append([]grpc.DialOption{
-		grpc.WithTransportCredentials(security.credentials()),
+		grpc.WithTransportCredentials(security.Credentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connWindow),
@@ -52,7 +52,7 @@ func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.Clien
 // NewServer returns a server with no services.
 func NewServer(security Security, extra ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(security.credentials()),
+		grpc.Creds(security.Credentials()),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessage),

@@ -13,7 +13,8 @@ import (
 // certificates apply without a restart. Nil means plain text.
 type Security func() *tls.Config
 
-func (s Security) credentials() credentials.TransportCredentials {
+// Credentials are for either end of a connection.
+func (s Security) Credentials() credentials.TransportCredentials {
 	if s == nil {
 		return insecure.NewCredentials()
 	}

@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/peerpb"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/rpc/pace"
 )
 
 // frameWindow is so wide that frames never wait for the receiver's credit, which
@@ -49,6 +50,7 @@ func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpt
 	if e.opts.Authorize != nil {
 		clientOpts = append(Guard(e.opts.Authorize), clientOpts...)
 	}
+	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Credentials())...)
 	s := &Servers{
 		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
 		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),
