@@ -11,7 +11,6 @@ import (
 	"context"
 	"net"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,22 +19,23 @@ import (
 )
 
 const (
-	readRound = 2 * time.Millisecond
-	writeGap  = time.Millisecond
+	// A call waits up to one round to be read, and its reply up to one to be written.
+	round = 2 * time.Millisecond
+	// A connection is busy after a period in which it made busyCalls calls a round, which
+	// is 5,000 a second. Fewer would save little. And callers that each wait for an
+	// answer are held to one call a round, so they must not stay busy unless they are many.
+	busyCalls = 10
+	period    = 25 * round
+	// So many answers share a write well enough, and end a round early.
+	worthwhile = 32
+
 	// writeBuffer holds a round's replies. gRPC lends it only while it writes.
 	writeBuffer = 256 << 10
 	// workers keep their grown stacks from call to call. Further calls get goroutines.
 	workers = 128
-
-	// A connection is busy with busyCalls unanswered, and two reads within closeReads.
-	busyCalls  = 4
-	closeReads = time.Millisecond
-	// While a connection is busy, the kernel reports nothing less than mutedBytes.
-	mutedBytes = 32 << 10
 )
 
-// Options returns the options of a server that is secured by creds, and that is
-// given only TCP connections.
+// Options returns the options of a server that is secured by creds.
 func Options(creds credentials.TransportCredentials) []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.Creds(pacing{creds}), grpc.ChainUnaryInterceptor(count),
@@ -53,15 +53,11 @@ func (p pacing) Clone() credentials.TransportCredentials {
 	return pacing{p.TransportCredentials.Clone()}
 }
 
-// ServerHandshake paces reads below TLS, where the socket is, and writes above it,
-// where they have not been cut into records.
+// ServerHandshake paces reads below TLS and writes above it, so that neither pauses
+// after each record.
 func (p pacing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	socket, err := conn.(*net.TCPConn).SyscallConn()
-	if err != nil {
-		return nil, nil, err
-	}
 	load := &load{reading: newRest(), writing: newRest()}
-	secured, info, err := p.TransportCredentials.ServerHandshake(&reader{Conn: conn, socket: socket, load: load})
+	secured, info, err := p.TransportCredentials.ServerHandshake(&reader{Conn: conn, load: load})
 	if err != nil {
 		return nil, nil, err
 	}
@@ -70,11 +66,11 @@ func (p pacing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, 
 
 // load is what a connection's reader, writer and calls share.
 type load struct {
-	// calls counts the unary calls that are being served.
-	calls atomic.Int32
-	// busy means that the socket is muted. Only the reader sets it.
+	// calls counts the unary calls that are being served, and started those of this period.
+	calls, started atomic.Int64
+	// Only the reader sets busy.
 	busy             atomic.Bool
-	reading, writing rest
+	reading, writing *rest
 }
 
 // addr leads from a call to its connection.
@@ -87,11 +83,11 @@ func count(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.Unar
 	p, _ := peer.FromContext(ctx)
 	l := p.LocalAddr.(addr).load
 	l.calls.Add(1)
+	l.started.Add(1)
 	defer func() {
-		if l.calls.Add(-1) == 0 {
-			l.reading.end()
-			l.writing.end()
-		}
+		last := l.calls.Add(-1) == 0
+		l.reading.noteAnswer(last)
+		l.writing.noteAnswer(last)
 	}()
 	return next(ctx, req)
 }
@@ -100,18 +96,21 @@ func count(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.Unar
 type rest struct {
 	timer *time.Timer
 	ended chan struct{}
+	// answers counts those since it began.
+	answers atomic.Int64
 }
 
-func newRest() rest { return rest{time.NewTimer(0), make(chan struct{}, 1)} }
+func newRest() *rest { return &rest{timer: time.NewTimer(0), ended: make(chan struct{}, 1)} }
 
-// take pauses for d, or until no calls are left. A client that sends only when it
-// has an answer would gain no company by waiting longer.
-func (r rest) take(d time.Duration, calls *atomic.Int32) {
+// take pauses for d, or until all the calls or a worthwhile number are answered. Callers
+// that send only when they have an answer would gain little company by waiting longer.
+func (r *rest) take(d time.Duration, calls *atomic.Int64) {
+	r.answers.Store(0)
 	select {
 	case <-r.ended:
 	default:
 	}
-	if calls.Load() == 0 {
+	if d <= 0 || calls.Load() == 0 {
 		return
 	}
 	r.timer.Reset(d)
@@ -122,7 +121,10 @@ func (r rest) take(d time.Duration, calls *atomic.Int32) {
 	}
 }
 
-func (r rest) end() {
+func (r *rest) noteAnswer(last bool) {
+	if r.answers.Add(1) != worthwhile && !last {
+		return
+	}
 	select {
 	case r.ended <- struct{}{}:
 	default:
@@ -134,52 +136,32 @@ var epoch = time.Now()
 
 type reader struct {
 	net.Conn
-	socket syscall.RawConn
-	load   *load
+	load *load
 
-	// last is when the latest read ended, and drained means that it left nothing.
-	last    time.Duration
-	drained bool
-	// close means that it followed the one before within closeReads.
-	close bool
+	// due is when to read again, if the connection is busy.
+	due time.Duration
+	// began is when this period did.
+	began time.Duration
 }
 
-func (r *reader) Read(p []byte) (n int, err error) {
-	if busy := r.load.calls.Load() >= busyCalls && (r.close || r.load.busy.Load()); busy {
-		r.mute(true)
-		if r.drained {
-			r.load.reading.take((r.last/readRound+1)*readRound-time.Since(epoch), &r.load.calls)
-		}
-		// The read below meets any failure again, or the end that it leaves.
-		_ = r.socket.Control(func(fd uintptr) { n, _ = syscall.Read(int(fd), p) })
+func (r *reader) Read(p []byte) (int, error) {
+	if r.load.busy.Load() {
+		r.load.reading.take(r.due-time.Since(epoch), &r.load.calls)
 	}
-	if n <= 0 {
-		if err := r.mute(false); err != nil {
-			return 0, err
-		}
-		n, err = r.Conn.Read(p)
-	}
-	now := time.Since(epoch)
-	r.last, r.drained, r.close = now, n < len(p), now-r.last < closeReads
+	n, err := r.Conn.Read(p)
+	r.note(time.Since(epoch), n == len(p))
 	return n, err
 }
 
-// mute keeps each packet from waking a thread, as it would even with nobody reading.
-// A read that waits must not be muted, or it would miss a small request.
-func (r *reader) mute(on bool) (err error) {
-	if r.load.busy.Swap(on) == on {
-		return nil
+// note follows a read. One that filled its buffer has left more to read at once.
+func (r *reader) note(now time.Duration, filled bool) {
+	if !filled {
+		r.due = now.Truncate(round) + round
 	}
-	least := 1
-	if on {
-		least = mutedBytes
+	if length := now - r.began; length >= period {
+		r.began = now
+		r.load.busy.Store(r.load.started.Swap(0) >= busyCalls*int64(length/round))
 	}
-	if closed := r.socket.Control(func(fd uintptr) {
-		err = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, least)
-	}); closed != nil {
-		return closed
-	}
-	return err
 }
 
 type writer struct {
@@ -193,7 +175,7 @@ func (w writer) LocalAddr() net.Addr { return addr{w.Conn.LocalAddr(), w.load} }
 func (w writer) Write(p []byte) (int, error) {
 	n, err := w.Conn.Write(p)
 	if n < writeBuffer && w.load.busy.Load() {
-		w.load.writing.take(writeGap, &w.load.calls)
+		w.load.writing.take(round, &w.load.calls)
 	}
 	return n, err
 }

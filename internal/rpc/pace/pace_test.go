@@ -5,12 +5,13 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"math"
 	"net"
 	"net/http/httptest"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -23,20 +24,18 @@ import (
 // slow names a call that is answered only when its caller gives up.
 const slow = "slow"
 
-// probe answers SERVING if the caller's connection is busy.
 type probe struct {
 	health.UnimplementedHealthServer
-	waiting chan struct{}
+	// waiting gets the load of each slow call's connection, or nil if it is not paced.
+	waiting chan *load
 }
 
 func (s probe) Check(ctx context.Context, r *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	if r.Service == slow {
-		s.waiting <- struct{}{}
+		p, _ := peer.FromContext(ctx)
+		a, _ := p.LocalAddr.(addr)
+		s.waiting <- a.load
 		<-ctx.Done()
-	}
-	p, _ := peer.FromContext(ctx)
-	if a, paced := p.LocalAddr.(addr); paced && a.load.busy.Load() {
-		return &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, nil
 	}
 	return new(health.HealthCheckResponse), nil
 }
@@ -52,7 +51,7 @@ func connect(t testing.TB, security rpc.Security, opts []grpc.ServerOption) call
 	if err != nil {
 		t.Fatal(err)
 	}
-	server, p := rpc.NewServer(security, opts...), probe{waiting: make(chan struct{})}
+	server, p := rpc.NewServer(security, opts...), probe{waiting: make(chan *load)}
 	health.RegisterHealthServer(server, p)
 	go server.Serve(listener) //nolint:errcheck // It ends with Stop.
 	t.Cleanup(server.Stop)
@@ -65,38 +64,19 @@ func connect(t testing.TB, security rpc.Security, opts []grpc.ServerOption) call
 }
 
 // leave returns once the server has n more calls that it will not answer.
-func (c caller) leave(n int) {
+func (c caller) leave(n int) (l *load) {
 	for range n {
 		go c.client.Check(c.Context(), &health.HealthCheckRequest{Service: slow}) //nolint:errcheck // It ends with the test.
-		<-c.waiting
+		l = <-c.waiting
 	}
+	return l
 }
 
-// call sends size bytes, and reports whether the connection was busy.
-func (c caller) call(size int) bool {
+func (c caller) call(size int) {
 	ctx, cancel := context.WithTimeout(c.Context(), 30*time.Second)
 	defer cancel()
-	resp, err := c.client.Check(ctx, &health.HealthCheckRequest{Service: strings.Repeat("x", size)})
-	if err != nil {
+	if _, err := c.client.Check(ctx, &health.HealthCheckRequest{Service: strings.Repeat("x", size)}); err != nil {
 		c.Error(err)
-	}
-	return resp.GetStatus() == health.HealthCheckResponse_SERVING
-}
-
-// rush calls from several goroutines until the connection is busy.
-func (c caller) rush() {
-	var callers sync.WaitGroup
-	var busy atomic.Bool
-	giveUp := time.Now().Add(30 * time.Second)
-	for range 8 {
-		callers.Go(func() {
-			for !busy.Load() && time.Now().Before(giveUp) {
-				busy.CompareAndSwap(false, c.call(1))
-			}
-		})
-	}
-	if callers.Wait(); !busy.Load() {
-		c.Fatal("the connection never became busy")
 	}
 }
 
@@ -112,45 +92,85 @@ func TestABusyConnectionMissesNoRequest(t *testing.T) {
 	for name, security := range map[string]rpc.Security{"plain": nil, "TLS": loopbackTLS()} {
 		t.Run(name, func(t *testing.T) {
 			c := connect(t, security, Options(security.Credentials()))
-			c.leave(busyCalls)
-			for _, size := range []int{1, mutedBytes - 100, mutedBytes, 2 << 20} {
-				for _, silence := range []time.Duration{0, 5 * readRound} {
-					c.rush()
-					time.Sleep(silence)
-					c.call(size)
-				}
+			l := c.leave(1)
+			l.busy.Store(true)
+			for _, size := range []int{1, 1, 32 << 10, writeBuffer, 2 << 20, 1} {
+				l.started.Store(math.MaxInt32)
+				c.call(size)
 			}
 		})
 	}
 }
 
-func TestFewCallsMakeNoConnectionBusy(t *testing.T) {
-	c := connect(t, nil, Options(rpc.Security(nil).Credentials()))
-	c.leave(busyCalls - 2)
-	for i := range 500 {
-		if c.call(1) {
-			t.Fatalf("call %d found the connection busy", i)
+func TestOnlyManyCallsMakeAConnectionBusy(t *testing.T) {
+	const enough = busyCalls * int64(period/round)
+	for name, test := range map[string]struct {
+		calls     int64
+		within    time.Duration
+		was, want bool
+	}{
+		"enough in a period":              {enough, period, false, true},
+		"one too few":                     {enough - 1, period, true, false},
+		"a burst, before its period ends": {enough, period - 1, false, false},
+		"a burst, and then silence":       {enough, time.Second, true, false},
+	} {
+		r := reader{load: new(load)}
+		r.load.busy.Store(test.was)
+		r.load.started.Store(test.calls)
+		if r.note(test.within, false); r.load.busy.Load() != test.want {
+			t.Errorf("%s: busy is %v", name, !test.want)
 		}
 	}
 }
 
-func TestTheLastAnswerEndsARest(t *testing.T) {
-	l := &load{reading: newRest(), writing: newRest()}
-	var resting sync.WaitGroup
-	_, _ = count(peer.NewContext(t.Context(), &peer.Peer{LocalAddr: addr{load: l}}), nil, nil, func(context.Context, any) (any, error) {
-		for _, r := range []rest{l.reading, l.writing} {
-			resting.Go(func() { r.take(time.Hour, &l.calls) })
+func TestOnlyAShortReadWaitsForTheNextRound(t *testing.T) {
+	const now = 3*round + 1
+	for filled, want := range map[bool]time.Duration{true: 0, false: 4 * round} {
+		r := reader{load: new(load)}
+		if r.note(now, filled); r.due != want {
+			t.Errorf("with filled %v the next read is due at %v, want %v", filled, r.due, want)
 		}
-		time.Sleep(time.Millisecond)
-		return nil, nil
-	})
-	resting.Wait()
+	}
+}
+
+func TestAnswersEndARest(t *testing.T) {
+	for name, test := range map[string]struct {
+		answers, left int
+		want          time.Duration
+	}{
+		"the last one":        {1, 0, 0},
+		"a worthwhile number": {worthwhile, 1, 0},
+		"one too few":         {worthwhile - 1, 1, round},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := &load{reading: newRest(), writing: newRest()}
+			ctx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: addr{load: l}})
+			answer := make(chan struct{})
+			defer close(answer)
+			for range test.answers + test.left {
+				go count(ctx, nil, nil, func(context.Context, any) (any, error) { return <-answer, nil }) //nolint:errcheck // It cannot fail.
+			}
+			synctest.Wait()
+			began := time.Now()
+			var resting sync.WaitGroup
+			for _, r := range []*rest{l.reading, l.writing} {
+				resting.Go(func() { r.take(round, &l.calls) })
+			}
+			synctest.Wait()
+			for range test.answers {
+				answer <- struct{}{}
+			}
+			if resting.Wait(); time.Since(began) != test.want {
+				t.Errorf("%s: rested for %v, want %v", name, time.Since(began), test.want)
+			}
+		})
+	}
 }
 
 // BenchmarkClosedLoop shows what pacing costs callers that wait for each answer, alone
 // and while slow calls keep their connection from ever having none.
 func BenchmarkClosedLoop(b *testing.B) {
-	for _, left := range []int{0, busyCalls} {
+	for _, left := range []int{0, 4} {
 		for _, callers := range []int{1, 8, 64} {
 			for _, opts := range [][]grpc.ServerOption{nil, Options(rpc.Security(nil).Credentials())} {
 				b.Run(fmt.Sprintf("slow=%d/callers=%d/paced=%t", left, callers, opts != nil), func(b *testing.B) {
