@@ -25,6 +25,9 @@ const (
 	frameGap   = time.Millisecond
 	worthwhile = 32
 	frameBytes = 256 << 10
+	// A node's requests come from its busy clients once in a round of this length, and
+	// are spread over every other node.
+	nodeFrameGap = 2 * time.Millisecond
 )
 
 // link is the way to one node.
@@ -188,7 +191,11 @@ func (r *Router) transmit(ctx context.Context, l *link, stream Stream) {
 // gather gives other requests a chance to join the next frame.
 func (r *Router) gather(l *link, lastFrame clock.Mono) {
 	runtime.Gosched()
-	wait := lastFrame.Add(frameGap).Sub(monotonic())
+	gap := frameGap
+	if r.cfg.Node != 0 {
+		gap = nodeFrameGap
+	}
+	wait := lastFrame.Add(gap).Sub(monotonic())
 	if wait <= 0 {
 		return
 	}
