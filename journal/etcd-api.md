@@ -26,6 +26,18 @@ Three seeds of 10,000 requests agree with etcd in every field and error, with re
 
 One guess was wrong, and was caught at request 422: that etcd's check for duplicate writes takes a reversed span to hold its start key. It holds nothing.
 
+## A second reading of etcd's source
+
+Reading `v3rpc`, `etcdserver/txn` and `v3_server.go` again found what the random requests are too small or too tame to reach.
+
+| etcd | We did | Now |
+|---|---|---|
+| Does not log a `Txn` of nothing but ranges, so takes one of up to 2 MiB | Refused it past 1.5 MiB | The same as etcd |
+| Measures its log entry, 17 or 18 bytes more than the request | Measured the request, and not a `DeleteRange` at all | The same, to within the byte that varies by member |
+| In a `Txn`, takes a revision below -1 for a compacted one | Answered from the latest | Refused, as other revisions in a `Txn` are |
+
+Two differences were left. Past 2 MiB etcd's gRPC layer says `ResourceExhausted`, which `etcd3` retries, and we say that the request is too large. And given a sort target with no order, etcd's `RangeStream` sorts each chunk and resumes after the last key of the sorted chunk, so it can repeat keys. We answer as its `Range` does.
+
 ## Reflection
 
 Registering the services broke `grpcurl describe` for the whole node: etcd's files import `etcd/api/mvccpb/kv.proto`, which is registered as `kv.proto`. A small resolver serves the files under both names.
