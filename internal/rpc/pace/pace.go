@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
@@ -28,6 +29,9 @@ const (
 	period    = 25 * round
 	// So many answers share a write well enough, and end a round early.
 	worthwhile = 32
+	// Rounds also delay the client's flow control, and a window of 64 KiB then carries
+	// less than 32 MB/s. So they stop when a write leaves maxUnsent bytes of replies behind.
+	maxUnsent = 128 << 10
 
 	// writeBuffer holds a round's replies. gRPC lends it only while it writes.
 	writeBuffer = 256 << 10
@@ -68,9 +72,22 @@ func (p pacing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, 
 type load struct {
 	// calls counts the unary calls that are being served, and started those of this period.
 	calls, started atomic.Int64
-	// Only the reader sets busy.
+	// unsent is the bytes of replies yet to be written, at the least.
+	unsent           atomic.Int64
 	busy             atomic.Bool
 	reading, writing *rest
+}
+
+// noteWrite follows a write of n bytes, which may be of more than replies.
+func (l *load) noteWrite(n int) {
+	switch left := l.unsent.Add(-int64(n)); {
+	case left < 0:
+		l.unsent.Add(-left)
+	case left > maxUnsent:
+		l.unsent.Add(-left)
+		l.started.Store(0)
+		l.busy.Store(false)
+	}
 }
 
 // addr leads from a call to its connection.
@@ -89,7 +106,11 @@ func count(ctx context.Context, req any, _ *grpc.UnaryServerInfo, next grpc.Unar
 		l.reading.noteAnswer(last)
 		l.writing.noteAnswer(last)
 	}()
-	return next(ctx, req)
+	resp, err := next(ctx, req)
+	if reply, ok := resp.(proto.Message); ok && l.busy.Load() {
+		l.unsent.Add(int64(proto.Size(reply)))
+	}
+	return resp, err
 }
 
 // rest is one goroutine's pause.
@@ -174,7 +195,7 @@ func (w writer) LocalAddr() net.Addr { return addr{w.Conn.LocalAddr(), w.load} }
 // Write pauses after it has written, so gRPC gathers the next replies meanwhile.
 func (w writer) Write(p []byte) (int, error) {
 	n, err := w.Conn.Write(p)
-	if n < writeBuffer && w.load.busy.Load() {
+	if w.load.noteWrite(n); n < writeBuffer && w.load.busy.Load() {
 		w.load.writing.take(round, &w.load.calls)
 	}
 	return n, err

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/internal/rpc"
 )
@@ -99,6 +100,29 @@ func TestABusyConnectionMissesNoRequest(t *testing.T) {
 				c.call(size)
 			}
 		})
+	}
+}
+
+func TestRoundsStopWhenRepliesPileUp(t *testing.T) {
+	reply := &health.HealthCheckRequest{Service: strings.Repeat("x", 2*maxUnsent)}
+	size := proto.Size(reply)
+	for name, test := range map[string]struct {
+		before, after int // bytes written
+		busy          bool
+	}{
+		"all is written":                     {0, size + 100, true},
+		"the most that may be is left":       {0, size - maxUnsent, true},
+		"more is left":                       {0, size - maxUnsent - 1, false},
+		"earlier writes make up for nothing": {size, 1, false},
+	} {
+		l := &load{reading: newRest(), writing: newRest()}
+		l.busy.Store(true)
+		l.noteWrite(test.before)
+		ctx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: addr{load: l}})
+		_, _ = count(ctx, nil, nil, func(context.Context, any) (any, error) { return reply, nil })
+		if l.noteWrite(test.after); l.busy.Load() != test.busy {
+			t.Errorf("%s: busy is %v", name, !test.busy)
+		}
 	}
 }
 
