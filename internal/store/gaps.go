@@ -1,7 +1,6 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -56,7 +55,7 @@ func (r *localReplica) watchGap() {
 			}
 		}
 		if !g.listed {
-			g.listed, s.gaps = true, append(s.gaps, r)
+			g.listed, s.gaps.next = true, append(s.gaps.next, r)
 		}
 	}
 }
@@ -81,21 +80,41 @@ func (r *localReplica) handedOver(after clock.Mono) bool {
 	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Beat
 }
 
+// gapsPerBeat bounds the cost of counting. It is highest when no range has a lease,
+// and the loop has least to spare.
+const gapsPerBeat = 1024
+
+// gapCount goes round the replicas that have gaps.
+type gapCount struct {
+	// left has yet to be visited in this round, and next waits for the one after.
+	left, next []*localReplica
+	// sums is of this round so far, and whole of the last that ended.
+	sums, whole [2]Gaps
+}
+
 // sumGaps also closes those that ended without a word to the keeper.
-func (s *Store) sumGaps() (sums [2]Gaps) {
-	s.gaps = slices.DeleteFunc(s.gaps, func(r *localReplica) bool {
+func (s *Store) sumGaps() [2]Gaps {
+	c := &s.gaps
+	if len(c.left) == 0 {
+		c.left, c.next, c.sums = c.next, nil, [2]Gaps{}
+	}
+	turn := c.left[:min(len(c.left), gapsPerBeat)]
+	for _, r := range turn {
 		g := &r.gap
 		if !r.closed {
 			r.watchGap()
 		}
 		if g.listed = !r.closed && g.since != 0; g.listed {
-			sum := &sums[r.state.Desc.Space]
+			sum := &c.sums[r.state.Desc.Space]
 			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.now.Mono.Sub(g.since))
+			c.next = append(c.next, r)
 		}
-		return !g.listed
-	})
-	s.logGaps(sums)
-	return sums
+	}
+	if c.left = c.left[len(turn):]; len(c.left) == 0 {
+		c.whole = c.sums
+	}
+	s.logGaps(c.whole)
+	return c.whole
 }
 
 // logGaps speaks once for all ranges, when a gap has lasted and when none has.

@@ -56,7 +56,7 @@ type Status struct {
 	ApplyBacklog    int
 	LogBytes        int64
 
-	// Gaps is by key space.
+	// Gaps is by key space. It is a beat older for each gapsPerBeat that it counts.
 	Gaps [2]Gaps
 
 	Peers []PeerStatus

@@ -104,7 +104,7 @@ type Store struct {
 	checkpoints checkpoints
 	counters    Counters
 	// gaps lists the replicas that may know of no valid lease.
-	gaps []*localReplica
+	gaps gapCount
 }
 
 // New loads the replicas in cfg.Engine and replays their log. The error may wrap
