@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxNodePage bounds one node's share of a page, to about 300 KB.
-	maxNodePage = 2_000
+	// maxNodePage bounds one node's share of a page, to about 1.5 MB. Each filtered page
+	// takes a census, so a node that has most ranges must be able to fill one.
+	maxNodePage = maxPage
 	// maxPageViews bounds all nodes' shares together.
 	maxPageViews = 100_000
 	// maxPage keeps a page under the 4 MB that gRPC clients take by default.
