@@ -35,10 +35,12 @@ type part struct {
 	steps func(c *cluster, input int) []step
 }
 
-var parts = []part{
-	{"ranges", 12_000, "ranges", func(input int) (int, int) { return 9, input }, manyRanges},
-	{"data", 100, "MB", smallest, muchData},
-	{"values", 100, "KB a value", smallest, largeValues},
+func allParts(ranges int) []part {
+	return []part{
+		{"ranges", ranges, "ranges", func(input int) (int, int) { return 9, input }, manyRanges},
+		{"data", 100, "MB", smallest, muchData},
+		{"values", 100, "KB a value", smallest, largeValues},
+	}
 }
 
 func smallest(int) (nodes, ranges int) { return lab.MinNodes, len(lab.Regions) }
@@ -60,15 +62,19 @@ type timing struct {
 func largeCommand(opts *options) *cobra.Command {
 	var names []string
 	var scales []int
+	var ranges int
 	cmd := &cobra.Command{
 		Use: "large", Short: "Time what users and operators do, at its usual size and at ten times that", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			chosen := slices.DeleteFunc(slices.Clone(parts), func(p part) bool { return !slices.Contains(names, p.name) })
+			chosen := slices.DeleteFunc(allParts(ranges), func(p part) bool { return !slices.Contains(names, p.name) })
 			if len(chosen) != len(names) {
 				return errors.New("--parts takes any of ranges, data and values")
 			}
 			if len(scales) == 0 || !slices.IsSorted(scales) || scales[0] < 1 || slices.Max(scales) > 10 {
 				return errors.New("--scales takes rising numbers from 1 to 10")
+			}
+			if ranges < 300 {
+				return errors.New("--ranges must be at least 300")
 			}
 			var v verdict
 			for _, p := range chosen {
@@ -82,6 +88,7 @@ func largeCommand(opts *options) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringSliceVar(&names, "parts", []string{"ranges", "data", "values"}, "the inputs to enlarge")
+	cmd.Flags().IntVar(&ranges, "ranges", 12_000, "the usual number of ranges, a multiple of 3; five cores cannot carry ten times the default")
 	cmd.Flags().IntSliceVar(&scales, "scales", []int{1, 10}, "multiples of the usual size, each on a new cluster")
 	return cmd
 }

@@ -40,7 +40,7 @@ func manyRanges(c *cluster, ranges int) []step {
 		}
 		return contains(string(found.Value), key)
 	})
-	last, few := key(ranges-1), ranges/1000
+	last, few := key(ranges-1), ranges/100
 	return slices.Concat([]step{
 		{"put a key in each range", 1, put},
 		{"get", repeats, c.prints(last, "get", last)},
@@ -65,7 +65,7 @@ func manyRanges(c *cluster, ranges int) []step {
 		{"scan --reverse", 1, c.printsLines(ranges, "scan", "--reverse")},
 	}, c.restarts(), c.backupAndRestore(), []step{
 		{"get a key from each range", 1, get},
-		{"delete across a thousandth of them", 1, c.prints(fmt.Sprintf("deleted %d keys", few), "delete", "--from", key(0), "--to", key(few))},
+		{"delete across a hundredth of them", 1, c.prints(fmt.Sprintf("deleted %d key", few), "delete", "--from", key(0), "--to", key(few))},
 		{"count the rest", 0, c.scans(ranges/len(lab.Regions)-few, client.Prefix("east/"), client.ScanOptions{})},
 	}, c.rebuild())
 }
