@@ -59,7 +59,8 @@ func manyRanges(c *cluster, ranges int) []step {
 			return until(ctx, "the console has counted the ranges", 10*time.Millisecond, func(ctx context.Context) (bool, error) { return counted(ctx) == nil, nil })
 		}},
 		{"console: a page of ranges", repeats, c.serves("/console/ranges", `"start":"central/{`)},
-		{"console: a filtered page", repeats, c.serves("/console/ranges?filter=at-risk", `"ranges":null`)},
+		// A range whose lease has just moved may pass the filter, but not a page of them.
+		{"console: a filtered page", repeats, c.serves("/console/ranges?filter=under-replicated", `"resume":""`)},
 		{"console: one range", repeats, c.serves("/console/range?find=west/", `"start":"west/"`)},
 		{"scan", 1, c.printsLines(ranges, "scan")},
 		{"scan --reverse", 1, c.printsLines(ranges, "scan", "--reverse")},
