@@ -20,8 +20,30 @@ All were failures to recover or to restart. No seed has shown a stale read, a lo
 | `bug_skipped_system_split` | The right half's snapshot is refused until the parent has caught up on that node, and only the next campaign sent another, after a back-off of up to 4.8 s. | Seeds with two disks lost missed the 3 s limit, under 1 in 1,000 | A system range's candidate does not back off while a voter lacks its replica |
 | `bug_first_snapshot_large` | The engine's format mark was not counted as a commit, so the flush before an ingest skipped it. A new node whose first write was a snapshot of over 1 MiB, and which then crashed, **could never start again**. | 1 of 10,000 seeds: "this is not a leasekeeper store". Only one seed in 20 has a range that large, and nearly every real range is | Count it |
 
-One more was in the simulation itself. It took `Held.Desc` for a committed descriptor, but while a split is in the
-log that is the left half as proposed, with the generation already raised.
+## In the simulation itself
+
+**"n1 disagrees with r2 generation 5"** failed seeds 2, 4 and 8 of 24 at 7dc11a0, the first commit after d2b7a2e at which
+the simulation builds. All five replicas agreed with each other, and the simulation's directory was one generation ahead.
+It learned descriptors from `Store.Leases`, where a holder with a split in its log shows the left half as proposed. When
+that split was lost, the directory kept a descriptor that never existed.
+
+| Commit | With that one line | Without it |
+|---|---|---|
+| 7dc11a0 | 3 of 24 seeds fail | 0 of 48 |
+| 2180791 | 3 of 48 | 0 of 48 |
+| 1e38ae4, which removed it | | 0 of 48 |
+| 598806b | 2 of 48 | 0 of 24 |
+
+So the line was the cause, and no change of schedule hid it. One of the failures at 2180791 read "n7 and n1 have different
+keys". There a second split had taken the lost one's generation, so the check looked for a key group in the wrong range.
+`bug_split_never_committed` loses a split on purpose, and fails with the line put back.
+
+The store made the same mistake in one place: the refusal after a failed read of the disk carried the proposed left half,
+which a client would have cached. It now carries the applied descriptor. That was found by reading, and has no test.
+
+## By tracing late leases
+
+`bug_campaign_while_backing` is a split vote that cost about 450 ms. [Late leases](late-leases.md) has that, and one more.
 
 ## Found by an hour of `verify`
 

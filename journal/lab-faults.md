@@ -41,6 +41,21 @@ again whenever its control port is dialled. The connection is the whole request,
 paused node finds it in its accept queue, and there is no second copy of the faults to
 fall out of step.
 
+## Stopping the monotonic clock
+
+`freeze` stops the clock that the lab hands to the node, and then the process. The heal resumes the process, and then the
+clock. So the node runs for a few milliseconds at each end with its clock stopped, and never sees any of the pause.
+
+| Option, ruled out on paper | Why not |
+|---|---|
+| SIGSTOP, and subtract the pause afterwards | A goroutine that wakes first reads the unadjusted clock, which then goes back |
+| Take any long gap between two readings for a pause | A starved or idle node would lose time too |
+| A time namespace | Its offset cannot change once a process is in it |
+| A lock round each reading | Every benchmark runs through this clock |
+
+A reader loads the setting, reads the true clock, and starts again if the setting has changed. The writer withdraws the
+setting before it picks the time to stop at, or a reader could already have seen a later one.
+
 ## Finding a process
 
 A recorded pid can be reused, and a killed node that nobody reaps stays visible as a

@@ -26,7 +26,7 @@ about 280 s on one core. The unit tests came afterwards, and were run against th
 So `go test ./...` caught seven of the twelve before, and catches all of them now.
 
 `leasekeeper verify --nodes 6 --ranges 60` ran on eight, with `--faults` chosen to suit. It does not apply to the other
-four: none of its faults stops a monotonic clock, and the rest are explained below.
+four: none of its faults makes both of a holder's clocks lose time, and the rest are explained below.
 
 | Bug | `--faults` | Run | Result |
 |---|---|---|---|
@@ -73,4 +73,5 @@ log, holding back the commit of a membership change, and a sole voter that says 
 `FuzzFrame` gives a running store any bytes as a frame. Within 25 s it found that an append whose entry was no command went
 into the log, and then made the node panic. No honest peer sends one, but it would have stopped the node at every later
 start too. `Message.Decode` now refuses it, and 39,000 more frames found nothing. The seven fuzzers of single decoders
-found nothing in 8 s each.
+found nothing in 8 s each. Nor did five more, for snapshots, exports, plans, layout files and transaction files, in
+20,000 to 150,000 inputs each.

@@ -52,6 +52,9 @@ Each was a one-line change in a scratch copy, run with `--seed 1 --duration 0`.
 | The client never says "outcome unknown" | `deaf,slow-disk` | 10 refused writes happened; 5 groups not linearizable |
 | The log is never synced | `blackout` | No range had a lease again. The nodes gave up their disks as old, so the loss showed as an outage and not as a wrong answer |
 
+A fifth served on the monotonic clock alone. `--faults freeze --seed 1 --duration 60s` caught it in its first round, and
+in six rounds found 241 overlaps and 24 histories that were not linearizable.
+
 The ledger's checks saw nothing of the first three, probably because its posts are idempotent and its client leaves a
 cut-off holder. So the key-value callers, which stay with a deposed node or give up early, are needed as well.
 
