@@ -67,6 +67,25 @@ Eight was as cheap here, with every table in memory. But a list must seek in eac
 | Profile-guided optimisation, from a profile of the same traffic | 9,415 to 9,670 requests a core, against 9,487 to 9,777. It cannot shorten a cache miss |
 | Huge pages for all memory, by scanning the process's mappings once a second | 9,795 to 10,234, no better than for Pebble's alone |
 
+## Against etcd
+
+`bin/versus --duration 5s --rates ...` at 31c5bee, with the servers and the load on eight cores of the shared machine, and
+two threads a server. Both sides batch more when they are short of CPU, so these figures are far above those from 32
+cores and cannot be compared with them. Each is the range of three runs, or of two where marked.
+
+| | Offered a second | Kept up | Requests a core |
+|---|---|---|---|
+| `day`, etcd | 24,000 | once | 4,265 to 4,471 |
+| `day`, before | 65,000 | never | 11,935 to 12,576 |
+| `day`, after | 65,000 | always | 14,375 to 14,705 |
+| `day`, after | 80,000 | twice | 17,770 to 18,913 |
+| `night`, etcd, two runs | 11,000 | once | 1,714 to 1,861 |
+| `night`, before | 25,000 | always | 4,305 to 4,628 |
+| `night`, after | 32,000 | always | 5,668 to 6,032 |
+| `night`, after, two runs | 38,000 | never | 6,555 to 7,182 |
+
+At each side's limit that is about 4.1 times etcd on `day`, and 3.8 on `night`. No run kept the latency budgets.
+
 ## What is left
 
 With 6,000 ranges the loop takes 19%, spread over the Raft library's cache misses, and the log's syncs 10%. A follower's
