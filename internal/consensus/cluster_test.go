@@ -130,17 +130,18 @@ func (n *node) pingAll() {
 func (n *node) work() {
 	for {
 		n.host.Process()
-		if len(n.lacking) > 0 {
+		switch {
+		case len(n.lacking) > 0:
 			if load := n.StartLoad(n.lacking[0]); load != nil {
 				n.must(load.Run())
 				load.Finish()
 			}
 			n.lacking = n.lacking[1:]
-		} else if !n.stalled && n.host.log.Buffered() > 0 {
+		case !n.stalled && n.host.log.Buffered() > 0:
 			w := n.host.StartSync()
 			n.must(w.Run())
 			n.host.FinishSync(w)
-		} else {
+		default:
 			return
 		}
 	}
