@@ -13,14 +13,14 @@ import (
 )
 
 // saveChart draws the trial with the worst wait.
-func saveChart(path string, trials []trial, r *workload.Report) error {
+func saveChart(path string, nodes int, trials []trial, r *workload.Report) error {
 	t := slices.MaxFunc(trials, func(a, b trial) int { return cmp.Compare(a.waitDuring(r), b.waitDuring(r)) })
-	return os.WriteFile(path, []byte(chart(t, r)), 0o644)
+	return os.WriteFile(path, []byte(chart(t, nodes, r)), 0o644)
 }
 
 // chart has a bar for each step of the timeline, as high as its worst wait, and is
 // shaded while the failure lasts.
-func chart(t trial, r *workload.Report) string {
+func chart(t trial, nodes int, r *workload.Report) string {
 	const (
 		left, right, top, bottom, lead = 64.0, 776.0, 84.0, 304.0, time.Second
 

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	nodes = 9
 	// settleTimeout bounds each wait that no promise limits.
 	settleTimeout = 2 * time.Minute
 	// warmup lets the client learn where the busy ranges are.
@@ -35,7 +34,7 @@ type cluster struct {
 // onNewCluster returns what the part wrote. If it failed, the nodes' logs are kept.
 func onNewCluster(ctx context.Context, opts options, measure part) (figures []byte, err error) {
 	if opts.port == 0 {
-		if opts.port, err = lab.FreePort(nodes); err != nil {
+		if opts.port, err = lab.FreePort(opts.nodes); err != nil {
 			return nil, err
 		}
 	}
@@ -43,11 +42,11 @@ func onNewCluster(ctx context.Context, opts options, measure part) (figures []by
 	if err != nil {
 		return nil, err
 	}
-	log.Printf("starting %d nodes in %s", nodes, dir)
+	log.Printf("starting %d nodes in %s", opts.nodes, dir)
 	starting, cancel := context.WithTimeout(ctx, settleTimeout)
 	defer cancel()
 	c := &cluster{opts: opts, rand: rand.New(rand.NewPCG(opts.seed, 1))}
-	c.Lab, err = lab.Up(starting, lab.Options{Dir: dir, Nodes: nodes, Ranges: opts.ranges, RTT: &opts.rtt, Port: opts.port, Binary: opts.binary})
+	c.Lab, err = lab.Up(starting, lab.Options{Dir: dir, Nodes: opts.nodes, Cores: opts.cores, Ranges: opts.ranges, RTT: &opts.rtt, Port: opts.port, Binary: opts.binary})
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(dir))
 	}

@@ -45,7 +45,7 @@ func TestWaitsGoToThePhaseThatTheyBeganIn(t *testing.T) {
 	var svg struct {
 		Texts []string `xml:"text"`
 	}
-	if err := xml.Unmarshal([]byte(chart(one, &report)), &svg); err != nil || !strings.HasSuffix(svg.Texts[0], "1.30 s") {
+	if err := xml.Unmarshal([]byte(chart(one, 9, &report)), &svg); err != nil || !strings.HasSuffix(svg.Texts[0], "1.30 s") {
 		t.Errorf("the chart has texts %q, and error %v", svg.Texts, err)
 	}
 }

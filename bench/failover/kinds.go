@@ -26,6 +26,7 @@ var kinds = []kind{
 	{name: "cut-in", strike: cutInbound},
 	{name: "stall-disk", strike: inject(lab.StallDisk)},
 	{name: "region", regional: true, strike: inject(lab.Kill)},
+	{name: "region-cut", regional: true, strike: inject(lab.Isolate)},
 	{name: "drain", strike: drain},
 }
 

@@ -1,7 +1,7 @@
 // Failover measures what a failing node costs the callers of a leasekeeper
 // cluster, and what the cluster costs while nothing fails.
 //
-// It runs nine real processes of any leasekeeper binary, and sees them only from
+// It runs real processes of any leasekeeper binary, and sees them only from
 // outside. Every answer is checked. It exits with 1 if an answer was wrong, a
 // request failed or a figure could not be taken. A slow figure is only reported.
 package main
@@ -30,6 +30,7 @@ import (
 type options struct {
 	binary, profile, chart string
 	parts, kinds           []string
+	nodes, cores           int
 	ranges, trials, port   int
 	rtt                    lab.RTT
 	rate                   float64
@@ -45,7 +46,7 @@ var parts = map[string]part{"quiet": measureQuiet, "idle": failIdle, "loaded": f
 func main() {
 	opts := options{rtt: lab.DefaultRTT}
 	cmd := &cobra.Command{
-		Use: "failover", Short: "Time a nine-node cluster through failures", Args: cobra.NoArgs, SilenceUsage: true,
+		Use: "failover", Short: "Time a cluster through failures", Args: cobra.NoArgs, SilenceUsage: true,
 		RunE: func(cmd *cobra.Command, _ []string) error { return run(cmd.Context(), opts, cmd.OutOrStdout()) },
 	}
 	f := cmd.Flags()
@@ -53,6 +54,8 @@ func main() {
 	f.StringSliceVar(&opts.parts, "parts", []string{"quiet", "idle", "loaded"}, "quiet: no failure; idle: failures with no traffic; loaded: failures under load")
 	f.StringSliceVar(&opts.kinds, "kinds", kindNames(), "kinds of failure")
 	f.IntVar(&opts.trials, "trials", 10, "trials of each kind")
+	f.IntVar(&opts.nodes, "nodes", 9, "nodes, dealt to three regions")
+	f.IntVar(&opts.cores, "cores", 0, "confine each node to this many cores, with taskset (default: share them all)")
 	f.IntVar(&opts.ranges, "ranges", 12_000, "user ranges, a multiple of 3")
 	f.Var(&opts.rtt, "rtt", "round trips: east-central, east-west, central-west")
 	f.Float64Var(&opts.rate, "rate", 40_000, "ledger requests a second")
@@ -125,7 +128,7 @@ func run(ctx context.Context, opts options, out io.Writer) error {
 	}
 
 	// Progress goes out as it happens, and the figures together at the end.
-	figures := fmt.Appendf(nil, "%d ranges, rtt %v, %s at %.0f/s, seed %d\n", opts.ranges, opts.rtt, opts.profile, opts.rate, opts.seed)
+	figures := fmt.Appendf(nil, "%d nodes, %d ranges, rtt %v, %s at %.0f/s, seed %d\n", opts.nodes, opts.ranges, opts.rtt, opts.profile, opts.rate, opts.seed)
 	var errs []error
 	for _, name := range opts.parts {
 		text, err := onNewCluster(ctx, opts, parts[name])

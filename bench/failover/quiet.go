@@ -54,7 +54,7 @@ func measureQuiet(ctx context.Context, c *cluster, out io.Writer) error {
 		}
 		return nil
 	})
-	return errors.Join(err, writeStretches(out, stretches, report), writeChecks(out, report))
+	return errors.Join(err, writeStretches(out, float64(c.opts.nodes), stretches, report), writeChecks(out, report))
 }
 
 // awaitStill waits for a new cluster to finish balancing its leases. One that has
@@ -84,7 +84,7 @@ func (c *cluster) hogCPU(ctx context.Context) error {
 func (c *cluster) hiccup(ctx context.Context, fault lab.Kind) error {
 	const longest, step, gap = 500 * time.Millisecond, 100 * time.Millisecond, time.Second
 	for n, began := 0, time.Now(); time.Since(began) < c.opts.stretch; n++ {
-		victim := c.layout.Nodes[c.rand.IntN(nodes)].ID
+		victim := c.layout.Nodes[c.rand.IntN(c.opts.nodes)].ID
 		// Setting the fault takes time, as does ending it, and one of the two is part of it.
 		end := time.Now().Add(longest - time.Duration(n%4)*step)
 		if err := c.Inject(ctx, lab.Fault{Kind: fault, Nodes: []lab.NodeID{victim}}); err != nil {
@@ -99,7 +99,7 @@ func (c *cluster) hiccup(ctx context.Context, fault lab.Kind) error {
 
 // writeStretches gives cores, MB and syncs for one node, and the rest for all.
 // A lease is taken if it was acquired without its holder having moved it.
-func writeStretches(out io.Writer, stretches []stretch, traffic workload.Report) error {
+func writeStretches(out io.Writer, nodes float64, stretches []stretch, traffic workload.Report) error {
 	table := tabwriter.NewWriter(out, 0, 0, 1, ' ', 0)
 	fmt.Fprintln(table, "quiet\tcores\tMB\tsyncs\trenewals\tkB/s\treq/core\tread\tpost\tworst\ttaken\tmoved")
 	for _, s := range stretches {

@@ -47,7 +47,7 @@ func failLoaded(ctx context.Context, c *cluster, out io.Writer) error {
 	})
 	err = errors.Join(err, writeTrials(out, trials, &report), writeChecks(out, report))
 	if c.opts.chart != "" && len(trials) > 0 {
-		err = errors.Join(err, saveChart(c.opts.chart, trials, &report))
+		err = errors.Join(err, saveChart(c.opts.chart, c.opts.nodes, trials, &report))
 	}
 	return err
 }

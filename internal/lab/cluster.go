@@ -64,6 +64,8 @@ type Cluster struct {
 	Created bool `json:"created"`
 	// Certs is the certificate directory of a lab that uses TLS.
 	Certs string `json:"certs,omitempty"`
+	// Cores is how many each node is confined to, or zero.
+	Cores int `json:"cores,omitempty"`
 	// StartFlags are added to every node's start command.
 	StartFlags []string `json:"start_flags,omitempty"`
 	// Faults are those set since the last heal. Kills are not among them.

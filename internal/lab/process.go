@@ -152,14 +152,19 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 	defer log.Close()
 
 	cache := min(max(cacheBudget/len(c.Nodes), minCache), maxCache)
-	// Twice the fair share, since load is never even.
-	threads := max(2*runtime.GOMAXPROCS(0)/len(c.Nodes), minThreads)
-	cmd := exec.Command(l.Binary(), slices.Concat([]string{
-		"start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
+	args := slices.Concat([]string{
+		l.Binary(), "start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
-	}, c.StartFlags)...)
+	}, c.StartFlags)
+	// Twice the fair share, since load is never even.
+	threads := strconv.Itoa(max(2*runtime.GOMAXPROCS(0)/len(c.Nodes), minThreads))
+	if c.Cores > 0 {
+		first := (int(n.ID) - 1) * c.Cores % runtime.NumCPU()
+		args, threads = slices.Concat([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, first+c.Cores-1)}, args), ""
+	}
+	cmd := exec.Command(args[0], args[1:]...)
 	// Of two settings the later counts, so the caller's own GOMAXPROCS wins.
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+	cmd.Env = append([]string{"GOMAXPROCS=" + threads}, os.Environ()...)
 	// It is set even if empty, so that the caller's own does not decide. As a flag it
 	// would stop a program from before TLS, which the benchmarks compare with.
 	cmd.Env = append(cmd.Env, "LEASEKEEPER_CERTS="+c.Certs)

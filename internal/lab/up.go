@@ -27,6 +27,8 @@ type Options struct {
 	Port int
 	// TLS gives a new lab certificates.
 	TLS bool
+	// Cores confines each node of a new lab to that many, as on a machine of its own.
+	Cores int
 	// StartFlags are added to every node's start command.
 	StartFlags []string
 	// Binary is the leasekeeper program. The default is the running one.
@@ -99,7 +101,7 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 }
 
 func (l *Lab) planNew(opts Options) (*Cluster, error) {
-	c := &Cluster{Ranges: opts.Ranges, Merchants: opts.Ranges * MerchantsPerRange, RTT: DefaultRTT, Port: cmp.Or(opts.Port, DefaultPort)}
+	c := &Cluster{Ranges: opts.Ranges, Merchants: opts.Ranges * MerchantsPerRange, RTT: DefaultRTT, Port: cmp.Or(opts.Port, DefaultPort), Cores: opts.Cores}
 	switch {
 	case opts.Nodes < MinNodes:
 		return nil, fmt.Errorf("a new lab needs --nodes of at least %d, one for each replica of a range, not %d", MinNodes, opts.Nodes)
