@@ -152,12 +152,12 @@ func TestNewClusterIsEvenWithFewPeers(t *testing.T) {
 	}{
 		{[]int{2, 2, 1}, 3000, 4, 0},
 		{[]int{3, 3, 3}, 12_000, 8, 2},
-		{[]int{8, 8, 8}, 3000, 24, 6},
-		{[]int{30, 30, 30}, 12_000, 24, 6},
-		{[]int{334, 333, 333}, 30_000, 24, 6},
-		{[]int{40, 30, 20}, 12_000, 28, 6},
-		{[]int{90}, 6000, 24, 6},
-		{[]int{45, 45}, 6000, 24, 6},
+		{[]int{8, 8, 8}, 3000, 14, 4},
+		{[]int{30, 30, 30}, 12_000, 14, 4},
+		{[]int{334, 333, 333}, 30_000, 16, 4},
+		{[]int{40, 30, 20}, 12_000, 20, 4},
+		{[]int{90}, 6000, 16, 6},
+		{[]int{45, 45}, 6000, 16, 6},
 		{[]int{20, 20, 20, 20, 20}, 6000, 24, 4},
 	} {
 		t.Run(fmt.Sprint(c.sizes), func(t *testing.T) {
@@ -198,8 +198,8 @@ func TestPeersStayFewAsNodesComeAndGo(t *testing.T) {
 			m.join(region)
 		}
 		m.settle()
-		// A window allows 6 peers at home, and 9 in a region that is a little larger.
-		if f := m.measure(); f.mostPeers > 24 || f.spread > f.fullest/4 {
+		// A window allows 4 peers at home, and 7 in a region that is a little larger.
+		if f := m.measure(); f.mostPeers > 18 || f.spread > f.fullest/4 {
 			t.Fatalf("step %d: %+v", step, f)
 		}
 	}

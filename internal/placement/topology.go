@@ -68,8 +68,8 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 			s.rank, s.size = rank, len(ring)
 		}
 	}
-	// A node has about 2*window-1 peers in each region: 20 to 22 in all.
-	t.window = max(3, 12/len(t.regions))
+	// A node has about 2*window-1 peers in each region: 14 to 16 in all.
+	t.window = max(3, 9/len(t.regions))
 	return t, nil
 }
 
