@@ -47,6 +47,7 @@ their day. [docs/](../docs) describes the present.
 |---|---|
 | [client-routing](client-routing.md) | How the client finds a new holder, and what a request costs it |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
+| [etcd-cost](etcd-cost.md) | What a call costs through etcd's client, and serving busy connections in rounds |
 | [backup](backup.md) | One view for each range, and a restore that is an init |
 | [cluster-reports](cluster-reports.md) | Counting ranges without the directory |
 | [watching-a-failover](watching-a-failover.md) | Charting a failover and timing requests cheaply |
