@@ -49,6 +49,7 @@ their day. [docs/](../docs) describes the present.
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
 | [etcd-cost](etcd-cost.md) | What a call costs through etcd's client, and serving busy connections in rounds |
 | [backup](backup.md) | One view for each range, and a restore that is an init |
+| [large-inputs](large-inputs.md) | Scans, listings and restores at ten times their usual size |
 | [cluster-reports](cluster-reports.md) | Counting ranges without the directory |
 | [watching-a-failover](watching-a-failover.md) | Charting a failover and timing requests cheaply |
 

@@ -46,10 +46,23 @@ Two guards are needed, since each has a hole that the other closes:
 
 Importing only missing keys was the first idea for the second guard. It would bring back a key that a client had deleted.
 
+## A restore's speed
+
+A range takes one batch for each commit across regions, so its speed is the batch's size over a round trip. Several
+batches at once would go faster, but the last key would no longer say where to resume. Raising `--parallel` for small
+ranges would raise the memory for large ones. So batches grew, and the flag now bounds bytes. On five shared cores:
+
+| | Batches of 512 KiB, 16 ranges | Batches of 2 MiB, 32 MiB in flight, up to 256 ranges |
+|---|---|---|
+| One key group of 1 GB | 97 s | 46 s |
+| Ranges of one key | 44 s for 12,000 | 17 s for 30,000 |
+| 500 MB in 60 ranges, alternately | 9.9 and 10.9 s, 77 MiB | 10.1 and 9.7 s, 135 MiB |
+
+The last has enough ranges to hide the round trips either way, and pays in memory.
+
 ## What was measured
 
-The figures are in `docs/backup.md`. Restore is bound by commits across regions for small ranges, which is why
-`--parallel` goes to 64. What a backup adds to clients' latency was not measured.
+The figures are in `docs/backup.md`. What a backup adds to clients' latency was not measured.
 
 The first memory figures came from the child's `ru_maxrss`, and gave 170 MB for both checking and restoring. That was the test
 process's own peak, which a child inherits. The figures kept are `VmHWM`, sampled from outside.

@@ -55,3 +55,24 @@ clearing is, and when `Open` leaves staged files.
 
 The test hung now and then at first. `MemFS.Link` takes its read lock twice, and deadlocks with a `CrashClone`
 that starts in between. Anything that crashes a `MemFS` during an ingest must keep the two apart.
+
+## A new node's disk
+
+After a cluster grew, two new nodes had 2.0 and 3.9 GB of tables, and the others 0.3 GB. The guesses were ingested tables,
+destroyed replicas and a hot key group. A smaller case showed the same with none of them: a sixth node joins five that
+have 6,000 ranges of 50 KB, with no traffic. It ends with 3,800 replicas and 180 MB. One run each, on five shared cores:
+
+| | Flushes in a minute | Compacted | Deepest level 0 | Most on disk | 3,500 replicas after |
+|---|---|---|---|---|---|
+| As it is | 1,475 | 7.4 GB | 31 | 1,610 MB | 36 s |
+| Tables are deleted at once | 1,670 | 10.5 GB | 40 | 233 MB | 35 s |
+| Each flush waits 250 ms, and 12 snapshots go to a peer at once | 126 | 5.2 GB | 2 | 1,056 MB | 35 s |
+
+Each flush has ranges from all over the key space, so every second one has Pebble rewrite the whole base level. That
+makes dead tables faster than the 128 MiB/s at which they are deleted. Pebble counted up to 1,393 MB as obsolete, and
+none 20 s after the rush. So it is a queue, and no leak. Pebble also deletes faster once less than 16 GiB is free.
+
+Nothing was changed. Deleting at once brings back [the stalled syncs](lagging-transferee.md#a-giant-key-group). Spacing
+the flushes saves a third, and triples the snapshots on a link. Holding installs back until the queue is short, which was
+not built, would slow repairs to save space that is free. The waste would end only if a small snapshot were made durable
+in the Raft log, with no flush.
