@@ -18,7 +18,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	a.settle()
 	refusal := resp.Error
 	if refusal == nil {
-		r.earn(1)
+		r.credit.earn(1, 1+min(c.retries, 1))
 		if awaited && a.route != nil {
 			r.served(a, ranges.NodeID(resp.NodeId), now)
 		}

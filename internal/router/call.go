@@ -38,6 +38,7 @@ type call struct {
 	tried     []ranges.NodeID // latest last
 	retries   int
 	overloads int
+	debt      debt          // for its next attempt
 	patience  time.Duration // for one attempt at a node that is working
 	fault     fault
 

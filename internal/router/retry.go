@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/clock"
 )
 
@@ -26,13 +25,6 @@ const (
 	firstPatience = time.Second
 	// promptRetries go out with no pause: a redirect or a dead node needs no more.
 	promptRetries = 3
-
-	// Retries that add to a node's load are paid for: each result earns one
-	// credit, and so does each sweep. A cluster that answers nothing thus gets
-	// 50 such retries a second from a router, whatever is waiting.
-	maxCredit    = 4096
-	overloadCost = 1
-	stuckCost    = 10
 )
 
 type sweeper struct {
@@ -43,11 +35,12 @@ type sweeper struct {
 
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
-	if c.retries++; c.retries <= promptRetries {
+	c.retries, c.debt = c.retries+1, rerouted
+	if c.retries <= promptRetries && r.credit.settle(c) {
 		r.dispatch(c, now)
 		return
 	}
-	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, c.retries-promptRetries), c.longestPause(now))))
+	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, max(c.retries-promptRetries, 1)), c.longestPause(now))))
 }
 
 // longestPause is short while a failover may be about to end, and grows once
@@ -58,23 +51,13 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 
 // backOff pauses c after an overload.
 func (c *call) backOff(now clock.Mono) {
-	c.overloads++
+	c.overloads, c.debt = c.overloads+1, overloaded
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
 }
 
 func doubled(d time.Duration, times int) time.Duration { return d << min(times, 10) }
 
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
-
-func (r *Router) earn(credit int) { r.credit = min(r.credit+credit, maxCredit) }
-
-func (r *Router) spend(credit int) bool {
-	if r.credit < credit {
-		return false
-	}
-	r.credit -= credit
-	return true
-}
 
 func (r *Router) startSweeping(now clock.Mono) {
 	s := &r.sweeper
@@ -97,7 +80,7 @@ func (r *Router) sweep() {
 	s := &r.sweeper
 	if s.left == 0 {
 		s.left = len(r.calls)
-		r.earn(1)
+		r.credit.earn(1, reroutesPerSweep)
 	}
 	for _, l := range r.links {
 		l.checkSilence(now, paused)
@@ -133,7 +116,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 	case now < c.wake:
 	case a != nil:
 		r.checkSlow(a, now)
-	case c.fault.code == api.Code_CODE_OVERLOADED && !r.spend(overloadCost):
+	case !r.credit.settle(c):
 		c.wake = now.Add(jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
@@ -147,7 +130,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case now.Sub(a.at) > c.patience && !c.oneHop && r.spend(stuckCost):
+	case now.Sub(a.at) > c.patience && !c.oneHop && spend(&r.credit.repeats, stuckCost):
 		c.patience *= 2
 		c.leave("no answer yet")
 	default:

@@ -45,7 +45,7 @@ type Router struct {
 	ended   *call   // finished, with callbacks that unlock has yet to run
 	lastTag uint64
 	ids     idSource
-	credit  int // what retries that add load may spend
+	credit  credit
 	sweeper sweeper
 }
 
@@ -53,7 +53,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, links: map[ranges.NodeID]*link{}, ids: newIDSource(), credit: maxCredit,
+		cfg: cfg, links: map[ranges.NodeID]*link{}, ids: newIDSource(), credit: credit{maxRepeats, maxReroutes},
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   {lookups: map[string]*lookup{}},
 			api.Space_SPACE_SYSTEM: {lookups: map[string]*lookup{}},

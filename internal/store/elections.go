@@ -46,6 +46,14 @@ func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 	e.left = e.allowance
 }
 
+// electionLag is the node's lag, unless there are requests left to refuse first.
+func (s *Store) electionLag() time.Duration {
+	if s.loaded() && s.starvation() < strainedStarvation {
+		return 0
+	}
+	return s.self.lag.latest
+}
+
 // outOfTouch reports whether most of the node's peers are silent, or find it behind.
 func (s *Store) outOfTouch() bool {
 	count := 0

@@ -50,7 +50,7 @@ func (s *Store) read(q *request) *api.Response {
 	}
 	door := &e.replica.door
 	before := door.grant.Load()
-	if before == nil || !q.shape.In(before.desc.Span) {
+	if !before.valid(s.cfg.Clock.Now()) || !q.shape.In(before.desc.Span) {
 		return nil
 	}
 	watch := s.timeRead(s.board.readsStarted.Add(1))

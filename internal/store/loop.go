@@ -140,7 +140,7 @@ func (s *Store) beat() {
 	}
 	s.pulse.syncOwed = true
 	s.schedule.budget.Refill(s.self.leases)
-	s.elections.refill(s.self.lag.latest, s.outOfTouch())
+	s.elections.refill(s.electionLag(), s.outOfTouch())
 	s.refillCatchUps()
 	s.retryParked()
 	s.checkFollowers()

@@ -68,11 +68,22 @@ func (s *Store) strain() health.Strain {
 // noteWake follows a round that ended late by so much.
 func (s *Store) noteWake(late time.Duration) {
 	starved := max(s.starvation()-s.pulse.round, 0)
-	if late > starvedWake && s.self.work.rate >= starvedLoad {
+	if late > starvedWake && s.loaded() {
 		starved = min(s.starvation()+min(late, starvedStep), maxStarvation)
 	}
 	s.board.starved.Store(int64(starved))
 }
+
+// noteLag runs on each beat. With more threads than cores the loop can wake on time
+// while its frames wait, in other goroutines or in the kernel. Rounds that have
+// grown tell that from a slow network, which refusing requests would not help.
+func (s *Store) noteLag() {
+	if s.pulse.round > 2*minRound && s.loaded() {
+		s.board.starved.Store(int64(min(s.starvation()+min(3*s.self.lag.latest/2, 3*starvedStep), maxStarvation)))
+	}
+}
+
+func (s *Store) loaded() bool { return s.self.work.rate >= starvedLoad }
 
 // sheds reports whether to refuse a user's request for want of CPU. It is safe from
 // any goroutine.

@@ -34,6 +34,9 @@ func (r *localReplica) park(q request) {
 		if !r.waiting {
 			r.waiting, a.waiting = true, append(a.waiting, r)
 		}
+		if len(r.parked) == 0 {
+			r.parkedUnder = desc
+		}
 		r.parked = append(r.parked, q)
 		a.parked++
 	}
@@ -43,10 +46,22 @@ func (r *localReplica) hearsMajority() bool {
 	return r.state.Desc.Majority(func(member ranges.Replica) bool { return r.store.node(member.Node).Condition >= health.Healthy })
 }
 
-// unpark routes the replica's parked requests afresh.
+// stillVacant reports whether routing the parked requests afresh would only park
+// them again. Finding that out for each of 25,000 would take the loop's whole beat.
+func (r *localReplica) stillVacant() bool {
+	_, elsewhere := r.leaderElsewhere()
+	return !elsewhere && !r.closed && r.parkedUnder == r.state.Desc && !r.door.grant.Load().valid(r.store.now) && r.hearsMajority()
+}
+
+// unpark routes afresh those of the parked requests that can be answered.
 func (r *localReplica) unpark() {
 	parked := r.parked
 	r.parked = nil
+	if r.stillVacant() {
+		if i := slices.IndexFunc(parked, func(q request) bool { return q.deadline > r.store.now.Mono }); i >= 0 {
+			parked, r.parked = parked[:i], parked[i:]
+		}
+	}
 	r.store.admission.parked -= len(parked)
 	for _, q := range parked {
 		before := r.store.admission.parked
@@ -59,12 +74,14 @@ func (r *localReplica) unpark() {
 // retryParked catches what no event announces: a deadline, or a leader that is
 // heard again.
 func (s *Store) retryParked() {
-	waiting := slices.Clone(s.admission.waiting)
-	s.admission.waiting = s.admission.waiting[:0]
-	for _, r := range waiting {
-		r.waiting = false
+	a := &s.admission
+	for _, r := range slices.Clone(a.waiting) {
 		r.unpark()
 	}
+	a.waiting = slices.DeleteFunc(a.waiting, func(r *localReplica) bool {
+		r.waiting = len(r.parked) > 0
+		return !r.waiting
+	})
 }
 
 // startReads hands a worker the reads that the loop has found it may serve.

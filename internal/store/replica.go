@@ -49,7 +49,9 @@ type localReplica struct {
 	proposals []proposal
 	transfer  transfer
 	parked    []request
-	sharing   sharing
+	// parkedUnder is the descriptor by which the first of them was routed.
+	parkedUnder *ranges.Descriptor
+	sharing     sharing
 	// waiting and asking mean that it is in admission.waiting and in vouching.waiting.
 	waiting, asking bool
 

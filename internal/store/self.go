@@ -47,7 +47,8 @@ type self struct {
 	lag lag
 
 	leases int
-	// load counts the requests that the node serves, and work its followers' writes too.
+	// load counts the requests that the node serves, and work those that it is sent and
+	// the writes that it applies.
 	load, work meter
 }
 
@@ -75,7 +76,7 @@ func (s *Store) examineSelf() {
 	finished := s.board.readsFinished.Load()
 	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
 	me.load.read(finished+s.counters.Writes, now)
-	me.work.read(finished+s.applier.queues[api.Space_SPACE_USER].added, now)
+	me.work.read(s.board.attempts.Load()+s.applier.queues[api.Space_SPACE_USER].added, now)
 	s.timings.Requests.SetLoad(me.load.rate)
 
 	// A step forward ends leases early, as far as their holder can tell.
@@ -103,6 +104,7 @@ func (s *Store) examineSelf() {
 		s.pokeAll()
 	}
 	s.gaugeLag()
+	s.noteLag()
 	if s.crowded() || s.strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)
 	}

@@ -49,6 +49,7 @@ type admission struct {
 // and may wait on the disk.
 func (s *Store) Submit(req *api.Request, done func(*api.Response)) {
 	q := request{Request: req, done: done}
+	s.board.attempts.Add(1)
 	if !q.system() && s.sheds() {
 		done(s.overloaded("the node is short of CPU: retry after backing off"))
 		return
@@ -109,13 +110,19 @@ func (s *Store) route(q request) {
 	}
 
 	// The leader is the holder or soon will be, so a request waits best there.
-	if leader := r.leader(); leader.ID != 0 && leader.ID != r.self && s.node(leader.Node).Quiet < redirectQuiet {
+	if leader, ok := r.leaderElsewhere(); ok {
 		resp := refusal(api.Code_CODE_NOT_HOLDER, e.desc, fmt.Sprintf("range %d is served by node %d: retry there", e.desc.ID, leader.Node))
 		resp.Error.Holder = uint32(leader.Node)
 		q.done(resp)
 		return
 	}
 	r.park(q)
+}
+
+// leaderElsewhere returns the leader, if it is another replica and is heard.
+func (r *localReplica) leaderElsewhere() (ranges.Replica, bool) {
+	leader := r.leader()
+	return leader, leader.ID != 0 && leader.ID != r.self && r.store.node(leader.Node).Quiet < redirectQuiet
 }
 
 func (r *localReplica) write(q request) {

@@ -28,7 +28,7 @@ type board struct {
 	// clusterAhead is the cluster's time less this process's monotonic clock.
 	clusterAhead                atomic.Int64
 	readsStarted, readsFinished atomic.Uint64
-	overloads                   atomic.Uint64
+	attempts, overloads         atomic.Uint64
 	changed                     chan struct{}
 }
 
