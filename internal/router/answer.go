@@ -18,7 +18,8 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	a.settle()
 	refusal := resp.Error
 	if refusal == nil {
-		r.credit.earn(1, 1+min(c.retries, 1))
+		a.link.repeats.earn(1)
+		r.reroutes.earn(1 + min(c.retries, 1))
 		if awaited && a.route != nil {
 			r.served(a, ranges.NodeID(resp.NodeId), now)
 		}
@@ -69,7 +70,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		if a.req.Forward {
 			c.noteTried(node) // it may be the detour that is full, and not the holder
 		}
-		c.backOff(now)
+		c.backOff(a.link, now)
 	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
 		c.noteTried(node)
 		if refusal.Code == api.Code_CODE_NOT_HOLDER {

@@ -3,8 +3,8 @@ package router
 // Every retry is paid for with credit that results earn. So retries can multiply the
 // load for a moment, as a failover needs, and cannot keep a cluster overloaded.
 const (
-	// A repeat asks a node that has said it is overloaded, or has not answered yet.
-	// Each result earns one, and so does each sweep: 50 a second.
+	// A repeat asks a node that has said it is overloaded, or follows one that it has
+	// not answered. Each of that node's results earns one, and so does each sweep.
 	maxRepeats = 4096
 	stuckCost  = 10
 	// A reroute follows a redirect, a silence or a range with no holder. The busiest
@@ -14,33 +14,28 @@ const (
 	reroutesPerSweep = 20
 )
 
-type credit struct{ repeats, reroutes int }
+// credit counts retries. Its zero value is full.
+type credit struct{ spent int }
 
-// debt is what a call must pay before it is sent again.
-type debt uint8
+func (c *credit) earn(n int) { c.spent = max(c.spent-n, 0) }
 
-const (
-	paid debt = iota
-	overloaded
-	rerouted
-)
-
-func (b *credit) earn(repeats, reroutes int) {
-	b.repeats, b.reroutes = min(b.repeats+repeats, maxRepeats), min(b.reroutes+reroutes, maxReroutes)
-}
-
-// settle reports whether c's debt could be paid.
-func (b *credit) settle(c *call) bool {
-	if c.debt == overloaded && spend(&b.repeats, 1) || c.debt == rerouted && spend(&b.reroutes, 1) {
-		c.debt = paid
-	}
-	return c.debt == paid
-}
-
-func spend(balance *int, cost int) bool {
-	if *balance < cost {
+func (c *credit) spend(n, limit int) bool {
+	if c.spent+n > limit {
 		return false
 	}
-	*balance -= cost
+	c.spent += n
 	return true
+}
+
+// debt is what a call must pay before it is sent again. The zero value is paid.
+type debt struct {
+	to    *credit
+	limit int
+}
+
+func (d *debt) settle() bool {
+	if d.to != nil && d.to.spend(1, d.limit) {
+		d.to = nil
+	}
+	return d.to == nil
 }

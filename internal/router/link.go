@@ -41,6 +41,7 @@ type link struct {
 	open      bool                // a goroutine is running the stream
 	gathering bool                // that goroutine is waiting for the queue to be ripe
 	wake      chan struct{}       // wakes that goroutine
+	repeats   credit
 
 	// owed is since when the node has owed a sign that it works, or zero.
 	owed clock.Mono

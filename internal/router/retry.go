@@ -35,8 +35,8 @@ type sweeper struct {
 
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
-	c.retries, c.debt = c.retries+1, rerouted
-	if c.retries <= promptRetries && r.credit.settle(c) {
+	c.retries, c.debt = c.retries+1, debt{&r.reroutes, maxReroutes}
+	if c.retries <= promptRetries && c.debt.settle() {
 		r.dispatch(c, now)
 		return
 	}
@@ -50,8 +50,8 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 }
 
 // backOff pauses c after an overload.
-func (c *call) backOff(now clock.Mono) {
-	c.overloads, c.debt = c.overloads+1, overloaded
+func (c *call) backOff(at *link, now clock.Mono) {
+	c.overloads, c.debt = c.overloads+1, debt{&at.repeats, maxRepeats}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
 }
 
@@ -80,7 +80,10 @@ func (r *Router) sweep() {
 	s := &r.sweeper
 	if s.left == 0 {
 		s.left = len(r.calls)
-		r.credit.earn(1, reroutesPerSweep)
+		r.reroutes.earn(reroutesPerSweep)
+		for _, l := range r.links {
+			l.repeats.earn(1)
+		}
 	}
 	for _, l := range r.links {
 		l.checkSilence(now, paused)
@@ -116,7 +119,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 	case now < c.wake:
 	case a != nil:
 		r.checkSlow(a, now)
-	case !r.credit.settle(c):
+	case !c.debt.settle():
 		c.wake = now.Add(jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
@@ -130,7 +133,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case now.Sub(a.at) > c.patience && !c.oneHop && spend(&r.credit.repeats, stuckCost):
+	case now.Sub(a.at) > c.patience && !c.oneHop && a.link.repeats.spend(stuckCost, maxRepeats):
 		c.patience *= 2
 		c.leave("no answer yet")
 	default:

@@ -38,22 +38,22 @@ type Router struct {
 
 	// mu guards the rest, and every call, link and route. It is never held
 	// while waiting, or while a caller's callback runs.
-	mu      sync.Mutex
-	spaces  map[api.Space]*directory
-	links   map[ranges.NodeID]*link
-	calls   []*call // unfinished, in no order
-	ended   *call   // finished, with callbacks that unlock has yet to run
-	lastTag uint64
-	ids     idSource
-	credit  credit
-	sweeper sweeper
+	mu       sync.Mutex
+	spaces   map[api.Space]*directory
+	links    map[ranges.NodeID]*link
+	calls    []*call // unfinished, in no order
+	ended    *call   // finished, with callbacks that unlock has yet to run
+	lastTag  uint64
+	ids      idSource
+	reroutes credit
+	sweeper  sweeper
 }
 
 // New returns a router, which the caller must Close.
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, links: map[ranges.NodeID]*link{}, ids: newIDSource(), credit: credit{maxRepeats, maxReroutes},
+		cfg: cfg, links: map[ranges.NodeID]*link{}, ids: newIDSource(),
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   {lookups: map[string]*lookup{}},
 			api.Space_SPACE_SYSTEM: {lookups: map[string]*lookup{}},

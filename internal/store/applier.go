@@ -2,8 +2,10 @@ package store
 
 import (
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/replica"
 	"tallybrook.example/leasekeeper/internal/state"
 )
@@ -32,6 +34,28 @@ type applier struct {
 	batch   []task
 	commits uint64
 	shelves shelves
+	// marks has the latest user's task as of each beat, until the engine has it.
+	marks []mark
+}
+
+type mark struct {
+	ticket ticket
+	at     clock.Mono
+}
+
+// mark runs on each beat.
+func (a *applier) mark(now clock.Mono) {
+	if t := a.latest(api.Space_SPACE_USER); !a.reached(t) && (len(a.marks) == 0 || a.marks[len(a.marks)-1].ticket != t) {
+		a.marks = append(a.marks, mark{t, now})
+	}
+}
+
+// wait returns how long the oldest task has been waiting, less up to a beat.
+func (a *applier) wait(now clock.Mono) time.Duration {
+	if len(a.marks) == 0 {
+		return 0
+	}
+	return now.Sub(a.marks[0].at)
 }
 
 // queue holds one key space's tasks.
@@ -158,6 +182,7 @@ func (s *Store) startApply() {
 		for space := range a.queues {
 			a.queues[space].finish(taken[space])
 		}
+		a.marks = slices.DeleteFunc(a.marks, func(m mark) bool { return a.reached(m.ticket) })
 	})
 }
 

@@ -21,11 +21,13 @@ const (
 	// Past strainedBacklog a range refuses writes unless it has a
 	// majority without such nodes.
 	strainedBacklog = 6 << 20
+	// Past maxHolderBacklog it refuses writes to the ranges that it holds. It does so
+	// too once they would wait maxHolderWait to be applied, which outlasts a hiccup.
+	maxHolderBacklog = 16 << 20
+	maxHolderWait    = 500 * time.Millisecond
 	// Past maxFollowerBacklog it drops user ranges' appends. Their leaders go on
 	// without it, and send them again once it answers a ping.
-	maxFollowerBacklog = 24 << 20
-	// Past maxHolderBacklog it refuses writes to the ranges that it holds.
-	maxHolderBacklog = 32 << 20
+	maxFollowerBacklog = 32 << 20
 
 	// A holder also refuses writes while maxProposedBytes have yet to commit. Each
 	// counts at least writeOverhead, which makes it 8,000 of the smallest: what the
@@ -75,11 +77,13 @@ func (s *Store) noteWake(late time.Duration) {
 }
 
 // noteLag runs on each beat. With more threads than cores the loop can wake on time
-// while its frames wait, in other goroutines or in the kernel. Rounds that have
-// grown tell that from a slow network, which refusing requests would not help.
+// while its frames or its applier wait. Starvation settles where they do so for
+// about 70 and 140 ms. Rounds that have grown tell that from a slow network or disk,
+// which refusing reads would not help.
 func (s *Store) noteLag() {
 	if s.pulse.round > 2*minRound && s.loaded() {
-		s.board.starved.Store(int64(min(s.starvation()+min(3*s.self.lag.latest/2, 3*starvedStep), maxStarvation)))
+		lag := max(s.self.lag.latest, s.applier.wait(s.now.Mono)/2)
+		s.board.starved.Store(int64(min(s.starvation()+min(3*lag/2, 3*starvedStep), maxStarvation)))
 	}
 }
 
@@ -105,8 +109,10 @@ func (r *localReplica) admit(q *request) *api.Response {
 		return nil
 	case s.self.diskFull && q.shape.Grows:
 		return refusal(api.Code_CODE_DISK_FULL, desc, fmt.Sprintf("the disk of node %d is nearly full", s.cfg.Node))
-	case s.admission.proposedBytes > maxProposedBytes || s.backlog() > maxHolderBacklog:
-		why = fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxHolderBacklog>>20)
+	case s.admission.proposedBytes > maxProposedBytes:
+		why = fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxProposedBytes>>20)
+	case s.backlog() > maxHolderBacklog || s.applier.wait(s.now.Mono) > maxHolderWait:
+		why = fmt.Sprintf("node %d has over %d MiB or %v of writes to apply", s.cfg.Node, maxHolderBacklog>>20, maxHolderWait)
 	case !desc.Majority(unstrained):
 		why = fmt.Sprintf("most replicas of range %d are short of CPU, or have over %d MiB of writes to apply", desc.ID, strainedBacklog>>20)
 	default:

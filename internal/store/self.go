@@ -105,6 +105,7 @@ func (s *Store) examineSelf() {
 	}
 	s.gaugeLag()
 	s.noteLag()
+	s.applier.mark(now)
 	if s.crowded() || s.strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)
 	}
