@@ -75,6 +75,8 @@ type Group struct {
 	gone ranges.ReplicaID
 	// withdrawn means that a rival has had our backing since our last pre-vote began.
 	withdrawn bool
+	// committed is the furthest that a leader's ping has said the range has committed.
+	committed uint64
 
 	// The rest describe what has been stepped since the group was last processed.
 	queued bool
@@ -150,8 +152,15 @@ func (g *Group) Standing() Standing { return g.standing }
 // right to serve: a leader that is cut off goes on believing it.
 func (g *Group) Leading() bool { return g.standing.Leader == g.key.Replica }
 
+// Outdated reports whether the log is known to lack a committed entry, so that no
+// campaign of this replica's can win.
+func (g *Group) Outdated() bool { return g.committed > g.storage.log.Last() }
+
 // Receive steps a peer's message.
 func (g *Group) Receive(m *Message) error {
+	if m.Kind == Ping {
+		g.committed = max(g.committed, m.index)
+	}
 	switch {
 	case m.Kind == Resign:
 		if g.standing == (Standing{m.Term, m.From}) {

@@ -61,8 +61,12 @@ func (g *Group) Ping(follower ranges.ReplicaID) {
 	for _, f := range g.Followers(scratch[:0]) {
 		if f.Replica == follower {
 			// A follower takes a ping's commit index on trust, so it must have that entry.
-			commit := min(f.Match, g.storage.hard.Commit)
-			g.send(&pb.Message{Type: pb.MsgHeartbeat, From: uint64(g.key.Replica), To: uint64(follower), Term: g.standing.Term, Commit: commit}, Urgent)
+			// Raft ignores the index, which tells it how far the commit really is.
+			commit := g.storage.hard.Commit
+			g.send(&pb.Message{
+				Type: pb.MsgHeartbeat, From: uint64(g.key.Replica), To: uint64(follower), Term: g.standing.Term,
+				Commit: min(f.Match, commit), Index: commit,
+			}, Urgent)
 		}
 	}
 }

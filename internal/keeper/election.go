@@ -31,8 +31,10 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	}
 
 	// A node that cannot work would win only to be replaced, and one that hears no
-	// majority cannot win.
+	// majority or lacks entries cannot win.
 	switch {
+	case r.Outdated:
+		return wait(CatchingUp, onBeat(now.Add(grace)))
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case !hearsMajority(r, nodes, health.Silence):

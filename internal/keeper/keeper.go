@@ -33,6 +33,8 @@ type Range struct {
 	// Promised is when the lease that the log shows runs out. It counts the first
 	// extension that has not committed, and no later one.
 	Promised clock.Mono
+	// Outdated means that the log lacks a committed entry.
+	Outdated bool
 	// Heir is the replica that a released lease names.
 	Heir ranges.ReplicaID
 	// Restraint is the earliest time for this replica's next campaign.

@@ -24,6 +24,7 @@ const (
 	// A follower's.
 	Following    Reason = "following the holder"
 	Learning     Reason = "catching up as a learner"
+	CatchingUp   Reason = "catching up on the log"
 	NoLeader     Reason = "no leader is known"
 	LeaderSilent Reason = "the leader's node is silent"
 

@@ -12,8 +12,9 @@ import (
 // and they read it all again.
 const (
 	// A link's allowance is for each beat. It grows while it is used up, and is
-	// halved while either end is busy.
-	minAllowance = 64 << 10
+	// halved while either end is busy. A busy leader goes on sending, since it may
+	// be busy with the very leases that wait to go home.
+	minAllowance = 128 << 10
 	maxAllowance = 4 << 20
 	// loadOverhead makes many small loads count for what they cost.
 	loadOverhead = 512
@@ -77,21 +78,23 @@ func (r *localReplica) hastenCatchUps() {
 }
 
 // refill starts a beat.
-func (c *linkCatchUps) refill(busy bool) {
+func (c *linkCatchUps) refill(busyHere, busyThere bool) {
 	usedUp := c.spent >= c.allowance
 	c.spent = max(c.spent-c.allowance, 0)
 	switch {
-	case busy:
+	case busyHere || busyThere:
 		c.allowance = max(c.allowance/2, minAllowance)
-		c.spent = max(c.spent, c.allowance)
 	case usedUp:
 		c.allowance = min(max(c.allowance+c.allowance/4, minAllowance), maxAllowance)
+	}
+	if busyThere {
+		c.spent = max(c.spent, c.allowance)
 	}
 }
 
 func (s *Store) refillCatchUps() {
 	for _, l := range s.links {
-		l.catchUps.refill(s.strain() >= health.Busy || l.Latest.Strain >= health.Busy)
+		l.catchUps.refill(s.strain() >= health.Busy, l.Latest.Strain >= health.Busy)
 	}
 }
 

@@ -2,8 +2,10 @@ package store
 
 import (
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
 )
 
 func TestCatchUpAllowance(t *testing.T) {
@@ -19,11 +21,18 @@ func TestCatchUpAllowance(t *testing.T) {
 		{"one that is used up grows", linkCatchUps{allowance: some, spent: some}, false, some + some/4, some + some/4},
 		{"and an overdraft is carried over", linkCatchUps{allowance: some, spent: some + 10}, false, some + some/4, some + some/4 - 10},
 		{"up to a limit", linkCatchUps{allowance: maxAllowance, spent: maxAllowance}, false, maxAllowance, maxAllowance},
-		{"a busy end halves it, and gets nothing", linkCatchUps{allowance: some}, true, some / 2, 0},
+		{"a busy follower halves it, and gets nothing", linkCatchUps{allowance: some}, true, some / 2, 0},
 	} {
-		if c.was.refill(c.busy); c.was.allowance != c.want || c.was.allowance-c.was.spent != c.left {
+		if c.was.refill(false, c.busy); c.was.allowance != c.want || c.was.allowance-c.was.spent != c.left {
 			t.Errorf("%s: %d of %d is spent, want %d of %d left", c.name, c.was.spent, c.was.allowance, c.left, c.want)
 		}
+	}
+}
+
+func TestBusyLeaderGoesOnSendingAtHalfThePace(t *testing.T) {
+	c := linkCatchUps{allowance: 4 * minAllowance}
+	if c.refill(true, false); c.allowance-c.spent != 2*minAllowance {
+		t.Errorf("%d of %d is spent", c.spent, c.allowance)
 	}
 }
 
@@ -61,5 +70,17 @@ func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
 				t.Error("the holder lost its lease meanwhile")
 			}
 		})
+	}
+}
+
+func TestFollowerThatLacksCommittedEntriesDoesNotCampaign(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	busy := c.other(holder)
+	busy.board.starved.Store(int64(busyStarvation + 1))
+	fallBehind(c, holder, busy)
+	before := busy.counters.Campaigns
+	c.advance(15 * time.Second)
+	if r := busy.replicas[theRange]; r.keeping.reason != keeper.CatchingUp || busy.counters.Campaigns != before {
+		t.Errorf("it campaigned %d times, and is %q", busy.counters.Campaigns-before, r.keeping.reason)
 	}
 }

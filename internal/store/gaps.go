@@ -36,7 +36,7 @@ func (r *localReplica) leased() bool {
 		return r.door.grant.Load().valid(r.store.now)
 	}
 	held := r.state.Lease
-	return r.keeping.reason == keeper.Learning ||
+	return r.keeping.reason == keeper.Learning || r.keeping.reason == keeper.CatchingUp && r.store.node(r.leader().Node).Condition >= health.Healthy ||
 		r.keeping.reason == keeper.Following && held.Held() && held.Term == r.group.Standing().Term
 }
 

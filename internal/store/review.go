@@ -169,7 +169,7 @@ func (r *localReplica) facts() *keeper.Range {
 	}
 	t := r.tenure
 	if t == nil {
-		facts.Promised = r.promised()
+		facts.Promised, facts.Outdated = r.promised(), r.group.Outdated()
 		return facts
 	}
 	switch facts.Tenure, facts.RenewAt = t.phase, t.renewAt; {
