@@ -50,7 +50,7 @@ func (r *localReplica) hearsMajority() bool {
 // them again. Finding that out for each of 25,000 would take the loop's whole beat.
 func (r *localReplica) stillVacant() bool {
 	_, elsewhere := r.leaderElsewhere()
-	return !elsewhere && !r.closed && r.parkedUnder == r.state.Desc && !r.door.grant.Load().valid(r.store.now) && r.hearsMajority()
+	return !elsewhere && !r.closed && !r.acquiring() && r.parkedUnder == r.state.Desc && !r.door.grant.Load().valid(r.store.now) && r.hearsMajority()
 }
 
 // unpark routes afresh those of the parked requests that can be answered.
