@@ -34,6 +34,9 @@ const (
 	forgetAfter = 3 * time.Second
 	// maxCallers is well above the largest cluster.
 	maxCallers = 4096
+	// A node holds each waiting caller's hello for holdEach times their number, up to
+	// maxHold. A thousand then call it 700 times a second, and not 5,000.
+	holdEach, maxHold = 2 * time.Millisecond, 1300 * time.Millisecond
 
 	helloTimeout = 2 * time.Second
 	// writeTimeout bounds a call that waits for a disk or for the system ranges.
@@ -75,11 +78,13 @@ type Node struct {
 	promised *peerpb.Plan
 	// callers are waiting nodes, and members are nodes of any running cluster.
 	callers, members recent
+	// answering has the addresses that answered our last hello, and whether each owes another.
+	answering map[string]bool
 }
 
 // New returns a node that is ready to answer.
 func New(cfg Config) *Node {
-	n := &Node{cfg: cfg, started: cfg.Clock.Now().Mono, learned: make(chan struct{}), callers: recent{}, members: recent{}}
+	n := &Node{cfg: cfg, started: cfg.Clock.Now().Mono, learned: make(chan struct{}), callers: recent{}, members: recent{}, answering: map[string]bool{}}
 	if cfg.Cluster != "" {
 		n.learn(cfg.Cluster)
 	} else if slices.ContainsFunc(cfg.Promised.GetNodes(), func(c *peerpb.Candidate) bool { return c.Directory == cfg.Self.Directory }) {
@@ -115,24 +120,36 @@ func (n *Node) Called(member string) {
 }
 
 // Hello says which cluster the node is in, or else who it is and whom it knows.
-func (n *Node) Hello(_ context.Context, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
+func (n *Node) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
 	now := n.cfg.Clock.Now().Mono
+	if req.Addr != "" {
+		return &peerpb.HelloResponse{Cluster: n.hold(ctx, req.Addr, now)}, nil
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.cluster != "" {
 		return &peerpb.HelloResponse{Cluster: n.cluster}, nil
-	}
-	n.callers.add(req.Addr, now)
-	if req.Addr != "" {
-		// A waiting node wants only the cluster. Telling each of a thousand about all the
-		// others, five times a second, would leave no time to answer Init.
-		return &peerpb.HelloResponse{}, nil
 	}
 	resp := &peerpb.HelloResponse{Self: n.cfg.Self, Join: n.cfg.Join, Callers: n.callers.list(now), Settled: now.Sub(n.started) >= settleTime}
 	if members := n.members.list(now); len(members) > 0 {
 		resp.Member = members[0]
 	}
 	return resp, nil
+}
+
+// hold answers a waiting node, which wants only the cluster.
+func (n *Node) hold(ctx context.Context, caller string, now clock.Mono) (cluster string) {
+	n.mu.Lock()
+	n.callers.add(caller, now)
+	wait := min(time.Duration(len(n.callers))*holdEach, maxHold)
+	n.mu.Unlock()
+	select {
+	case <-n.learned:
+	case <-ctx.Done():
+	case <-time.After(wait):
+	}
+	cluster, _ = n.state()
+	return cluster
 }
 
 // Offer promises the node to the plan, unless it is spoken for.

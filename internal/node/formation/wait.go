@@ -12,8 +12,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/peerpb"
 )
 
-// maxHellos bounds one round of hellos. A longer list is sampled.
-const maxHellos = 16
+const (
+	// maxHellos bounds one round of hellos. A longer list is sampled.
+	maxHellos = 16
+	// neighbours is how many of its plan's nodes one asks whether it has begun. Each
+	// costs a connection, and they pass the news on.
+	neighbours = 4
+)
 
 // Outcome is how the directory enters its cluster: by Plan or by Joined.
 type Outcome struct {
@@ -37,7 +42,9 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	round := func() {
 		for _, addr := range n.leads() {
-			hellos.Go(func() { n.greet(ctx, addr, found) })
+			if n.mayGreet(addr) {
+				hellos.Go(func() { n.greet(ctx, addr, found) })
+			}
 		}
 	}
 	round()
@@ -68,9 +75,28 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 	}
 }
 
+// mayGreet reports false while an address that answered the last hello has another
+// to answer. That lets a crowded node slow its callers down.
+func (n *Node) mayGreet(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	owing, answered := n.answering[addr]
+	if answered {
+		n.answering[addr] = true
+	}
+	return !owing
+}
+
 // greet offers addr to found if the node there knows of this node's cluster.
 func (n *Node) greet(ctx context.Context, addr string, found chan<- string) {
 	resp, err := call(ctx, n, addr, helloTimeout, peerpb.FormationClient.Hello, &peerpb.HelloRequest{Addr: n.cfg.Self.Addr})
+	n.mu.Lock()
+	if err == nil {
+		n.answering[addr] = false
+	} else {
+		delete(n.answering, addr)
+	}
+	n.mu.Unlock()
 	if err != nil || resp.Cluster == "" || n.learn(resp.Cluster) != resp.Cluster {
 		return
 	}
@@ -92,8 +118,10 @@ func (n *Node) leads() []string {
 	if len(leads) == 0 || n.cluster != "" {
 		leads = append(leads, n.members.list(n.cfg.Clock.Now().Mono)...)
 	}
-	for _, c := range n.promised.GetNodes() {
-		leads = append(leads, c.Addr)
+	planned := n.promised.GetNodes()
+	at := slices.IndexFunc(planned, func(c *peerpb.Candidate) bool { return c.Directory == n.cfg.Self.Directory })
+	for i := range min(neighbours, len(planned)) {
+		leads = append(leads, planned[(at+1+i)%len(planned)].Addr)
 	}
 	slices.Sort(leads)
 	leads = slices.DeleteFunc(slices.Compact(leads), isSelf)
