@@ -21,7 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/router"
 	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server"
-	"tallybrook.example/leasekeeper/internal/server/session"
+	"tallybrook.example/leasekeeper/internal/session"
 	"tallybrook.example/leasekeeper/internal/state"
 )
 

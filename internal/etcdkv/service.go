@@ -15,7 +15,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/server/session"
+	"tallybrook.example/leasekeeper/internal/session"
 )
 
 // Backend is the node's own KV service for users, which admits, routes and

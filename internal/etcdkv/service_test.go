@@ -17,7 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/keys"
-	"tallybrook.example/leasekeeper/internal/server/session"
+	"tallybrook.example/leasekeeper/internal/session"
 )
 
 // The module in compat/ compares answers with a real etcd's. These tests are of

@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/ranges"
 	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/server/session"
+	"tallybrook.example/leasekeeper/internal/session"
 )
 
 const (

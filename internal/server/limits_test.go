@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/batch"
 	"tallybrook.example/leasekeeper/internal/rpc"
 	"tallybrook.example/leasekeeper/internal/server"
-	"tallybrook.example/leasekeeper/internal/server/session"
+	"tallybrook.example/leasekeeper/internal/session"
 )
 
 func TestCallsForAnotherClusterAreRefusedUnread(t *testing.T) {

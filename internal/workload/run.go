@@ -74,9 +74,6 @@ func (r *Run) Report() Report {
 // Stop sends no more requests. Those in flight and the final checks go on.
 func (r *Run) Stop() { r.stop() }
 
-// Done is closed when the run has finished.
-func (r *Run) Done() <-chan struct{} { return r.done }
-
 // Wait returns the final report. Its Err is the verdict.
 func (r *Run) Wait() Report {
 	<-r.done
