@@ -80,6 +80,18 @@ about 100. The second ran for 20 minutes on tmpfs, so it says nothing of a real 
 
 The ledger's posts add about 24 MB a minute for good. There were 13 splits, no lost lease, and a worst wait of 338 ms.
 
+Two later runs were on the real disk, at 1,000 requests a second, on five cores. The first, at 598806b, shared those with
+other clusters throughout, and the second, at 04b8884, for its first two minutes. Each cell has both.
+
+| Minute | 5 | 10 | 15 | 20 | 24 | 32 |
+|---|---|---|---|---|---|---|
+| Memory, MB | 354; 357 | 356; 357 | 355; 356 | 373; 374 | 376; 374 | 408 |
+| Directory, MB | 1,257; 1,374 | 1,385; 1,401 | 1,364; 1,511 | 1,485; 1,566 | 1,531; 1,580 | 1,573 |
+| Log, MB | 100; 99 | 99; 100 | 95; 96 | 99; 99 | 98; 94 | 100 |
+
+Neither lost a lease. The first had 44 log syncs of over 200 ms and a worst wait of 631 ms, and the second 3 and 260 ms.
+Memory is about 20 MB higher after 20 minutes than after 5 in both, and a run of hours has not been made.
+
 ## A full disk
 
 Pebble compacts under the pressure of writes, which a full node refuses, so deletes freed nothing. A full node now

@@ -59,7 +59,8 @@ that starts in between. Anything that crashes a `MemFS` during an ingest must ke
 ## A new node's disk
 
 After a cluster grew, two new nodes had 2.0 and 3.9 GB of tables, and the others 0.3 GB. The guesses were ingested tables,
-destroyed replicas and a hot key group. A smaller case showed the same with none of them: a sixth node joins five that
+destroyed replicas and a hot key group. That run was not repeated, but a smaller case shows the same with none of them:
+a sixth node joins five that
 have 6,000 ranges of 50 KB, with no traffic. It ends with 3,800 replicas and 180 MB. One run each, on five shared cores:
 
 | | Flushes in a minute | Compacted | Deepest level 0 | Most on disk | 3,500 replicas after |
@@ -68,7 +69,7 @@ have 6,000 ranges of 50 KB, with no traffic. It ends with 3,800 replicas and 180
 | Tables are deleted at once | 1,670 | 10.5 GB | 40 | 233 MB | 35 s |
 | Each flush waits 250 ms, and 12 snapshots go to a peer at once | 126 | 5.2 GB | 2 | 1,056 MB | 35 s |
 
-Each flush has ranges from all over the key space, so every second one has Pebble rewrite the whole base level. That
+Each flush has ranges from all over the key space, so Pebble keeps rewriting the whole base level. That
 makes dead tables faster than the 128 MiB/s at which they are deleted. Pebble counted up to 1,393 MB as obsolete, and
 none 20 s after the rush. So it is a queue, and no leak. Pebble also deletes faster once less than 16 GiB is free.
 
