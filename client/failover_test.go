@@ -185,6 +185,30 @@ func TestOverloadStartsNoRetryStorm(t *testing.T) {
 	}
 }
 
+func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T) {
+	c, kv := start(t)
+	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
+	const requests = 10_000
+	wave := func() (sent int) {
+		before := len(c.nodes[1].requests())
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var wg sync.WaitGroup
+		wg.Add(requests)
+		for range requests {
+			kv.Start(ctx, increment, func(client.Result, error) { wg.Done() })
+		}
+		wg.Wait()
+		return len(c.nodes[1].requests()) - before
+	}
+	wave()
+	if sent := wave(); sent > requests/2 {
+		t.Errorf("it was sent %d of %d new requests", sent, requests)
+	}
+	c.nodes[1].set(false, nil)
+	incrementVia(t, kv, 1, 1)
+}
+
 func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
 	const (
 		unknown = api.Code_CODE_OUTCOME_UNKNOWN

@@ -18,7 +18,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	a.settle()
 	refusal := resp.Error
 	if refusal == nil {
-		a.link.repeats.earn(1)
+		a.link.repeats.earn(2)
 		r.reroutes.earn(1 + min(c.retries, 1))
 		if awaited && a.route != nil {
 			r.served(a, ranges.NodeID(resp.NodeId), now)

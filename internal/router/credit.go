@@ -1,10 +1,17 @@
 package router
 
+import (
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+)
+
 // Every retry is paid for with credit that results earn. So retries can multiply the
 // load for a moment, as a failover needs, and cannot keep a cluster overloaded.
 const (
 	// A repeat asks a node that has said it is overloaded, or follows one that it has
-	// not answered. Each of that node's results earns one, and so does each sweep.
+	// not answered. Each of that node's results earns two, and each sweep one. Once half
+	// is spent new requests pay as well, since even refusing them takes the node's CPU.
+	// It is then sent about twice what it answers.
 	maxRepeats = 4096
 	stuckCost  = 10
 	// A reroute follows a redirect, a silence or a range with no holder. The busiest
@@ -24,6 +31,16 @@ func (c *credit) spend(n, limit int) bool {
 		return false
 	}
 	c.spent += n
+	return true
+}
+
+// throttled holds c back if l's node has lately refused much more than it answered.
+func (c *call) throttled(l *link, now clock.Mono) bool {
+	if c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER || l.repeats.spent <= maxRepeats/2 || l.repeats.spend(1, maxRepeats) {
+		return false
+	}
+	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: l.node}
+	c.backOff(l, now)
 	return true
 }
 

@@ -104,6 +104,9 @@ func penalty(applies bool) int {
 }
 
 func (r *Router) send(c *call, l *link, rt *route, forward bool, now clock.Mono) {
+	if c.throttled(l, now) {
+		return
+	}
 	if c.id == nil && c.shape.Writes {
 		if r.cfg.Store != nil {
 			r.ids.observe(r.cfg.Store.Now().UnixMilli(), now)
