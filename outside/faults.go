@@ -20,7 +20,9 @@ const idleFaults = 6
 
 var blackout = fault{"blackout", true, func(t *trial) { t.kill("power-loss", t.all()...) }}
 
-var faults = []fault{
+var faults = slices.Concat(simple, compound)
+
+var simple = []fault{
 	{"sigkill", false, func(t *trial) { t.sigkill(t.victim) }},
 	{"sigstop", false, func(t *trial) { t.fail(t.victim); t.signal(t.victim, syscall.SIGSTOP) }},
 	{"isolate", false, func(t *trial) { t.fail(t.victim); t.fault("isolate", t.victim) }},
@@ -35,13 +37,8 @@ var faults = []fault{
 		t.lab("fault", "cut", "--node", list(t.others()), "--to", t.victim.String())
 	}},
 	{"region", false, func(t *trial) {
-		region := t.run.lab.nodes[t.victim-1].Region
-		for _, n := range t.run.lab.nodes {
-			if n.Region == region {
-				t.fail(n.ID)
-			}
-		}
-		t.lab("fault", "isolate", "--region", region)
+		t.fail(t.region(t.victim)...)
+		t.lab("fault", "isolate", "--region", t.run.lab.nodes[t.victim-1].Region)
 	}},
 	{"mute", false, func(t *trial) {
 		t.fail(t.victim)

@@ -14,10 +14,10 @@ import (
 	"time"
 )
 
-const (
-	labNodes  = 7
-	labRanges = 30
-)
+const labNodes = 7
+
+// labRanges is set once, from the flags.
+var labRanges = 30
 
 var regions = []string{"east", "central", "west"}
 
@@ -40,13 +40,13 @@ type member struct {
 // lab drives the program as an operator would.
 type lab struct {
 	binary, dir string
+	cpus        string   // If set, the nodes run on these only.
 	nodes       []member // As they first started: all but PID stays true.
 }
 
-func (l *lab) up(port int, rtt string) (err error) {
-	// The traffic itself must cause splits, and a long fault must cause repairs.
-	out, code := l.command("lab", "up", "--dir", l.labDir(), "--nodes", strconv.Itoa(labNodes), "--ranges", strconv.Itoa(labRanges),
-		"--port", strconv.Itoa(port), "--rtt", rtt, "--", "--range-size", "128KiB", "--dead-after", "20s")
+func (l *lab) up(port int, rtt string, startFlags ...string) (err error) {
+	out, code := l.command(append([]string{"lab", "up", "--dir", l.labDir(), "--nodes", strconv.Itoa(labNodes), "--ranges", strconv.Itoa(labRanges),
+		"--port", strconv.Itoa(port), "--rtt", rtt, "--"}, startFlags...)...)
 	if code != 0 {
 		return fmt.Errorf("lab up: %s", out)
 	}
@@ -71,6 +71,9 @@ func (l *lab) command(args ...string) (string, int) {
 	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, l.binary, args...)
+	if l.cpus != "" && args[0] == "lab" && (args[1] == "up" || args[1] == "start") {
+		cmd = exec.CommandContext(ctx, "taskset", append([]string{"-c", l.cpus, l.binary}, args...)...)
+	}
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()

@@ -29,6 +29,7 @@ type tenure struct {
 type polled struct {
 	lease
 	System, Preferred bool
+	Start             string
 }
 
 type rangeState struct {
@@ -137,10 +138,14 @@ func (w *watcher) see(s sighting) {
 func (w *watcher) checkSuccession() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	byRange := map[uint64][]lease{}
+	for l := range w.tenures {
+		byRange[l.Range] = append(byRange[l.Range], l)
+	}
 	for l, t := range w.tenures {
 		overlap := ""
-		for next, u := range w.tenures {
-			if next.Range == l.Range && next.Seq > l.Seq && u.from < t.until {
+		for _, next := range byRange[l.Range] {
+			if u := w.tenures[next]; next.Seq > l.Seq && u.from < t.until {
 				overlap = fmt.Sprintf("until %v, and lease %d on %v from %v", t.until, next.Seq, u.nodes, u.from)
 			}
 		}
@@ -174,6 +179,29 @@ func (w *watcher) census(since time.Duration) (allLeased bool, shareAtHome float
 		}
 	}
 	return leased == len(w.ranges), float64(home) / float64(len(w.ranges))
+}
+
+// holderOf returns the working node that was just seen to hold a user key, or 0.
+func (w *watcher) holderOf(key string) labNode {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	var found *rangeState
+	for _, r := range w.ranges {
+		if !r.System && r.Start <= key && (found == nil || r.Start > found.Start) {
+			found = r
+		}
+	}
+	if found == nil || now()-found.seen > 300*time.Millisecond || slices.Contains(w.failed, found.holder) {
+		return 0
+	}
+	return found.holder
+}
+
+// leasesSeen counts every lease so far.
+func (w *watcher) leasesSeen() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return len(w.tenures)
 }
 
 // systemHolder returns the node with the most system leases.

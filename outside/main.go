@@ -25,18 +25,21 @@ import (
 
 type options struct {
 	binary, rtt, faults string
+	idle, overload      string
 	duration            time.Duration
 	seed                uint64
-	port                int
+	port, writes        int
 	lie                 bool
 }
 
 // run is what the workloads and the faults share.
 type run struct {
 	options
-	lab    *lab
-	client *client
-	leases *watcher
+	lab     *lab
+	client  *client
+	leases  *watcher
+	hot     []*hotGroup // One for each region.
+	backups []backup
 	*promises
 }
 
@@ -48,9 +51,13 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "", "the leasekeeper program, as an absolute path")
 	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "no fault under load starts after this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the faults and the requests")
-	flag.IntVar(&o.port, "port", 17000, "the first of the lab's 21 ports")
+	flag.IntVar(&o.port, "port", 17000, "the first of the 26 ports that it uses")
 	flag.StringVar(&o.rtt, "rtt", "30,75,45", "as for 'lab up'")
 	flag.StringVar(&o.faults, "faults", "", "only these faults under load: "+strings.Join(faultNames(), ","))
+	flag.StringVar(&o.idle, "idle", "", "these faults with no traffic, in place of the first six, or of none if --faults is given")
+	flag.IntVar(&labRanges, "ranges", labRanges, "as for 'lab up', and at least 30")
+	flag.StringVar(&o.overload, "overload", "", "in place of the faults, confine the nodes to these CPUs (as for taskset -c) and overload them")
+	flag.IntVar(&o.writes, "writes", 20, "with --overload, the percentage of requests that write")
 	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
@@ -71,11 +78,22 @@ func check(ctx context.Context, o options) (err error) {
 	if err != nil {
 		return err
 	}
+	var quiet []fault
+	if o.idle != "" {
+		if quiet, err = chooseFaults(o.idle); err != nil {
+			return err
+		}
+	} else if o.faults == "" {
+		quiet = faults[:idleFaults]
+	}
 	dir, err := os.MkdirTemp("", "outside-")
 	if err != nil {
 		return err
 	}
-	r := &run{options: o, promises: newPromises(), lab: &lab{binary: o.binary, dir: dir}}
+	r := &run{options: o, promises: newPromises(), lab: &lab{binary: o.binary, dir: dir, cpus: o.overload}}
+	for region := range regions {
+		r.hot = append(r.hot, &hotGroup{group: merchant(region, hotMerchant)})
+	}
 	defer func() {
 		err = errors.Join(err, r.lab.do("down"))
 		if err == nil || o.lie {
@@ -84,7 +102,12 @@ func check(ctx context.Context, o options) (err error) {
 			log.Print("the nodes' logs and data, and the record of appends, are in ", dir)
 		}
 	}()
-	if err := r.lab.up(o.port, o.rtt); err != nil {
+	// The traffic itself must cause splits, and a long fault must cause repairs.
+	startFlags := []string{"--range-size", "128KiB", "--dead-after", "20s"}
+	if o.overload != "" {
+		startFlags = nil
+	}
+	if err := r.lab.up(o.port, o.rtt, startFlags...); err != nil {
 		return err
 	}
 	r.leases = newWatcher(r.promises)
@@ -92,7 +115,11 @@ func check(ctx context.Context, o options) (err error) {
 		return err
 	}
 	r.leases.poll(ctx, r.lab.nodes, o.lie)
-	err = r.exercise(ctx, chosen)
+	if o.overload != "" {
+		err = r.overwhelm(ctx)
+	} else {
+		err = r.exercise(ctx, quiet, chosen)
+	}
 	r.leases.checkSuccession()
 	if broken := r.print(os.Stdout); broken > 0 {
 		err = errors.Join(err, fmt.Errorf("%d promises broke with seed %d", broken, o.seed))
@@ -104,16 +131,14 @@ func check(ctx context.Context, o options) (err error) {
 // every node has been through one more power cut.
 type workload func(ctx context.Context, r *run) (audit func(context.Context))
 
-func (r *run) exercise(ctx context.Context, chosen []fault) error {
+func (r *run) exercise(ctx context.Context, quiet, chosen []fault) error {
 	if err := r.awaitWhole(ctx); err != nil {
 		return err
 	}
 	random := r.random(0)
-	if r.faults == "" {
-		for _, f := range faults[:idleFaults] {
-			if err := r.round(ctx, f, r.leases.systemHolder(), random, idle); err != nil {
-				return err
-			}
+	for _, f := range quiet {
+		if err := r.round(ctx, f, r.leases.systemHolder(), random, idle); err != nil {
+			return err
 		}
 	}
 	r.probeLimits(ctx)
@@ -122,7 +147,7 @@ func (r *run) exercise(ctx context.Context, chosen []fault) error {
 
 	traffic, stop := context.WithCancel(ctx)
 	defer stop()
-	workloads := []workload{sequences, banks, modelled, spans, blobs, etcdMarks, meddle}
+	workloads := []workload{sequences, banks, modelled, spans, blobs, etcdMarks, hotKeys, newcomers, meddle}
 	audits := make([]func(context.Context), len(workloads))
 	var running sync.WaitGroup
 	for i, w := range workloads {

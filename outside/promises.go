@@ -17,7 +17,7 @@ type promise struct {
 	mu              sync.Mutex
 	checked, broken int
 	worst           time.Duration
-	worstAt         string
+	worstAt, remark string
 }
 
 const examplesLogged = 8
@@ -45,6 +45,13 @@ func (p *promise) within(took, limit time.Duration, what string) {
 	}
 }
 
+// note adds a figure to the row.
+func (p *promise) note(remark string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.remark += "; " + remark
+}
+
 func loadAverage() string {
 	text, _ := os.ReadFile("/proc/loadavg")
 	first, _, _ := strings.Cut(string(text), " ")
@@ -58,6 +65,8 @@ type promises struct {
 	revisions, atomic, semantics, spanned, large, etcdOnce, etcdAnswers, limits       *promise
 	idleUser, idleSystem, busyUser, busySystem, home, repaired, answered              *promise
 	passive, commands, noPanic                                                        *promise
+	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
+	shed, floodExact, kept, recovered, floodUser, floodSystem                         *promise
 }
 
 func newPromises() *promises {
@@ -90,6 +99,17 @@ func newPromises() *promises {
 	p.home = row("99% of leases are home within 60 s of the heal", "heals")
 	p.repaired = row("The cluster is whole again within 3 minutes", "heals")
 	p.answered = row("While majorities live, a retried request is answered within 15 s", "requests")
+	p.hotWrites = row("Racing overwrites and deletes of small keys each apply once, in one order", "writes")
+	p.hotReads = row("A get or scan of those keys shows a state that was current", "reads")
+	p.exitCodes = row("A command's exit code says truly whether its write happened", "commands")
+	p.newcomerServed = row("While majorities live, a new client is served within 15 s", "clients")
+	p.backedUp = row("A backup through a failover restores each group at one instant, with all that was acknowledged", "commands and groups")
+	p.shed = row("Overload: the excess is refused, and every refusal is retryable", "floods")
+	p.floodExact = row("Overload: no answer is stale, no write lost, and no refused write happens", "answers and final sums")
+	p.kept = row("Overload: no lease is lost", "floods")
+	p.recovered = row("Overload: service is normal within 10 s of the load falling to half of capacity", "floods")
+	p.floodUser = row("Overload and a crash: a user range regains a lease within 10 s", "faults")
+	p.floodSystem = row("Overload and a crash: a system range within 3 s", "faults")
 	p.passive = row("The HTTP paths answer while the disk is stalled", "calls")
 	p.commands = row("Commands print and exit as documented", "cases")
 	p.noPanic = row("No node panics, or exits without cause", "checks")
@@ -112,6 +132,7 @@ func (ps *promises) print(w io.Writer) (broken int) {
 		if p.worst > 0 {
 			measured += fmt.Sprintf("; worst %.2f s (%s)", p.worst.Seconds(), p.worstAt)
 		}
+		measured += p.remark
 		p.mu.Unlock()
 		fmt.Fprintf(w, "| %s | %s | %s |\n", p.text, verdict, measured)
 	}

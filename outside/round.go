@@ -275,5 +275,6 @@ const (
 	modelMerchant     = 4
 	blobMerchant      = 5
 	markMerchant      = 6
-	workloadMerchants = 7
+	newcomerMerchant  = 7
+	workloadMerchants = 8
 )

@@ -19,6 +19,8 @@ const (
 	spanGroups = 24
 )
 
+var spanSuffixes = []string{"", "\x00", "a", "b", "c", "\xff"}
+
 func spanGroup(owner, n int) string { return fmt.Sprintf("%s/span/{%02d}", regions[owner], n) }
 
 // span is many key groups with one writer, who so knows just what they hold
@@ -38,7 +40,7 @@ func spans(ctx context.Context, r *run) func(context.Context) {
 	for owner := range spanOwners {
 		s := &span{run: r, owner: owner, random: r.random(500 + owner), keys: store{}}
 		all = append(all, s)
-		steps := []func(context.Context, string, string){s.fill, s.fill, s.fill, s.fill, s.scan, s.scan, s.count, s.etcdRange, s.delete, s.repeat}
+		steps := []func(context.Context, string, string){s.fill, s.fill, s.fill, s.fill, s.scan, s.scan, s.count, s.etcdRange, s.delete, s.repeat, s.get, s.get}
 		running.Go(func() {
 			for sleep(ctx, 30*time.Millisecond) {
 				a, b := s.bound(), s.bound()
@@ -62,7 +64,7 @@ func (s *span) bound() string {
 func (s *span) fill(ctx context.Context, _, _ string) {
 	group, b := spanGroup(s.owner, s.random.IntN(spanGroups)), batch()
 	for range 4 {
-		key, value := group+pick(s.random, "", "\x00", "a", "b", "c", "\xff"), fmt.Sprint(s.random.Uint32())
+		key, value := group+pick(s.random, spanSuffixes...), fmt.Sprint(s.random.Uint32())
 		b.ThenOps = append(b.ThenOps, put(key, value))
 		s.keys[key] = &api.KeyValue{Key: []byte(key), Value: []byte(value)}
 	}
@@ -90,6 +92,19 @@ func (s *span) scan(ctx context.Context, start, end string) {
 	}
 	got, err := s.client.scanAll(ctx, start, end, reverse, s.random.Uint32N(6))
 	s.expect(fmt.Sprint("scan, reverse ", reverse), start, end, fmt.Sprint(err, pairs(got)), fmt.Sprint(nil, pairs(want)))
+}
+
+// get reads a group key by key, since a cache that scans do not use could outlive a range delete.
+func (s *span) get(ctx context.Context, _, _ string) {
+	group, req := spanGroup(s.owner, s.random.IntN(spanGroups)), read()
+	for _, suffix := range spanSuffixes {
+		req.Batch.ThenOps = append(req.Batch.ThenOps, get(group+suffix))
+	}
+	var got []*api.KeyValue
+	for _, result := range s.client.settle(ctx, req).GetResult().GetResults() {
+		got = append(got, result.Kvs...)
+	}
+	s.expect("gets", group, group+"\xff\x00", pairs(got), pairs(s.keys.span(group, group+"\xff\x00")))
 }
 
 func (s *span) count(ctx context.Context, start, end string) {

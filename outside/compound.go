@@ -1,0 +1,229 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// compound faults strike while the cluster is still busy with something else:
+// catching up, a burst of writes, a split, or the lag from an earlier fault.
+var compound = []fault{
+	// The only other replica at home fails before the first has caught up.
+	{"relay", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.sigkill(t.victim)
+		t.burst(h, 5*time.Second, func() {})
+		heir := t.holderOf(h)
+		t.revive()
+		t.waitUpTo(500 * time.Millisecond)
+		t.sigkill(heir)
+	}},
+	{"relay-slow-link", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.sigkill(t.victim)
+		t.burst(h, 4*time.Second, func() {})
+		t.lab("fault", "slow-link", "--node", t.victim.String(), "--rate", "200kB/s")
+		t.revive()
+		t.waitUpTo(3 * time.Second)
+		t.sigkill(t.neighbour())
+	}},
+	{"relay-wiped", false, func(t *trial) {
+		t.aimAtHot()
+		t.fail(t.victim)
+		t.dead = append(t.dead, t.victim)
+		t.lab("wipe", "--node", t.victim.String())
+		t.wait(2 * time.Second)
+		t.revive()
+		t.waitUpTo(2500 * time.Millisecond)
+		t.kill("power-loss", t.neighbour())
+	}},
+	// A node fails again just as its lease has come home.
+	{"homecoming", false, func(t *trial) {
+		h := t.aimAtHot()
+		home := t.region(t.victim)
+		t.kill("kill", home...)
+		t.wait(4 * time.Second)
+		t.revive()
+		await(t.ctx, time.Minute, func() bool { t.victim = t.holderOf(h); return slices.Contains(home, t.victim) })
+		t.kill("power-loss", t.victim)
+	}},
+	{"region-then-node", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.isolate(t.region(t.victim))
+		t.burst(h, 7*time.Second, func() {})
+		heir := t.holderOf(h)
+		t.mend()
+		t.waitUpTo(800 * time.Millisecond)
+		t.sigkill(heir)
+	}},
+	// Every majority now needs replicas that are seconds behind.
+	{"region-then-region", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.isolate(t.region(t.victim))
+		t.burst(h, 7*time.Second, func() {})
+		heir := t.holderOf(h)
+		t.mend()
+		t.waitUpTo(500 * time.Millisecond)
+		t.isolate(t.region(heir))
+	}},
+	// The first region may not be up when the second goes, so no limit applies.
+	{"rolling-blackout", true, func(t *trial) {
+		h := t.aimAtHot()
+		for range 3 {
+			t.burst(h, time.Second, func() { t.revive(); t.kill("power-loss", t.region(t.victim)...) })
+			t.victim = t.victim%3 + 1
+			t.wait(2 * time.Second)
+		}
+	}},
+	{"hot-kill", false, func(t *trial) {
+		t.burst(t.aimAtHot(), 2*time.Second, func() { t.sigkill(t.victim) })
+	}},
+	{"hot-power-loss", false, func(t *trial) {
+		t.burst(t.aimAtHot(), 2*time.Second, func() { t.kill("power-loss", t.victim, t.neighbour()) })
+	}},
+	{"hot-blackout", true, func(t *trial) {
+		t.burst(t.aimAtHot(), 2*time.Second, func() { blackout.inject(t) })
+	}},
+	// Only the wall clock can tell the holder that it slept, and that one is behind.
+	{"hot-freeze", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.lab("fault", "skew", "--node", t.victim.String(), "--by=-250ms")
+		t.burst(h, time.Second, func() { t.fail(t.victim); t.fault("freeze", t.victim) })
+	}},
+	// Freezes that end on both sides of the takeover.
+	{"short-freezes", false, func(t *trial) {
+		for range 5 {
+			t.aimAtHot()
+			t.fault("freeze", t.victim)
+			t.wait(600 * time.Millisecond)
+			t.waitUpTo(time.Second)
+			t.mend()
+			t.waitUpTo(time.Second)
+		}
+	}},
+	// Writes in flight are retried at a range that did not exist when they were first sent.
+	{"hot-split", false, func(t *trial) {
+		h := t.aimAtHot()
+		t.burst(h, time.Second, func() {
+			var splitting sync.WaitGroup
+			splitting.Go(t.splitBelow(h))
+			t.waitUpTo(150 * time.Millisecond)
+			t.sigkill(t.victim)
+			splitting.Wait()
+		})
+	}},
+	// The lease goes to and fro, so each node must forget what it cached as holder.
+	{"hot-transfers", false, func(t *trial) {
+		h := t.aimAtHot()
+		for range 8 {
+			t.burst(h, 300*time.Millisecond, func() {
+				ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
+				defer cancel()
+				to := t.clusterID(pick(t.random, t.all()...))
+				_, _ = t.run.client.at(t.victim).admin.Transfer(ctx, &api.TransferRequest{Range: &api.RangeRef{Key: []byte(h.group)}, To: to}) // It may be refused.
+			})
+		}
+		t.kill("power-loss", t.holderOf(h))
+	}},
+	// A node that has lately seen long round trips is slower to suspect a peer.
+	{"after-lag", false, func(t *trial) {
+		t.lab("fault", "delay", "--node", list(t.all()), "--by", "120ms")
+		t.wait(4 * time.Second)
+		t.mend()
+		t.victim = t.run.leases.systemHolder()
+		t.sigkill(t.victim)
+	}},
+	{"beside-a-laggard", false, func(t *trial) {
+		t.lab("fault", "delay", "--node", t.neighbour().String(), "--by", "600ms")
+		t.wait(4 * time.Second)
+		t.sigkill(t.victim)
+	}},
+	{"backup", false, func(t *trial) {
+		var copying sync.WaitGroup
+		t.burst(t.aimAtHot(), time.Second, func() {
+			copying.Go(t.run.backUp)
+			t.waitUpTo(time.Second)
+			t.sigkill(t.victim)
+		})
+		copying.Wait()
+	}},
+	// West's ranges have two replicas in central, and so none to spare.
+	{"unsafe-to-stop", false, func(t *trial) {
+		id := fmt.Sprint(t.clusterID(3))
+		t.run.expect(0, "", "node", "safe-to-stop", id)
+		t.kill("kill", t.region(2)...)
+		t.wait(2 * time.Second)
+		t.run.expect(3, "", "node", "safe-to-stop", id)
+	}},
+}
+
+func (t *trial) waitUpTo(most time.Duration) { t.wait(time.Duration(t.random.Int64N(int64(most)))) }
+
+func (t *trial) region(of labNode) []labNode {
+	nodes := t.run.lab.nodes
+	return slices.DeleteFunc(t.all(), func(n labNode) bool { return nodes[n-1].Region != nodes[of-1].Region })
+}
+
+func (t *trial) isolate(nodes []labNode) {
+	t.fail(nodes...)
+	t.fault("isolate", nodes...)
+}
+
+// mend ends the faults so far, and starts no dead node.
+func (t *trial) mend() {
+	t.failed = slices.Clone(t.dead)
+	t.run.leases.setFailed(t.failed...)
+	t.lab("heal")
+}
+
+// aimAtHot picks a hot group, and makes its holder the victim.
+func (t *trial) aimAtHot() *hotGroup {
+	h := t.run.hot[t.random.IntN(len(t.run.hot))]
+	t.victim = t.holderOf(h)
+	return h
+}
+
+func (t *trial) holderOf(h *hotGroup) (holder labNode) {
+	if !await(t.ctx, 30*time.Second, func() bool { holder = t.run.leases.holderOf(h.group); return holder != 0 }) {
+		t.err = fmt.Errorf("nobody has held %s for 30 s", h.group)
+		return t.victim
+	}
+	return holder
+}
+
+// burst sets every writer of a hot group going, and calls then while they still are.
+func (t *trial) burst(h *hotGroup, d time.Duration, then func()) {
+	h.bursting.Store(true)
+	defer h.bursting.Store(false)
+	t.wait(d)
+	then()
+}
+
+// splitBelow returns a call that moves a hot group to a new range, unless its holder dies first.
+func (t *trial) splitBelow(h *hotGroup) func() {
+	h.splits++
+	key := merchant(slices.Index(t.run.hot, h), hotMerchant-74+h.splits)
+	return func() {
+		ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
+		defer cancel()
+		_, _ = t.run.client.at(t.neighbour()).admin.Split(ctx, &api.SplitRequest{Key: []byte(key[:len(key)-1])})
+	}
+}
+
+// clusterID returns the ID that a live node now has in the cluster, or 0.
+func (t *trial) clusterID(node labNode) uint32 {
+	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
+	defer cancel()
+	status, _ := t.run.client.at(node).admin.Status(ctx, &api.StatusRequest{})
+	for _, n := range status.GetNodes() {
+		if n.Node.Addr == t.run.lab.nodes[node-1].Addr && n.Vitals != nil {
+			return n.Node.Id
+		}
+	}
+	return 0
+}
