@@ -73,6 +73,8 @@ func (r *run) probeEtcd(ctx context.Context) {
 	expect("a lease", put(&pb.PutRequest{Key: key("z"), Lease: 7}), "Unimplemented")
 	expect("a value past 1 MiB", put(&pb.PutRequest{Key: key("z"), Value: make([]byte, 1<<20+1)}), "InvalidArgument")
 	expect("limit", get(&pb.RangeRequest{Limit: 2}), "3 true a=3/2 b=1/1 .")
+	streamed, err := node.etcdRange(ctx, &pb.RangeRequest{Key: key(""), RangeEnd: key("~"), Limit: 2}, true)
+	expect("RangeStream", outcome(err, fmt.Sprint(streamed.GetCount(), " ", streamed.GetMore(), " ", show(streamed.GetKvs()...))), "3 true a=3/2 b=1/1 .")
 	expect("count_only", get(&pb.RangeRequest{CountOnly: true}), "3 false .")
 	expect("keys_only", get(&pb.RangeRequest{KeysOnly: true}), "3 false a=/2 b=/1 c=/1 .")
 	expect("by value", get(&pb.RangeRequest{SortTarget: pb.RangeRequest_VALUE, SortOrder: pb.RangeRequest_ASCEND, Limit: 2}), "3 true b=1/1 c=2/1 .")

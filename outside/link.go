@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -53,6 +55,27 @@ func (l *link) send(ctx context.Context, req *api.Request) (*api.Response, error
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
+	}
+}
+
+// etcdRange calls Range or RangeStream, whose parts must merge into the same answer.
+func (l *link) etcdRange(ctx context.Context, req *etcdserverpb.RangeRequest, streamed bool) (*etcdserverpb.RangeResponse, error) {
+	if !streamed {
+		return l.etcd.Range(ctx, req)
+	}
+	call, err := l.etcd.RangeStream(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	whole := &etcdserverpb.RangeResponse{}
+	for {
+		part, err := call.Recv()
+		if errors.Is(err, io.EOF) {
+			return whole, nil
+		} else if err != nil {
+			return nil, err
+		}
+		proto.Merge(whole, part.RangeResponse)
 	}
 }
 

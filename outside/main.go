@@ -29,6 +29,8 @@ type options struct {
 	duration            time.Duration
 	seed                uint64
 	port, writes        int
+	times               float64
+	capacity            int64
 	lie                 bool
 }
 
@@ -58,6 +60,8 @@ func main() {
 	flag.IntVar(&labRanges, "ranges", labRanges, "as for 'lab up', and at least 30")
 	flag.StringVar(&o.overload, "overload", "", "in place of the faults, confine the nodes to these CPUs (as for taskset -c) and overload them")
 	flag.IntVar(&o.writes, "writes", 20, "with --overload, the percentage of requests that write")
+	flag.Float64Var(&o.times, "times", 3, "with --overload, the multiple of capacity to offer")
+	flag.Int64Var(&o.capacity, "capacity", 0, "with --overload, the requests a second to take as capacity, in place of a search")
 	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)

@@ -13,7 +13,7 @@ import (
 	"time"
 )
 
-// overwhelm finds the cluster's capacity, and offers three times that: once with
+// overwhelm finds the cluster's capacity, and offers several times that: once with
 // every node up, and once with a crash. Between floods the load is half of capacity.
 func (r *run) overwhelm(ctx context.Context) error {
 	if err := r.awaitWhole(ctx); err != nil {
@@ -33,7 +33,7 @@ func (r *run) overwhelm(ctx context.Context) error {
 	if err := r.round(ctx, blackout, 1, r.random(0), idle); err != nil {
 		return err
 	}
-	const auditors = 32
+	const auditors = 256
 	for first := range auditors {
 		running.Go(func() {
 			for i := first; i < len(f.tills); i += auditors {
@@ -48,12 +48,16 @@ func (r *run) overwhelm(ctx context.Context) error {
 }
 
 func (f *flood) floods(ctx context.Context) error {
-	capacity := f.capacity(ctx)
+	capacity := f.capacity
+	if capacity == 0 {
+		capacity = f.findCapacity(ctx)
+	}
 	if capacity == 0 {
 		return errors.New("the nodes could not keep up with the lowest rate: give --overload more CPUs")
 	}
 	f.shed.note(fmt.Sprintf("capacity %d a second", capacity))
-	f.offer(ctx, capacity/2, 10*time.Second)
+	from, to := f.offer(ctx, capacity/2, 10*time.Second)
+	log.Printf("half of capacity, before any flood: %+v", f.between(from+4*time.Second, to-promptly))
 
 	leases, moves := f.leases.leasesSeen(), f.lab.metric("leasekeeper_lease_moves_total")
 	f.leases.takeGaps(now())
@@ -89,9 +93,9 @@ func (f *flood) offer(ctx context.Context, rate int64, d time.Duration) (from, t
 	return from, now()
 }
 
-// capacity is the highest rate at which 99% were served promptly. It takes two
+// findCapacity returns the highest rate at which 99% were served promptly. It takes two
 // misses in a row to end the search, so that a hiccup cannot make the flood a small one.
-func (f *flood) capacity(ctx context.Context) (capacity int64) {
+func (f *flood) findCapacity(ctx context.Context) (capacity int64) {
 	f.offer(ctx, 2000, 2*time.Second)
 	for rate, misses := int64(4000), 0; misses < 2 && ctx.Err() == nil; rate += rate / 4 {
 		from, to := f.offer(ctx, rate, 2*time.Second+promptly)
@@ -104,9 +108,9 @@ func (f *flood) capacity(ctx context.Context) (capacity int64) {
 	return capacity
 }
 
-// surge offers three times capacity for 30 s, and then half of it for 25 s. It calls meanwhile 8 s in.
+// surge offers a multiple of capacity for 30 s, and then half of it for 25 s. It calls meanwhile 8 s in.
 func (f *flood) surge(ctx context.Context, capacity int64, meanwhile func()) {
-	start, _ := f.offer(ctx, 3*capacity, 8*time.Second)
+	start, _ := f.offer(ctx, int64(f.times*float64(capacity)), 8*time.Second)
 	meanwhile()
 	sleep(ctx, start+30*time.Second-now())
 	eased, end := f.offer(ctx, capacity/2, 25*time.Second+promptly)
@@ -120,6 +124,7 @@ func (f *flood) surge(ctx context.Context, capacity int64, meanwhile func()) {
 	}
 	f.checkShed(f.between(start, eased), eased-start)
 	f.checkRecovery(since)
+	f.recovered.note(fmt.Sprintf("%.1f%% served within 1 s from the 10th second to the 25th", 100*f.between(eased+10*time.Second, end-promptly).promptShare()))
 }
 
 func (p *promises) checkShed(t tally, d time.Duration) {

@@ -126,7 +126,7 @@ func (s *span) etcdRange(ctx context.Context, start, end string) {
 	defer cancel()
 	req := &pb.RangeRequest{Key: []byte(start), RangeEnd: []byte(end), Limit: 1 + s.random.Int64N(12),
 		SortOrder: pick(s.random, pb.RangeRequest_NONE, pb.RangeRequest_DESCEND)}
-	resp, err := s.client.at(anyNode()).etcd.Range(ctx, req)
+	resp, err := s.client.at(anyNode()).etcdRange(ctx, req, s.random.IntN(2) == 0)
 	if err != nil {
 		return
 	}
