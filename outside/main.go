@@ -6,6 +6,13 @@
 // prints each promise with what was measured. It exits 0 only if none broke.
 //
 //	go run -C outside . --binary /abs/path/leasekeeper --duration 5m --seed 1
+//
+// With --overload it confines the nodes to some CPUs, and floods them in place of
+// the faults. Keep the checker itself off those:
+//
+//	taskset -c 2-3 go run -C outside . --binary /abs/path/leasekeeper --ranges 300 --overload 0-1
+//
+// journal/independent-check.md says how each workload judges, and has the results.
 package main
 
 import (
