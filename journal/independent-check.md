@@ -76,8 +76,8 @@ All 38 rows held in these. Two of the rows for overload [broke in earlier runs](
 | No traffic: a system range within 3 s | 10 faults; worst 1.39 s (`beside-a-laggard`) |
 | Under load: a user range within 10 s | 54 faults; worst 7.61 s (`bridge`). The worst compound one was 5.07 s (`relay-slow-link`) |
 | Under load: a system range within 3 s | 54 faults; worst 1.32 s (`region-then-region`) |
-| 99% of leases are home within 60 s of the heal | 77 heals; worst 8.95 s in the runs with faults |
-| The cluster is whole again within 3 minutes | 77 heals; worst 9.22 s in the runs with faults |
+| 99% of leases are home within 60 s of the heal | 77 heals; worst 10.90 s, after a power cut to all on two CPUs. Otherwise 8.95 s |
+| The cluster is whole again within 3 minutes | 77 heals; worst 15.35 s, after that power cut. Otherwise 9.22 s |
 | While majorities live, a retried request is answered within 15 s | 199,595 requests in the runs with faults; worst 7.64 s |
 | Racing overwrites and deletes of small keys each apply once, in one order | 114,580 writes |
 | A get or scan of those keys shows a state that was current | 183,956 reads |
