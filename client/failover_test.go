@@ -209,6 +209,33 @@ func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T
 	incrementVia(t, kv, 1, 1)
 }
 
+// Its credit would let them go at 50 a second.
+func TestRequestsThatWaitForAnOverloadedNodeFollowItsSuccessor(t *testing.T) {
+	c, kv := start(t)
+	const requests = 2000
+	var refused atomic.Int32
+	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
+		if refused.Add(1) == requests+4096 {
+			c.setHolder("n", 4)
+			c.nodes[1].set(true, swallow)
+		}
+	})
+	var wg sync.WaitGroup
+	var failed atomic.Int32
+	wg.Add(requests)
+	for range requests {
+		kv.Start(t.Context(), increment, func(_ client.Result, err error) {
+			if err != nil {
+				failed.Add(1)
+			}
+			wg.Done()
+		})
+	}
+	wg.Wait()
+	want(t, "failed requests", failed.Load(), 0)
+}
+
 func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
 	const (
 		unknown = api.Code_CODE_OUTCOME_UNKNOWN

@@ -19,6 +19,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	refusal := resp.Error
 	if refusal == nil {
 		a.link.repeats.earn(2)
+		r.copies.earn(1)
 		r.reroutes.earn(1 + min(c.retries, 1))
 		if awaited && a.route != nil {
 			r.served(a, ranges.NodeID(resp.NodeId), now)

@@ -8,12 +8,13 @@ import (
 // Every retry is paid for with credit that results earn. So retries can multiply the
 // load for a moment, as a failover needs, and cannot keep a cluster overloaded.
 const (
-	// A repeat asks a node that has said it is overloaded, or follows one that it has
-	// not answered. Each of that node's results earns two, and each sweep one. Once half
-	// is spent new requests pay as well, since even refusing them takes the node's CPU.
-	// It is then sent about twice what it answers.
+	// A repeat asks a node that has said it is overloaded. Each of that node's results
+	// earns two, and each sweep one. Once half is spent new requests pay as well, since
+	// even refusing them takes the node's CPU. It is then sent about twice what it answers.
 	maxRepeats = 4096
-	stuckCost  = 10
+	// A copy goes elsewhere when a node that works has not answered. Each result earns
+	// a tenth of one.
+	maxCopies, copyCost = 4096, 10
 	// A reroute follows a redirect, a silence or a range with no holder. The busiest
 	// merchant's failover needs two for each of 30,000 requests. A result earns one, and
 	// two if it was retried, so that a backlog drains ever faster.
@@ -46,13 +47,22 @@ func (c *call) throttled(l *link, now clock.Mono) bool {
 
 // debt is what a call must pay before it is sent again. The zero value is paid.
 type debt struct {
-	to    *credit
-	limit int
+	owed bool
+	// refuser is the node that said it was overloaded, or nil for a reroute.
+	refuser *link
 }
 
-func (d *debt) settle() bool {
-	if d.to != nil && d.to.spend(1, d.limit) {
-		d.to = nil
+// settle reports whether c could pay. A node that is no longer the one to ask earns
+// nothing, so what was owed to it becomes a reroute.
+func (r *Router) settle(c *call, now clock.Mono) bool {
+	d := &c.debt
+	if l := d.refuser; l != nil {
+		if rt := r.find(c, now); l.suspect || rt == nil || rt.holder != l.node {
+			d.refuser = nil
+		}
 	}
-	return d.to == nil
+	if d.refuser != nil && d.refuser.repeats.spend(1, maxRepeats) || d.refuser == nil && d.owed && r.reroutes.spend(1, maxReroutes) {
+		*d = debt{}
+	}
+	return !d.owed
 }

@@ -35,8 +35,8 @@ type sweeper struct {
 
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
-	c.retries, c.debt = c.retries+1, debt{&r.reroutes, maxReroutes}
-	if c.retries <= promptRetries && c.debt.settle() {
+	c.retries, c.debt = c.retries+1, debt{owed: true}
+	if c.retries <= promptRetries && r.settle(c, now) {
 		r.dispatch(c, now)
 		return
 	}
@@ -51,7 +51,7 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 
 // backOff pauses c after an overload.
 func (c *call) backOff(at *link, now clock.Mono) {
-	c.overloads, c.debt = c.overloads+1, debt{&at.repeats, maxRepeats}
+	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
 }
 
@@ -81,6 +81,7 @@ func (r *Router) sweep() {
 	if s.left == 0 {
 		s.left = len(r.calls)
 		r.reroutes.earn(reroutesPerSweep)
+		r.copies.earn(1)
 		for _, l := range r.links {
 			l.repeats.earn(1)
 		}
@@ -119,7 +120,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 	case now < c.wake:
 	case a != nil:
 		r.checkSlow(a, now)
-	case !c.debt.settle():
+	case !r.settle(c, now):
 		c.wake = now.Add(jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
@@ -133,7 +134,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case now.Sub(a.at) > c.patience && !c.oneHop && a.link.repeats.spend(stuckCost, maxRepeats):
+	case now.Sub(a.at) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
 		c.patience *= 2
 		c.leave("no answer yet")
 	default:

@@ -38,15 +38,15 @@ type Router struct {
 
 	// mu guards the rest, and every call, link and route. It is never held
 	// while waiting, or while a caller's callback runs.
-	mu       sync.Mutex
-	spaces   map[api.Space]*directory
-	links    map[ranges.NodeID]*link
-	calls    []*call // unfinished, in no order
-	ended    *call   // finished, with callbacks that unlock has yet to run
-	lastTag  uint64
-	ids      idSource
-	reroutes credit
-	sweeper  sweeper
+	mu               sync.Mutex
+	spaces           map[api.Space]*directory
+	links            map[ranges.NodeID]*link
+	calls            []*call // unfinished, in no order
+	ended            *call   // finished, with callbacks that unlock has yet to run
+	lastTag          uint64
+	ids              idSource
+	reroutes, copies credit
+	sweeper          sweeper
 }
 
 // New returns a router, which the caller must Close.
