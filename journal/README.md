@@ -13,6 +13,7 @@ their day. [docs/](../docs) describes the present.
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
+| [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 
 ## The store
 
@@ -27,6 +28,7 @@ their day. [docs/](../docs) describes the present.
 | [cheaper-writes](cheaper-writes.md) | Shelving followers' writes, caching small keys, and what else cut a request's cost |
 | [request-ids](request-ids.md) | Where request IDs live, and how they are forgotten |
 | [snapshots-install](snapshots-install.md) | Installing snapshots, both tiny and large |
+| [threads](threads.md) | Running more threads than a small machine has cores |
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |
 
 ## The cluster

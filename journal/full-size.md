@@ -25,7 +25,7 @@ node and an empty store. Each figure is one run. No answer was wrong in any.
 Leaving the farthest follower until the beat had been rejected on paper, for fear that one failure
 would slow writes. That was wrong: of the three nearer followers only two are needed.
 
-## What was left
+## What was left after the first attempt
 
 The profile of a saturated two-core node is flat:
 
@@ -41,7 +41,7 @@ The profile of a saturated two-core node is flat:
 No one change would close the gap. The next to try are fewer peers for each node, and a second
 lane that applies a holder's own writes ahead of its followers' work.
 
-**A lost region is not solved at this size.** On 76 four-core machines at 400,000 a second, a crash
+**A lost region was not solved at this size.** On 76 four-core machines at 400,000 a second, a crash
 cost 1.4 s and a frozen disk 1.2 s. When a region was cut off, most nodes saw all their ranges leased
 again within 4.4 s. But requests went on timing out at 10 s, during the cut and for the 35 s that the
 run lasted after the heal, and some nodes kept being taken for failed. On 82 two-core machines at
@@ -55,7 +55,26 @@ nodes that all the others named answered each hello with a sorted list of every 
 it wrote 1.3 million ranges in about two minutes. But 15 nodes shared each four-core machine, about twice what they
 need when idle, and the first elections saturated it. Round trips passed 400 ms, leaders stepped down, and the
 elections began again, for the ten minutes that it was left. The keeper limits the elections that it starts in one
-turn, and not those that are under way, and nothing slows it while the loop is starved. That is the first thing to change.
+turn, and not those that are under way, and nothing slows it while the loop is starved. That was the first guess, and it was wrong.
+
+## The second attempt
+
+[Recovering from an overload](recovering-from-overload.md), [more threads](threads.md), [fewer peers](replica-layout.md#a-window-of-three)
+and [cheaper writes](cheaper-writes.md) came between the two. On 26 two-core machines at 4,430 requests a second each, the p99 of
+balances fell from 230 to 850 ms to 33 to 60 ms. Ninety answered 98% of 400,000 a second, where 82 had answered 75%.
+
+What stops them now is not the average. A node used 0.7 core at 200,000 a second and 0.8 at 400,000, since rounds grow to fill
+what there is. The tunnel took 0.35 and the host withheld up to 0.3. The requests that time out are those of the hottest merchants,
+who each bring one node 7,500 a second on top of its share, and those of the few slowest machines.
+
+**A thousand nodes** hit two more things that grew with the cluster. The nodes named in `--join` got 5,000 hellos a second, and now hold
+each for up to 1.3 s. And each node that had promised asked 16 random others five times a second, which in time dials all of them. It
+now asks four neighbours. With 188 cores in all, which is about what they need when idle, leases still came and went after three
+minutes. With 340 they were all at home in two.
+
+**A new client is slow there.** The directory is one range until it reaches 64 MB, and its holder serves every page. Fifteen clients that
+started at once, all through the same node and at full load, lost requests for 10 to 20 s. One client took about 30 s to learn 1.3
+million ranges. Caching pages on the nodes is the next thing to try.
 
 ## On one machine, before vouching
 

@@ -24,7 +24,8 @@ rest carried on.
 | Refuse when no majority is free of a backlog | Chosen. Dropping remains for a minority, at a higher mark |
 
 With 20 peers and more clients that was not enough, and a starved loop now refuses requests too:
-see [the road to full size](full-size.md). The result below is from before that, with readers yielding
+see [the road to full size](full-size.md). Later changes are in
+[recovering from an overload](recovering-from-overload.md). The result below is from before those, with readers yielding
 every 250 µs.
 
 ## Result

@@ -70,3 +70,17 @@ node, and the repairs then overfilled it. So repairs go first.
 Two weaknesses remain. Only neighbours are compared, so under churn a region's counts
 differed by up to 9%. And `Next` does not look at who is paired with whom at home: after
 the 100 changes the worst node had 2 heirs, down from 6.
+
+## A window of three
+
+The tables above are for a window of four. Frames then proved dearer than anything else on small machines, and their number
+follows the peers. Ninety processes with 120,000 ranges ran on about 20 cores, three times with each window, alternately,
+at 20,000 requests a second. That saturated the machine, which is the case that matters.
+
+| Window | Peers | Heirs | Idle cores a node | Requests that failed | Worst wait |
+|---|---|---|---|---|---|
+| 4, until c4d0012 | 20 | 6 | 0.11 to 0.14 | 80 to 9,944 | 13.6 to 15.2 s |
+| 3 | 14 | 4 | 0.11 to 0.14 | 0 | 0.9 to 10.3 s |
+
+Three was chosen. A dead node's leases now go to four others, which each take a quarter more. Two would leave only two
+heirs, and was not raced under load. The runs of joins and departures were not repeated.
