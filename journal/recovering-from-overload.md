@@ -11,7 +11,7 @@ Each was reproduced small, with every node's counters read every 2 s. All figure
 |---|---|
 | Nine nodes on one core each, 24,000 requests a second, east cut off for 20 s | The cut cost 2.4 s, and the *heal* 6.8 s |
 | 18 or 24 idle nodes with 1,333 leases each, on three cores in all | No leases after 50 s. Eighteen need only 1.9 cores once they have them |
-| 26 two-core machines, 115,000 requests a second, east cut off for 30 s | Seven requests in ten timed out, and 45 s after the heal it was no better |
+| 26 two-core machines, 115,000 requests a second, east cut off for 30 s | 63% of the run's requests timed out, and 45 s after the heal it was no better |
 
 There was no one cause. Every mechanism that repairs something did more work the later things were.
 
@@ -53,7 +53,7 @@ On the 26 machines round trips stayed at 300 to 400 ms, which is too slow for vo
 
 | Step | Timed out |
 |---|---|
-| The above, but for the last row of the first table | 70% |
+| The above, but for the last row of the first table | 63% |
 | Parked requests are not routed again on each beat: 25,000 took the whole beat. Lag sheds requests, and elections come before them. Every retry needs credit | 8% |
 | The applier's wait sheds requests too. A holder stops at 16 MiB of backlog, where it had gone on past the point at which it dropped others' entries. Credit is kept for each node | 1.2% |
 
