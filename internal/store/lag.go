@@ -40,7 +40,6 @@ func (l *link) measureLag() {
 	if l.RoundTrip > 0 && (l.bestTrip == 0 || l.RoundTrip < l.bestTrip) {
 		l.bestTrip = l.RoundTrip
 	}
-	l.out.gap = min(l.lag()/4, health.Beat/2)
 }
 
 // gaugeLag runs on each beat. A peer that is silent and still sends frames counts as
@@ -68,6 +67,8 @@ func (s *Store) gaugeLag() {
 	g.lasting += (min(g.latest, maxPatience/2) - g.lasting) / 8
 	for _, l := range s.links {
 		l.Patience = g.patience()
+		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
+		l.out.gap = min(min(l.lag(), g.lasting)/4, health.Beat/2)
 	}
 }
 

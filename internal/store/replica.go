@@ -280,6 +280,7 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	if r.tenure == nil {
 		return
 	}
+	r.tenure.followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
 	for _, gone := range before.Replicas {
 		if desc.Removed(gone.ID) {
 			r.stranger = gone
