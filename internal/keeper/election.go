@@ -39,6 +39,8 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(DiskStalled, clock.Never)
 	case !hearsMajority(r, nodes, health.Silence):
 		return wait(NoMajority, clock.Never)
+	case tooSlowFor(r, nodes, health.Silence):
+		return wait(NoMajority, onBeat(now+1))
 	}
 	ahead := rank(r, nodes)
 	if turn := max(vacant, r.Restraint).Add(time.Duration(ahead) * stagger); now < turn {

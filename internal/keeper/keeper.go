@@ -78,6 +78,8 @@ type Node struct {
 	Condition health.Condition
 	// Quiet is the time since its last heartbeat.
 	Quiet time.Duration
+	// Patience has been taken off Quiet, because this node lags.
+	Patience time.Duration
 	// Leaving means that it should give its leases away. It is known only of this node.
 	Leaving bool
 	// Work counts the moves that this node has started as made.
@@ -130,7 +132,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	switch {
 	case self.Quiet >= resignAfter:
 		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
-	case !hearsMajority(r, nodes, resignAfter):
+	case !hearsMajority(r, nodes, resignAfter), tooSlowFor(r, nodes, resignAfter):
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	}
 	switch r.Tenure {
@@ -173,6 +175,16 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 
 func hearsMajority(r *Range, nodes Nodes, within time.Duration) bool {
 	return r.Desc.Majority(func(member ranges.Replica) bool { return nodes(member.Node).Quiet < within })
+}
+
+// tooSlowFor reports whether only patience lets this node hear a system range's
+// majority. The range has 3 s to find a holder, and must look for a quicker one.
+func tooSlowFor(r *Range, nodes Nodes, within time.Duration) bool {
+	promptly := func(member ranges.Replica) bool {
+		node := nodes(member.Node)
+		return node.Quiet < within-node.Patience
+	}
+	return r.Desc.System() && hearsMajority(r, nodes, within) && !r.Desc.Majority(promptly)
 }
 
 func wait(reason Reason, until clock.Mono) Decision { return Decision{Reason: reason, Next: until} }

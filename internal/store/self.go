@@ -170,7 +170,7 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 	}
 	work := l.Latest.Work
 	return keeper.Node{
-		Condition: l.Condition(), Quiet: l.Quiet(now),
+		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Patience,
 		Work: health.Work{Leases: work.Leases + l.given.Leases, Load: work.Load + l.given.Load},
 	}
 }
