@@ -174,3 +174,9 @@ only an admin's will.
 | A block-level rollback; a damaged file; a split by load | Not written |
 | TLS and roles; growth and decommissioning; old copies of a directory | Only by hand, as above |
 | The systemd unit, alerts, the console in a browser, and the manual's `go test`, `.ci/run` and `versus` commands | Not run |
+
+## Repeated at 869bd03
+
+After two changes to the router, `--duration 8m --seed 501` and `--overload` with `--seed 502` were run once each, and all 38 checks
+held between them. With no traffic a lease came back within 1.23 s, and under load within 2.50 s. A flood of 89,000 a second, three
+times capacity, lost no lease.

@@ -44,6 +44,12 @@ The profile showed the keeper, not Raft. Every peer that came or went had thousa
 A node to which most peers seem slow is the likelier to be slow itself. No heartbeat or promise rests on that patience, so
 it costs time only. It follows the lag over about a second, so that one hiccup does not slow the next failover.
 
+**Patience had a cost that an hour of `verify` found.** Twice a system range went without a lease for over 3 s, after its holder lost
+power beside a successor on a slow link. By the logs the successor came and went for its peers for seconds. Its own patience
+would have shown it a majority throughout, so that it went on campaigning. It may now not lead a system range on patience alone. In 28
+rounds of those two faults, the three longest gaps fell from 2.7, 2.6 and 2.4 s to 2.1, 1.7 and 1.1 s. Neither run broke the limit,
+so that supports the explanation and does not prove it.
+
 Elections are halved only if some were started in the last beat. Otherwise a lag from requests would leave the allowance
 at its least just when a node fails.
 
@@ -79,6 +85,8 @@ same partitions then cost 2.0 and 2.7 s.
 
 ## What is left
 
+- On nine nodes with CPU to spare, a region's cut now costs 3.0 to 3.1 s, where it cost 2.3 to 2.7 s (three runs each, alternately),
+  although leases come back 0.5 s sooner. The price of retries is the suspect.
 - At three times their capacity, two-core machines still lose about 2% of their leases, in the two seconds before shedding bites.
 - With a region lost, each range needs all three of its replicas, so the slowest machine fails its share of requests.
 - The simulation has no model of CPU, so it runs none of the shedding. Unit tests and real processes do.

@@ -31,5 +31,5 @@ when CPU is short: see [the road to full size](full-size.md).
 
 Only one of the two followers in the nearest region is needed, too. Each leader now hurries the nearer, and its stand-in gets
 the write within 8 ms. Small lags are ignored in that choice, so that all of a node's ranges count on the same few peers. A link
-whose round trip is inflated also spaces its frames by a quarter of the excess. Neither was measured alone. With them, nine
+whose round trip stays inflated also spaces its frames by a quarter of the excess. Neither was measured alone. With them, nine
 one-core nodes sent 730 to 1,070 frames a second where they had sent 840 to 1,430.

@@ -33,8 +33,9 @@ func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options 
 		CacheSize:                   opts.CacheBytes + 2*opts.MemTableBytes,
 		MemTableSize:                uint64(opts.MemTableBytes),
 		MemTableStopWritesThreshold: 4,
-		// A write stall silences the node, so prefer slower reads to one.
-		L0StopWritesThreshold:      100,
+		// A write stall silences the node, so prefer slower reads to one. Small snapshots
+		// bring some 25 flushes a second, which is 100 levels during one long compaction.
+		L0StopWritesThreshold:      1000,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		// Posts land all over the key space, so each compaction out of level 0 rewrites
 		// the whole base level. A larger one means fewer levels to search and rewrite.
@@ -43,6 +44,7 @@ func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options 
 		L0CompactionThreshold: 2 * flushesPerCompaction,
 		Logger:                log,
 		EventListener: &pebble.EventListener{
+			WriteStallBegin: func(stall pebble.WriteStallBeginInfo) { log.Errorf("writes are stalled: %s", stall.Reason) },
 			BackgroundError: func(err error) {
 				// Installing a snapshot cancels compactions of its keys, and Pebble tries again.
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
