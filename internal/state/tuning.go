@@ -44,7 +44,7 @@ func pebbleOptions(opts Options, damage *atomic.Pointer[error]) *pebble.Options 
 		L0CompactionThreshold: 2 * flushesPerCompaction,
 		Logger:                log,
 		EventListener: &pebble.EventListener{
-			WriteStallBegin: func(stall pebble.WriteStallBeginInfo) { log.Errorf("writes are stalled: %s", stall.Reason) },
+			WriteStallBegin: func(stall pebble.WriteStallBeginInfo) { log.Warn("writes are stalled", "reason", stall.Reason) },
 			BackgroundError: func(err error) {
 				// Installing a snapshot cancels compactions of its keys, and Pebble tries again.
 				if !errors.Is(err, pebble.ErrCancelledCompaction) {
