@@ -80,8 +80,8 @@ in the Raft log, with no flush.
 
 ## Posts that wait while a cluster shrinks
 
-The fault suite's limit for planned work is 400 ms. In two runs of three, about 38 posts of 2 to 3 million waited up to 540 and 640 ms while three
+The fault suite's limit for planned work is 400 ms. In two runs of four, about 38 posts of 2 to 3 million waited up to 540 and 640 ms while three
 nodes were decommissioned, once on a quiet machine. Reads went on, and the count is that of one node's posts, so its applier or its
 log had stopped for about half a second. A node that takes in thousands of small ranges flushes some 25 times a second, and Pebble
 stopped writes at 100 levels in level 0, which one long compaction can reach. That was not observed, since stalls were not logged.
-They now are, and the limit is 1,000.
+They now are, and the limit is 1,000. The one run since had a worst wait of 190 ms, which does not prove the guess.
