@@ -150,7 +150,8 @@ func (l *lagging) awaitSnapshots(ctx context.Context, op *operator, began time.T
 			l.systemAt, l.queuedThen = time.Since(began), r.sum(queued)
 		}
 		l.mostQueued, l.mostResident = max(l.mostQueued, r.sum(queued)), max(l.mostResident, r.most(resident))
-		if l.caughtUpAt = time.Since(began); time.Since(logged) > 10*time.Second {
+		l.caughtUpAt = time.Since(began)
+		if time.Since(logged) > 10*time.Second {
 			logged = time.Now()
 			log.Printf("%d snapshots queued, %d installed, %d failed; at most %d MB resident", r.sum(queued), r.sum(installed), r.sum(failed), r.most(resident)/MB)
 		}

@@ -31,7 +31,8 @@ func newOperator(ctx context.Context, admin api.AdminClient, target uint32) (*op
 			if err != nil {
 				return nil, fmt.Errorf("listing the ranges: %w", err)
 			}
-			if o.start[space], req.Resume = append(o.start[space], page.Ranges...), page.Resume; len(req.Resume) == 0 {
+			o.start[space], req.Resume = append(o.start[space], page.Ranges...), page.Resume
+			if len(req.Resume) == 0 {
 				break
 			}
 		}
@@ -70,7 +71,8 @@ func (o *operator) pester(ctx context.Context) error {
 	left := slices.Clone(o.start[api.Space_SPACE_USER])
 	return until(ctx, "no replica lags", 20*time.Millisecond, func(ctx context.Context) (bool, error) {
 		r := left[0]
-		if left = left[1:]; !o.order(ctx, r) {
+		left = left[1:]
+		if !o.order(ctx, r) {
 			left = append(left, r)
 		}
 		return len(left) == 0, nil

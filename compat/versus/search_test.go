@@ -35,7 +35,8 @@ func TestSearchClosesInOnEachBarFromBelow(t *testing.T) {
 
 func TestAFailedRequestClearsNoBar(t *testing.T) {
 	r := trialAt(1, 0)
-	if r.Failed = 1; keepingUp.clearedBy(r) {
+	r.Failed = 1
+	if keepingUp.clearedBy(r) {
 		t.Error("a trial with a failed request counted")
 	}
 }

@@ -84,7 +84,8 @@ func (c *cluster) list(t testing.TB, req *api.RangesRequest) (ids []uint64, unse
 	for {
 		page := must(c.Ranges(t.Context(), req))
 		for _, v := range page.GetRanges() {
-			if ids = append(ids, v.GetRange().GetId()); !v.GetServing() {
+			ids = append(ids, v.GetRange().GetId())
+			if !v.GetServing() {
 				unserved++
 			}
 		}

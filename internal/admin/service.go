@@ -118,7 +118,8 @@ func askAllWithin[Req, Resp any](ctx context.Context, s *Service, patience time.
 	asking.SetLimit(maxAsking)
 	for i, node := range nodes {
 		a := &answers[i]
-		if a.node = node; node.Gone() {
+		a.node = node
+		if node.Gone() {
 			a.silence = fmt.Sprintf("it lost its disk, and came back as node %d", node.ReplacedBy)
 			continue
 		}

@@ -176,7 +176,8 @@ func (d *driver) advance(ctx context.Context, l lane, r *store.Report) bool {
 	var w waited
 	if learner, ok := learnerOf(r); ok {
 		n := d.notes[id]
-		if n.watchedSince = cmp.Or(n.watchedSince, now); n.fitAt == 0 || learner.Healthy && d.cluster.usable(learner.Replica.Node) {
+		n.watchedSince = cmp.Or(n.watchedSince, now)
+		if n.fitAt == 0 || learner.Healthy && d.cluster.usable(learner.Replica.Node) {
 			n.fitAt = now
 		}
 		w = waited{now.Sub(n.watchedSince), now.Sub(n.fitAt)}

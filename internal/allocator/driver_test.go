@@ -330,7 +330,8 @@ func BenchmarkIdleSurvey(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for b.Loop() {
-		if d.cluster = w.cluster(); d.survey(reports, 1) {
+		d.cluster = w.cluster()
+		if d.survey(reports, 1) {
 			b.Fatal("the node is not idle")
 		}
 	}

@@ -75,7 +75,8 @@ func (f *flow) weigh(reports []store.Report, c *cluster) {
 			continue
 		}
 		for _, member := range reports[i].Desc.Replicas {
-			if held[member.Region]++; !seen[member.Node] {
+			held[member.Region]++
+			if !seen[member.Node] {
 				all[member.Region] += c.nodes[member.Node].Replicas
 				seen[member.Node] = true
 			}

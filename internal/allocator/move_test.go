@@ -154,7 +154,8 @@ func TestHolderStopsShortOfItsPartOfAGap(t *testing.T) {
 		t.Errorf("%d more moves on the same counts", moves)
 	}
 	has(10, 375)(w)
-	if countedAt = 4 * second; run(5*second) == 0 {
+	countedAt = 4 * second
+	if run(5*second) == 0 {
 		t.Error("no moves on newer counts")
 	}
 }

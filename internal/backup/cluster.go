@@ -182,7 +182,8 @@ func (c *cluster) locate(ctx context.Context, key []byte, limit uint32) (places 
 			for _, member := range r.Range.GetReplicas() {
 				p.nodes = append(p.nodes, member.NodeId)
 			}
-			if places, key = append(places, p), p.span.End; len(key) == 0 {
+			places, key = append(places, p), p.span.End
+			if len(key) == 0 {
 				break
 			}
 		}

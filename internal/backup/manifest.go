@@ -74,7 +74,8 @@ func (m *Manifest) Size() (keys, bytes int64) {
 func (m *Manifest) Layout() bootstrap.Layout {
 	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID}}
 	for i, p := range m.Pieces {
-		if l.Source.Revision = max(l.Source.Revision, p.Revision+revisionGap); i > 0 {
+		l.Source.Revision = max(l.Source.Revision, p.Revision+revisionGap)
+		if i > 0 {
 			l.Splits = append(l.Splits, p.Start)
 		}
 	}
@@ -88,7 +89,8 @@ func (m *Manifest) checkCoverage() error {
 		if !bytes.Equal(p.Start, next) || last != (len(p.End) == 0) {
 			break
 		}
-		if next = p.End; last {
+		next = p.End
+		if last {
 			return nil
 		}
 	}

@@ -156,7 +156,8 @@ func (r *exportReader) Read(p []byte) (int, error) {
 	if len(r.rest) == 0 {
 		r.silence.Reset(r.timeout)
 		resp, err := r.stream.Recv()
-		if r.silence.Stop(); err != nil {
+		r.silence.Stop()
+		if err != nil {
 			return 0, err
 		}
 		r.rest = resp.Data

@@ -83,7 +83,8 @@ func decode(data []byte) (header planHeader, splits [][]byte, err error) {
 	var last []byte
 	for i, size := 0, 0; i < count; i++ {
 		var shared uint32
-		if wire.Read(&r, &shared); int(shared) > len(last) || size > maxPlanBytes {
+		wire.Read(&r, &shared)
+		if int(shared) > len(last) || size > maxPlanBytes {
 			return header, nil, wire.ErrMalformed
 		}
 		last = append(last[:shared:shared], r.Bytes()...)

@@ -115,7 +115,8 @@ func withBoundaries(splits [][]byte, table *placement.Table) [][]byte {
 			}
 			all = append(all, start)
 		}
-		if start = end; end != nil {
+		start = end
+		if end != nil {
 			all = append(all, end)
 		}
 	}

@@ -166,7 +166,8 @@ func (p *Plan) Descriptors() iter.Seq[*ranges.Descriptor] {
 				if !desc.System() {
 					preferred = p.rules.Table.Preferred(desc)
 				}
-				if desc.Replicas = dealer.Deal(preferred); !yield(desc) {
+				desc.Replicas = dealer.Deal(preferred)
+				if !yield(desc) {
 					return false
 				}
 				start = end

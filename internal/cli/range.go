@@ -140,7 +140,8 @@ func (l rangeListing[Row]) print(cmd *cobra.Command, node api.AdminClient, req *
 			rows.end()
 			return table.Flush()
 		}
-		if req.Resume = page.GetResume(); req.Limit > 0 {
+		req.Resume = page.GetResume()
+		if req.Limit > 0 {
 			req.Limit -= got
 		}
 		// Columns line up only among rows that are flushed together.

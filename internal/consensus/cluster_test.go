@@ -62,7 +62,8 @@ func ledByOne(t *testing.T, voters ranges.ReplicaID) (*cluster, *node) {
 func (c *cluster) origin() replica.State { return replica.State{Desc: c.desc, Applied: replica.Origin} }
 
 func (c *cluster) must(err error) {
-	if c.t.Helper(); err != nil {
+	c.t.Helper()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -90,7 +91,8 @@ func (n *node) Send(m *Message) bool {
 	var copied Message
 	r := wire.NewReader(m.Encode(nil))
 	n.must(copied.Decode(&r))
-	if n.sent = append(n.sent, copied); n.lose == nil || !n.lose(&copied) {
+	n.sent = append(n.sent, copied)
+	if n.lose == nil || !n.lose(&copied) {
 		n.queue = append(n.queue, copied)
 	}
 	return true
@@ -99,12 +101,14 @@ func (n *node) Send(m *Message) bool {
 func (n *node) Apply(e Entry) {
 	command, err := replica.DecodeCommand(e.Data)
 	n.must(err)
-	switch n.state.Applied = e.Position; command.Kind {
+	n.state.Applied = e.Position
+	switch command.Kind {
 	case replica.Write:
 		n.applied, n.latest = append(n.applied, string(command.Data)), e
 	case replica.Reconfigure:
 		n.state.Desc, err = n.state.Desc.After(command.Step)
-		if n.must(err); n.state.Desc.Removed(n.id) {
+		n.must(err)
+		if n.state.Desc.Removed(n.id) {
 			n.Close()
 			delete(n.nodes, n.id)
 		} else {
@@ -157,7 +161,8 @@ func (c *cluster) settle() {
 			}
 		}
 		queue := c.queue
-		if c.queue = nil; len(queue) == 0 {
+		c.queue = nil
+		if len(queue) == 0 {
 			return
 		}
 		for i := range queue {
@@ -176,7 +181,8 @@ func (c *cluster) campaign(id ranges.ReplicaID) (won bool) {
 }
 
 func (c *cluster) elect(id ranges.ReplicaID) *node {
-	if c.t.Helper(); !c.campaign(id) {
+	c.t.Helper()
+	if !c.campaign(id) {
 		c.t.Fatalf("replica %d was not elected", id)
 	}
 	return c.nodes[id]
@@ -215,7 +221,8 @@ func (c *cluster) count(kind Kind) (n int) {
 }
 
 func (c *cluster) wantApplied(id ranges.ReplicaID, want ...string) {
-	if c.t.Helper(); !slices.Equal(c.nodes[id].applied, want) {
+	c.t.Helper()
+	if !slices.Equal(c.nodes[id].applied, want) {
 		c.t.Fatalf("replica %d has applied %q, want %q", id, c.nodes[id].applied, want)
 	}
 }

@@ -17,7 +17,8 @@ func TestVoteRequestWaitsForItsTerm(t *testing.T) {
 		t.Fatalf("a candidate with a stalled disk sent %d pre-votes and %d vote requests", c.count(PreVote), c.count(Vote))
 	}
 	c.nodes[1].stalled = false
-	if c.settle(); !c.nodes[1].Leading() {
+	c.settle()
+	if !c.nodes[1].Leading() {
 		t.Error("it did not win once the term was synced")
 	}
 }
@@ -90,7 +91,8 @@ func TestOnlyHasteAsksForASyncBeforeTheBeat(t *testing.T) {
 	for haste, want := range map[Haste]bool{Lazy: false, Soon: true, Urgent: true} {
 		c, leader := ledByOne(t, 2)
 		leader.stalled, c.nodes[2].stalled = true, true
-		if leader.write("a", haste); leader.host.SyncUrgent() != want || c.nodes[2].host.SyncUrgent() != want {
+		leader.write("a", haste)
+		if leader.host.SyncUrgent() != want || c.nodes[2].host.SyncUrgent() != want {
 			t.Errorf("haste %d: an urgent sync should be %t on both sides", haste, want)
 		}
 	}
@@ -114,7 +116,8 @@ func TestEntryIsStampedWhenItIsLastAppended(t *testing.T) {
 	c.settle()
 	leader.host.SetTime(30)
 	successor.ping()
-	if c.wantApplied(1, "kept"); leader.latest.Appended != 20 {
+	c.wantApplied(1, "kept")
+	if leader.latest.Appended != 20 {
 		t.Errorf("it counts as appended at %d", leader.latest.Appended)
 	}
 }

@@ -5,7 +5,8 @@ import "testing"
 func TestStepDownNeedsNoTicks(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	leader.ping() // Raft now takes every follower for active.
-	if leader.StepDown(); leader.Standing() != (Standing{Term: 2}) {
+	leader.StepDown()
+	if leader.Standing() != (Standing{Term: 2}) {
 		t.Errorf("it has %+v", leader.Standing())
 	}
 	c.elect(2).write("a", Announced)
@@ -15,7 +16,8 @@ func TestStepDownNeedsNoTicks(t *testing.T) {
 // The owner must check, or it would say that it had resigned and go on serving.
 func TestSoleVoterCannotStepDown(t *testing.T) {
 	_, leader := ledByOne(t, 1)
-	if leader.StepDown(); !leader.Leading() {
+	leader.StepDown()
+	if !leader.Leading() {
 		t.Error("it stepped down")
 	}
 }
@@ -32,7 +34,8 @@ func TestResignation(t *testing.T) {
 	} {
 		c, _ := ledByOne(t, 3)
 		tc.notice.Kind = Resign
-		if c.must(c.nodes[2].Receive(&tc.notice)); c.nodes[2].Standing() != tc.want {
+		c.must(c.nodes[2].Receive(&tc.notice))
+		if c.nodes[2].Standing() != tc.want {
 			t.Errorf("%s: the follower has %+v", tc.name, c.nodes[2].Standing())
 		}
 	}
@@ -87,7 +90,8 @@ func TestTransferWaitsForItsTargetToCatchUp(t *testing.T) {
 	leader.write("a", Urgent)
 	c.heal()
 	leader.Transfer(2)
-	if c.settle(); !c.nodes[2].Leading() {
+	c.settle()
+	if !c.nodes[2].Leading() {
 		t.Fatalf("the target has %+v", c.nodes[2].Standing())
 	}
 	c.wantApplied(2, "a")

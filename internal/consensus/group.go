@@ -168,7 +168,8 @@ func (g *Group) Receive(m *Message) error {
 		}
 	case m.Kind == TakeOver && m.index != 0:
 		// The entry may have come in this very turn.
-		if g.process(); g.node != nil {
+		g.process()
+		if g.node != nil {
 			if term, _ := g.storage.log.Term(m.index); term == m.Term {
 				g.step(m.toRaft(), m.Haste)
 			}
@@ -184,7 +185,8 @@ func (g *Group) Receive(m *Message) error {
 	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn:
 	case m.Kind == PreVote:
 		// Raft will weigh it against entries that have come in this very turn.
-		if g.process(); g.node != nil {
+		g.process()
+		if g.node != nil {
 			g.withdrawn = g.withdrawn || g.givesWayTo(m)
 			g.step(m.toRaft(), m.Haste)
 		}
@@ -268,7 +270,8 @@ func (g *Group) touch(haste Haste) {
 
 func (g *Group) process() {
 	for g.node != nil {
-		if g.flushProposals(); !g.node.HasReady() {
+		g.flushProposals()
+		if !g.node.HasReady() {
 			break
 		}
 		haste, repairing, committed := g.haste, g.repairing, g.storage.hard.Commit

@@ -84,7 +84,8 @@ func (g *Group) Transfer(target ranges.ReplicaID) {
 // nobody serves. The target checks for itself that it has the last entry.
 func (g *Group) hurryHeir() {
 	heir := g.heir
-	if g.heir = 0; !g.transferring {
+	g.heir = 0
+	if !g.transferring {
 		return
 	}
 	for _, f := range g.Followers(nil) {

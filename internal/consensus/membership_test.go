@@ -37,7 +37,8 @@ func TestJointConfigurationNeedsBothMajorities(t *testing.T) {
 			leader.change(leave)
 		}
 		c.isolate(tc.lost...)
-		if leader.write("a", Urgent); (len(leader.applied) == 1) != tc.commits {
+		leader.write("a", Urgent)
+		if (len(leader.applied) == 1) != tc.commits {
 			t.Errorf("%s: the leader has applied %q", tc.name, leader.applied)
 		}
 	}

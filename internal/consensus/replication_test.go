@@ -19,7 +19,8 @@ func TestProposeKnowsWhereItsEntryWillBe(t *testing.T) {
 
 func TestCommitIsToldOnlyWhenAnnounced(t *testing.T) {
 	c, leader := ledByOne(t, 5)
-	if leader.write("a", Urgent); c.count(Append) != 4 || len(c.sent) != 8 {
+	leader.write("a", Urgent)
+	if c.count(Append) != 4 || len(c.sent) != 8 {
 		t.Errorf("one entry took %d messages", len(c.sent))
 	}
 	c.wantApplied(1, "a")
@@ -91,7 +92,8 @@ func TestAppliedEntriesAreReadBackForAFollower(t *testing.T) {
 		leader.write(strings.Repeat(string(rune('a'+i)), maxMessageBytes/2), Urgent)
 	}
 	c.heal()
-	if leader.ping(); !slices.Equal(c.nodes[3].applied, leader.applied) {
+	leader.ping()
+	if !slices.Equal(c.nodes[3].applied, leader.applied) {
 		t.Errorf("the follower has applied %d of %d entries, or not the same ones", len(c.nodes[3].applied), len(leader.applied))
 	}
 }

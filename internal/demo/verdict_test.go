@@ -39,7 +39,8 @@ func TestEachBrokenPromiseFailsTheDemo(t *testing.T) {
 		"unfinished checks":   func(m *measured) { m.traffic.Phase = workload.Checking },
 	} {
 		m := atTheLimits()
-		if spoil(&m); m.verdict() == nil {
+		spoil(&m)
+		if m.verdict() == nil {
 			t.Errorf("%s passed", name)
 		}
 	}

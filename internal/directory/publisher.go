@@ -50,7 +50,8 @@ func (p *publisher) run(ctx context.Context) {
 		if err != nil && !failing && ctx.Err() == nil {
 			p.cfg.Logger.Warn("cannot publish to the directory, and will retry", "error", err)
 		}
-		if failing = err != nil; n > 0 {
+		failing = err != nil
+		if n > 0 {
 			continue
 		}
 		select {

@@ -61,7 +61,8 @@ func (d *Directory) askAround(ctx context.Context, at position) located {
 		for due := false; waiting > 0 && !due; {
 			select {
 			case l := <-answers:
-				if waiting--; l.desc != nil {
+				waiting--
+				if l.desc != nil {
 					return l
 				}
 			case <-nextWave.C:

@@ -37,7 +37,8 @@ func (d *Disk) Synced(started, now clock.Mono) {
 		d.slowSince, d.ailing = 0, d.ailing && d.Slow(now)
 		return
 	}
-	if d.slowAt = now; d.slowSince == 0 {
+	d.slowAt = now
+	if d.slowSince == 0 {
 		d.slowSince = started
 	}
 	d.ailing = d.ailing || now.Sub(d.slowSince) >= ailingAfter

@@ -159,7 +159,8 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 			}
 			p.silencedAt = now
 		}
-		if p.condition = Distant; since(p.Heard(), now)-p.Patience >= Silence {
+		p.condition = Distant
+		if since(p.Heard(), now)-p.Patience >= Silence {
 			p.condition = Silent
 		}
 	case was < Healthy && p.Quiet(now)+p.Patience >= Silence:

@@ -90,7 +90,8 @@ func TestWhatCountsAsAHeartbeat(t *testing.T) {
 		{"time that it held our frame is no part of the trip", usableTrip, func(h *Header) { h.EchoHeld = usableTrip / 2 }, Fit},
 	} {
 		r := fit(t)
-		if r.roundTrip, r.spoil = c.roundTrip, c.spoil; r.beat(5*time.Second) != c.want {
+		r.roundTrip, r.spoil = c.roundTrip, c.spoil
+		if r.beat(5*time.Second) != c.want {
 			t.Errorf("%s: got condition %d, want %d", c.name, r.Condition(), c.want)
 		}
 	}
@@ -119,7 +120,8 @@ func TestOvertakenFrames(t *testing.T) {
 	} {
 		r := fit(t)
 		h := r.Latest
-		if c.change(&h); r.Hear(&h, r.now, self) != c.want || (r.Latest == h) != c.want {
+		c.change(&h)
+		if r.Hear(&h, r.now, self) != c.want || (r.Latest == h) != c.want {
 			t.Errorf("%s: heeded should be %t", c.name, c.want)
 		}
 	}
@@ -162,7 +164,8 @@ func TestEchoLetsThePeerMeasureTheTrip(t *testing.T) {
 	there.Hear(&Header{Process: self, Sent: clock.Time{Mono: 1000}}, 50, 20)
 	reply := Header{Process: 20, Sent: clock.Time{Mono: 57}}
 	there.Echo(&reply)
-	if here.Hear(&reply, 1037, self); here.RoundTrip != 30 {
+	here.Hear(&reply, 1037, self)
+	if here.RoundTrip != 30 {
 		t.Errorf("got %v", here.RoundTrip)
 	}
 }

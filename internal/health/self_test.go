@@ -22,7 +22,8 @@ func TestDiskProgress(t *testing.T) {
 	} {
 		var d Disk
 		c.work(&d)
-		if d.Synced(99, 100); d.Progress() != c.want {
+		d.Synced(99, 100)
+		if d.Progress() != c.want {
 			t.Errorf("%s: got %d", c.name, d.Progress())
 		}
 	}

@@ -96,7 +96,8 @@ func TestBudgetKeepsUp(t *testing.T) {
 		var b Budget
 		left := leases
 		for range c.within / health.Beat {
-			if b.Refill(leases); c.decision.Action == Move {
+			b.Refill(leases)
+			if c.decision.Action == Move {
 				b.Refill(left)
 			}
 			for left > 0 && b.Spend(c.decision, false) {

@@ -25,7 +25,8 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
 	default:
 		// This catches a single stuck range on a node whose heartbeats are fine.
-		if vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck; now < vacant {
+		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
+		if now < vacant {
 			return wait(Following, onBeat(vacant))
 		}
 	}

@@ -43,14 +43,16 @@ func (s *scene) decide(at clock.Mono) Decision { return Decide(&s.Range, s.node,
 
 func (s *scene) quiet(length time.Duration, nodes ...int) {
 	for _, id := range nodes {
-		if s.nodes[id].Quiet = length; length >= health.Silence {
+		s.nodes[id].Quiet = length
+		if length >= health.Silence {
 			s.nodes[id].Condition = health.Silent
 		}
 	}
 }
 
 func (s *scene) recast(id int, role api.Role) {
-	if s.Desc.Replicas[id-1].Role = role; int(s.Self.ID) == id {
+	s.Desc.Replicas[id-1].Role = role
+	if int(s.Self.ID) == id {
 		s.Self.Role = role
 	}
 }
@@ -179,7 +181,8 @@ func TestDeadNodesRangesSpreadOverItsPeers(t *testing.T) {
 		for self := 2; self <= 5; self++ {
 			s := newScene(self, 1)
 			s.Desc.ID, s.Preferred = id, nil
-			if s.quiet(health.Silence, 1); s.decide(now).Action == Campaign {
+			s.quiet(health.Silence, 1)
+			if s.decide(now).Action == Campaign {
 				won[self]++
 			}
 		}
@@ -205,7 +208,8 @@ func TestMayDepose(t *testing.T) {
 		{"it is the leader", 1, func(s *scene) { s.Promised = 0 }, false},
 	} {
 		s := newScene(c.self, 1)
-		if c.change(s); MayDepose(&s.Range, 3, s.node, now) != c.want {
+		c.change(s)
+		if MayDepose(&s.Range, 3, s.node, now) != c.want {
 			t.Errorf("%s: want %t", c.name, c.want)
 		}
 	}

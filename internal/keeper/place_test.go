@@ -21,7 +21,8 @@ func TestMoveNeverMakesTheCaseForItsReversal(t *testing.T) {
 		a, b := work("a"), work("b")
 		for load := range a.Load + 1 {
 			if from, to := a, b; evensOut(from, to, load) {
-				if move(&from, &to, load); evensOut(to, from, load) {
+				move(&from, &to, load)
+				if evensOut(to, from, load) {
 					t.Fatalf("a range with load %d moves, and then back from %+v to %+v", load, to, from)
 				}
 			}

@@ -73,7 +73,8 @@ func TestExtend(t *testing.T) {
 		{"longer", Period{999, 9 * time.Second}, Period{1000, 9 * time.Second}},
 	} {
 		want := held
-		if want.Period = c.want; held.Extend(c.by) != want {
+		want.Period = c.want
+		if held.Extend(c.by) != want {
 			t.Errorf("%s: got %+v", c.name, held.Extend(c.by))
 		}
 	}

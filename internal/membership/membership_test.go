@@ -106,7 +106,8 @@ func TestViewFollowsChanges(t *testing.T) {
 	operator, follower := c.tracker(), c.tracker()
 	refresh := func() error { return errors.Join(follower.RefreshNodes(ctx), follower.RefreshRules(ctx)) }
 	first, outdated := follower.Watch()
-	if c.ok(refresh()); follower.View() != first || c.Reads.Load() != 2 {
+	c.ok(refresh())
+	if follower.View() != first || c.Reads.Load() != 2 {
 		t.Fatalf("with no change, a refresh made a new view or took %d reads", c.Reads.Load())
 	}
 
@@ -157,7 +158,8 @@ func TestSystemSpaceStaysCoveredThroughASplit(t *testing.T) {
 	}
 	tracker.Learn([]*ranges.Descriptor{right}, nil)
 	v := tracker.View()
-	if tracker.Learn([]*ranges.Descriptor{parent, right, ranges.FromProto(left.Proto())}, nil); tracker.View() != v || len(v.System) != 4 {
+	tracker.Learn([]*ranges.Descriptor{parent, right, ranges.FromProto(left.Proto())}, nil)
+	if tracker.View() != v || len(v.System) != 4 {
 		t.Errorf("with both halves, and then old news: %v", tracker.View().System)
 	}
 	known, _ := v.Node(1)

@@ -113,7 +113,8 @@ func (t *Tracker) Mark(ctx context.Context, id ranges.NodeID, edit func(*Marks))
 			return nil, fmt.Errorf("%w: %d", ErrNoSuchNode, id)
 		}
 		before := node.Marks
-		if edit(&node.Marks); node.Marks == before {
+		edit(&node.Marks)
+		if node.Marks == before {
 			return nil, nil
 		}
 		return []Node{node}, nil

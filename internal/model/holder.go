@@ -140,7 +140,8 @@ func (m *Model) apply(s *state) {
 	h.proposed, h.committed = h.proposed-1, h.committed-1
 	h.shape.apply(e.kind)
 	if e.kind == acquisition || e.kind == renewal {
-		if h.until = e.until; !m.keeps(CountFromProposal) {
+		h.until = e.until
+		if !m.keeps(CountFromProposal) {
 			h.until = m.after(leaseLength, LeaseStasis)
 		}
 	}

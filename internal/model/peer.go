@@ -34,7 +34,8 @@ func (m *Model) tidy(p *peer) {
 func (m *Model) peerSteps(s state, i int, visit visitor) {
 	p := s.peers[i]
 	become := func(does string, next peer) {
-		if m.tidy(&next); next != p {
+		m.tidy(&next)
+		if next != p {
 			s.peers[i] = next
 			visit(step{peerNames[i], does}, s)
 		}
@@ -57,7 +58,8 @@ func (m *Model) peerSteps(s state, i int, visit visitor) {
 	}
 
 	answered := p
-	switch answered.denied = true; {
+	answered.denied = true
+	switch {
 	case !m.asking(&s):
 	case s.lease.ofEarlierProcess:
 		become("answers that it does not vouch for n1's earlier process", answered)

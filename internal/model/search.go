@@ -98,7 +98,8 @@ func (m *Model) search(start state, want goal) Result {
 	}
 	for ; at < len(sp.keys); at++ {
 		from = sp.state(sp.keys[at])
-		if m.steps(from, visit); found {
+		m.steps(from, visit)
+		if found {
 			return m.replay(sp, start, at, want)
 		}
 	}

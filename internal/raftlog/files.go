@@ -142,7 +142,8 @@ func (f *files) sweep() error {
 
 func (f *files) closeTail() error {
 	tail := f.tail
-	if f.tail = nil; tail == nil {
+	f.tail = nil
+	if tail == nil {
 		return nil
 	}
 	return tail.Close()

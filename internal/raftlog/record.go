@@ -68,7 +68,8 @@ func appendWitness(buf []byte, node ranges.NodeID, w Witness) []byte {
 // shares the reader's memory.
 func (rec *record) decode(r *wire.Reader) error {
 	*rec = record{entries: rec.entries[:0]}
-	switch wire.Read(r, &rec.kind); rec.kind {
+	wire.Read(r, &rec.kind)
+	switch rec.kind {
 	case kindEntries:
 		rec.decodeKey(r)
 		rec.decodeHardState(r)

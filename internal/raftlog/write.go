@@ -32,7 +32,8 @@ func (l *Log) prepare() {
 		l.segments = append(l.segments, segment{id: s.id + 1, bytes: labelSize})
 	}
 	w := l.spare
-	if l.spare = nil; w == nil {
+	l.spare = nil
+	if w == nil {
 		w = new(Write)
 	}
 	s := l.active()
@@ -131,7 +132,8 @@ func (l *Log) FinishWrite(w *Write) {
 	if w.keepFrom != 0 {
 		l.finishTruncation(w)
 	}
-	if w.moves = nil; cap(w.frame) > maxSpareBytes {
+	w.moves = nil
+	if cap(w.frame) > maxSpareBytes {
 		w.frame = nil
 	}
 	l.running, l.spare = nil, w

@@ -52,7 +52,8 @@ func FuzzCommand(f *testing.F) {
 		if c, err := DecodeCommand(data); err == nil {
 			checkCommand(t, c)
 			s := present()
-			if next(&s, 5, c); s.Lease.Sequence < held.Sequence || s.Mark < present().Mark {
+			next(&s, 5, c)
+			if s.Lease.Sequence < held.Sequence || s.Mark < present().Mark {
 				t.Fatalf("%+v took the range back to %+v", c, s)
 			}
 		}

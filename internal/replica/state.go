@@ -92,7 +92,8 @@ func readLease(r *wire.Reader) (l lease.Lease) {
 	wire.Read(r, &l.Sequence)
 	l.Period = readPeriod(r)
 	var released uint8
-	if wire.Read(r, &released); released != 0 {
+	wire.Read(r, &released)
+	if released != 0 {
 		l.Released = true
 		wire.Read(r, &l.Target)
 	}

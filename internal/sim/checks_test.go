@@ -102,7 +102,8 @@ func TestWatchesNotice(t *testing.T) {
 			s.run("repeat 1: cluster; name H holder east/{00}")
 			c.do(s)
 		})
-		if s.close(); v == nil || !strings.Contains(v.what, c.want) {
+		s.close()
+		if v == nil || !strings.Contains(v.what, c.want) {
 			t.Errorf("%s: got %v, want %q", c.name, v, c.want)
 		}
 	}

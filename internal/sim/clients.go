@@ -108,7 +108,8 @@ func (c *call) submit(p *process, attempt int) {
 			if answered {
 				violated(0, "%v answered twice: %v", p, c.op)
 			}
-			if answered = true; !p.dead {
+			answered = true
+			if !p.dead {
 				c.after(c.network.distance(c.region, p.region), func() { c.hear(attempt, resp) })
 			}
 		})
@@ -147,7 +148,8 @@ func (c *call) succeed(resp *api.Response) {
 	op := c.op
 	if op.ended != 0 {
 		again := *op
-		if again.succeed(c.now, resp); op.verb.writes() && again.saw != op.saw {
+		again.succeed(c.now, resp)
+		if op.verb.writes() && again.saw != op.saw {
 			violated(ranges.ID(resp.RangeId), "two attempts of one write got different answers: %v, and %v", op, &again)
 		}
 		return

@@ -120,7 +120,8 @@ func (s *script) links(h harm, args []string) {
 }
 
 func (s *script) traffic(args []string) {
-	if s.clients.end(); number(args[0]) > 0 {
+	s.clients.end()
+	if number(args[0]) > 0 {
 		s.clients.begin(number(args[0]))
 	}
 }

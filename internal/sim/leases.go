@@ -30,7 +30,8 @@ func (l *leaseWatch) observe(p *process) {
 	}
 	for _, m := range l.machines {
 		if other := m.process; other != nil && other != p && other.serving&p.serving != 0 {
-			if l.refresh(other); other.serving&p.serving != 0 {
+			l.refresh(other)
+			if other.serving&p.serving != 0 {
 				g := (other.serving & p.serving).first()
 				violated(l.operator.rangeOf(g).ID, "%v and %v both serve %v", p, other, g)
 			}
@@ -47,7 +48,8 @@ func (l *leaseWatch) refresh(p *process) bool {
 	var serving groupSet
 	for _, h := range held {
 		groups := groupsOf(h.Desc)
-		if serving |= groups; !slices.Contains(p.held, h) {
+		serving |= groups
+		if !slices.Contains(p.held, h) {
 			l.begin(p, h, groups)
 		}
 	}

@@ -97,7 +97,8 @@ func (l *link) occupy(now time.Duration, size int, h harm) time.Duration {
 func (p *process) Send(to ranges.NodeID, frame []byte) {
 	w, from, target := p.world, p.node, p.nodes[to-1]
 	h, l := w.network.route(p.machine, target), &w.network.links[p.index][target.index]
-	if w.record(frame); p.dead || w.chance(h.loss) || l.freeAt-w.now > maxLinkQueue {
+	w.record(frame)
+	if p.dead || w.chance(h.loss) || l.freeAt-w.now > maxLinkQueue {
 		return
 	}
 	l.arrivedAt = max(l.arrivedAt, w.now+l.occupy(w.now, len(frame), h)+h.delay)

@@ -96,7 +96,8 @@ func (p *process) do(input func()) {
 	case p.pauses > 0:
 		p.deferred = append(p.deferred, input)
 	default:
-		if input(); !p.stopped && p.store.Woken() {
+		input()
+		if !p.stopped && p.store.Woken() {
 			p.wakeIn(0)
 		}
 	}
@@ -157,7 +158,8 @@ func (p *process) takeReports(reports []store.Report) {
 // pause holds every goroutine. With freeze the monotonic clock stops too, as in a
 // virtual machine whose wall clock is put right when it resumes.
 func (p *process) pause(freeze bool) {
-	if p.pauses++; freeze {
+	p.pauses++
+	if freeze {
 		p.frozenAt = p.Now().Mono
 	}
 }

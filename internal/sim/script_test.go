@@ -38,7 +38,8 @@ func TestScripts(t *testing.T) {
 				} else if *verbose {
 					t.Logf("timeline of seed %d:\n%s", seed, s.tell(0))
 				}
-				if s.close(); v != nil {
+				s.close()
+				if v != nil {
 					return
 				}
 			}

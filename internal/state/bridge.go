@@ -15,7 +15,8 @@ func (w *Writer) bridgeDeleted(space api.Space) {
 	var first, last []byte
 	count := 0
 	for key := range w.evaluator.Writes() {
-		if count++; first == nil || bytes.Compare(key, first) < 0 {
+		count++
+		if first == nil || bytes.Compare(key, first) < 0 {
 			first = key
 		}
 		if bytes.Compare(key, last) > 0 {

@@ -62,7 +62,8 @@ func (c *changes) moveTo(b *pebble.Batch) (err error) {
 			err = cmp.Or(err, b.Set(key, value, nil))
 		}
 	}
-	if c.list, c.data = c.list[:0], c.data[:0]; cap(c.data) > maxSpareChanges {
+	c.list, c.data = c.list[:0], c.data[:0]
+	if cap(c.data) > maxSpareChanges {
 		c.list, c.data = nil, nil
 	}
 	return err

@@ -15,7 +15,8 @@ type cursor struct {
 
 // refresh opens the cursor on b, or makes it show what b has gained since.
 func (c *cursor) refresh(b *pebble.Batch) (err error) {
-	if c.bounded = false; c.it == nil {
+	c.bounded = false
+	if c.it == nil {
 		c.it, err = b.NewIter(&iterOptions)
 	} else {
 		c.it.SetOptions(&iterOptions)
@@ -25,7 +26,8 @@ func (c *cursor) refresh(b *pebble.Batch) (err error) {
 
 func (c *cursor) close() error {
 	it := c.it
-	if c.it = nil; it == nil {
+	c.it = nil
+	if it == nil {
 		return nil
 	}
 	return it.Close()
@@ -74,7 +76,8 @@ func (c *cursor) each(x extent, visit func(key, value []byte) error) error {
 
 // first returns the lowest key of x, or nil.
 func (c *cursor) first(x extent) ([]byte, error) {
-	if c.bound(x); !c.it.First() {
+	c.bound(x)
+	if !c.it.First() {
 		return nil, c.it.Error()
 	}
 	return c.it.Key(), nil

@@ -88,11 +88,13 @@ func ReadExport(from io.Reader, visit func(*api.KeyValue) error) (x Exported, er
 		return x, err
 	}
 	header, format := wire.NewReader(body), 0
-	if wire.Read(&header, &format); format != exportFormat {
+	wire.Read(&header, &format)
+	if format != exportFormat {
 		return x, fmt.Errorf("%w: the export has format %d, and this version reads %d", ErrFormat, format, exportFormat)
 	}
 	x.Start, x.End = bytes.Clone(header.Bytes()), bytes.Clone(header.Bytes())
-	if wire.Read(&header, &x.Revision); header.Err() != nil {
+	wire.Read(&header, &x.Revision)
+	if header.Err() != nil {
 		return x, errors.Join(ErrCorrupt, header.Err())
 	}
 	var kv api.KeyValue

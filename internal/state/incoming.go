@@ -105,7 +105,8 @@ func (in *Incoming) accept(key, value []byte) error {
 	if bytes.Compare(key, in.last) <= 0 || entered && !in.extent.contains(key) {
 		return fmt.Errorf("%w: key %q is out of order or outside the range", ErrCorrupt, key)
 	}
-	if in.last = append(in.last[:0], key...); isID {
+	in.last = append(in.last[:0], key...)
+	if isID {
 		in.engine.horizon.note(key)
 	}
 	if in.tables == nil {

@@ -37,7 +37,8 @@ func (r *recorder) Get(key []byte) (batch.Record, error) {
 		r.found = r.found[:0]
 		return rec, err
 	}
-	if r.record = r.record[:0]; rec.Exists() {
+	r.record = r.record[:0]
+	if rec.Exists() {
 		r.record = appendRecord(r.record, rec)
 	}
 	r.found = wire.AppendBytes(r.found, r.record)

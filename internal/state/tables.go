@@ -66,7 +66,8 @@ func (t *tableSet) clears(x extent) bool { return slices.Contains(t.cleared, str
 
 func (t *tableSet) finishTable() error {
 	open := t.open
-	if t.open = nil; open == nil {
+	t.open = nil
+	if open == nil {
 		return nil
 	}
 	return open.Close()

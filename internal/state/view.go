@@ -30,7 +30,8 @@ func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
 		return v.read(key)
 	}
 	value, hit, claim := v.rows.get(key, v.value[:0])
-	if v.value = value; hit {
+	v.value = value
+	if hit {
 		return value, len(value) > 0, nil
 	}
 	if value, found, err = v.read(key); err == nil && found == (len(value) > 0) {

@@ -259,7 +259,8 @@ func (w *Writer) Commit() error {
 
 // releaseRows follows a commit. After a failure the rows would show what Pebble lacks.
 func (w *Writer) releaseRows() {
-	if w.changes.committed(); w.clearing {
+	w.changes.committed()
+	if w.clearing {
 		w.clearing = false
 		w.engine.rows.resume()
 	}

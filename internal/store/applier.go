@@ -139,7 +139,8 @@ func (a *applier) next() (taken [2]uint64, bytes int) {
 		}
 		a.batch = append(a.batch, q.tasks[:n]...)
 		clear(q.tasks[:n])
-		if taken[space] = uint64(n); n == len(q.tasks) {
+		taken[space] = uint64(n)
+		if n == len(q.tasks) {
 			q.tasks = q.tasks[:0]
 		} else {
 			q.tasks = q.tasks[n:]
@@ -260,7 +261,8 @@ func saveSuperseded(w *state.Writer, tasks []task) {
 	seen := make(map[*localReplica]bool)
 	for i := len(tasks) - 1; i >= 0; i-- {
 		if t := &tasks[i]; t.replica != nil && !seen[t.replica] {
-			if seen[t.replica] = true; t.superseded {
+			seen[t.replica] = true
+			if t.superseded {
 				w.SaveProgress(&t.state)
 			}
 		}

@@ -23,7 +23,8 @@ func TestCatchUpAllowance(t *testing.T) {
 		{"up to a limit", linkCatchUps{allowance: maxAllowance, spent: maxAllowance}, false, maxAllowance, maxAllowance},
 		{"a busy follower halves it, and gets nothing", linkCatchUps{allowance: some}, true, some / 2, 0},
 	} {
-		if c.was.refill(false, c.busy); c.was.allowance != c.want || c.was.allowance-c.was.spent != c.left {
+		c.was.refill(false, c.busy)
+		if c.was.allowance != c.want || c.was.allowance-c.was.spent != c.left {
 			t.Errorf("%s: %d of %d is spent, want %d of %d left", c.name, c.was.spent, c.was.allowance, c.left, c.want)
 		}
 	}
@@ -31,7 +32,8 @@ func TestCatchUpAllowance(t *testing.T) {
 
 func TestBusyLeaderGoesOnSendingAtHalfThePace(t *testing.T) {
 	c := linkCatchUps{allowance: 4 * minAllowance}
-	if c.refill(true, false); c.allowance-c.spent != 2*minAllowance {
+	c.refill(true, false)
+	if c.allowance-c.spent != 2*minAllowance {
 		t.Errorf("%d of %d is spent", c.spent, c.allowance)
 	}
 }
@@ -61,7 +63,8 @@ func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
 			busy.board.starved.Store(int64(busyStarvation + 1))
 			fallBehind(c, holder, busy)
 			written := holder.applied()
-			if c.advance(4 * followerCheck); busy.applied() >= written {
+			c.advance(4 * followerCheck)
+			if busy.applied() >= written {
 				t.Fatal("a busy follower was sent old entries that its range could do without")
 			}
 			relieve(c, busy)

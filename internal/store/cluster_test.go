@@ -81,7 +81,8 @@ func newCluster(t testing.TB, roles ...api.Role) (*cluster, *node) {
 func voters(n int) []api.Role { return slices.Repeat([]api.Role{api.Role_ROLE_VOTER}, n) }
 
 func (c *cluster) must(err error) {
-	if c.t.Helper(); err != nil {
+	c.t.Helper()
+	if err != nil {
 		c.t.Fatal(err)
 	}
 }
@@ -169,7 +170,8 @@ func (n *node) add(key string) int64 {
 
 func (c *cluster) result(answer **api.Response) *api.OpResult {
 	c.t.Helper()
-	if c.await("an answer", func() bool { return *answer != nil }); (*answer).Error != nil {
+	c.await("an answer", func() bool { return *answer != nil })
+	if (*answer).Error != nil {
 		c.t.Fatalf("refused: %v", (*answer).Error)
 	}
 	return (*answer).Result.Results[0]

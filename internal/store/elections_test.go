@@ -20,7 +20,8 @@ func TestElectionAllowance(t *testing.T) {
 		{"a lag that they had no part in leaves it for the next failover", maxElections, maxElections, time.Hour, maxElections},
 	} {
 		e := elections{allowance: c.allowance, left: c.left}
-		if e.refill(c.lag, false); e.left != c.want {
+		e.refill(c.lag, false)
+		if e.left != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, e.left, c.want)
 		}
 	}

@@ -33,7 +33,8 @@ func TestFrameThatIsCutShortIsCountedAndDoesNoHarm(t *testing.T) {
 		}
 	}
 	sum := holder.add("k")
-	if c.advance(time.Second); sum != 1 || !holder.serving() || holder.counters.BadFrames == 0 || other.counters.BadFrames == 0 {
+	c.advance(time.Second)
+	if sum != 1 || !holder.serving() || holder.counters.BadFrames == 0 || other.counters.BadFrames == 0 {
 		t.Errorf("the sum is %d, the holder serves %v, and it counted %d bad frames", sum, holder.Leases(), holder.counters.BadFrames)
 	}
 }

@@ -163,7 +163,8 @@ func (s *Store) startSync() clock.Mono {
 		s.host.FinishSync(write)
 		s.self.disk.Synced(started, s.now.Mono)
 		s.timings.Syncs.Add(s.now.Mono.Sub(started), 1)
-		if s.pulse.syncTook = s.now.Mono.Sub(started); forBeat {
+		s.pulse.syncTook = s.now.Mono.Sub(started)
+		if forBeat {
 			s.pulse.framesAt = s.now.Mono
 		}
 	})

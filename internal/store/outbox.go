@@ -65,7 +65,8 @@ func (o *outbox) add(m *consensus.Message, system bool) bool {
 		}
 		before := len(o.filling)
 		o.filling = m.Encode(o.filling)
-		if o.queued += len(o.filling) - before; len(o.filling) >= chunkBytes {
+		o.queued += len(o.filling) - before
+		if len(o.filling) >= chunkBytes {
 			o.full, o.filling = append(o.full, o.filling), nil
 		}
 	}
@@ -107,7 +108,8 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 		o.flights = append(o.flights, flight{now, len(user)})
 		o.queued, o.flying = o.queued-len(user), o.flying+len(user)
 	}
-	if o.system, o.prompt = o.system[:0], false; o.queued == 0 {
+	o.system, o.prompt = o.system[:0], false
+	if o.queued == 0 {
 		o.haste, o.soonAt = consensus.Lazy, 0
 	}
 	return frame

@@ -46,10 +46,12 @@ func TestOutboxDue(t *testing.T) {
 		{"a system range's ignores the window", startWindow, bulky(1, 0, consensus.Urgent), true, then},
 	} {
 		o := outbox{window: startWindow, flying: c.flying}
-		if o.add(c.message, c.system); o.due(then) != c.want {
+		o.add(c.message, c.system)
+		if o.due(then) != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, o.due(then), c.want)
 		}
-		if o.frame(nil, then); o.due(then) != clock.Never {
+		o.frame(nil, then)
+		if o.due(then) != clock.Never {
 			t.Errorf("%s: another frame is due", c.name)
 		}
 	}
@@ -59,7 +61,8 @@ func TestLaterMessagesDoNotPutOffAFrame(t *testing.T) {
 	o := outbox{window: startWindow}
 	o.add(bulky(1, 0, consensus.Soon), false)
 	first := o.due(then)
-	if o.add(bulky(1, 0, consensus.Soon), false); o.due(then+1) != first {
+	o.add(bulky(1, 0, consensus.Soon), false)
+	if o.due(then+1) != first {
 		t.Errorf("it was due at %d, and now at %d", first, o.due(then+1))
 	}
 }
@@ -100,7 +103,8 @@ func TestWindow(t *testing.T) {
 		{"and a floor", chunkBytes, chunkBytes, then, time.Hour, chunkBytes},
 	} {
 		o := outbox{window: c.window, flying: c.flying, flights: []flight{{then, c.flying}}}
-		if o.echoed(c.echo, then.Add(c.after)); o.window != c.want || (o.flying == 0) != (c.echo == then) {
+		o.echoed(c.echo, then.Add(c.after))
+		if o.window != c.want || (o.flying == 0) != (c.echo == then) {
 			t.Errorf("%s: it is %d, with %d flying", c.name, o.window, o.flying)
 		}
 	}
@@ -138,7 +142,8 @@ func TestOutboxKeepsOrderAndNeverHoldsBackASystemRange(t *testing.T) {
 			o.echoed(now, now)
 			send(t)
 		}
-		if o.echoed(now, now); len(user) > 0 || o.queued != 0 || o.flying != 0 {
+		o.echoed(now, now)
+		if len(user) > 0 || o.queued != 0 || o.flying != 0 {
 			t.Fatalf("%v never went, and %d bytes are queued and %d flying", user, o.queued, o.flying)
 		}
 	})

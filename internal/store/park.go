@@ -65,7 +65,8 @@ func (r *localReplica) unpark() {
 	r.store.admission.parked -= len(parked)
 	for _, q := range parked {
 		before := r.store.admission.parked
-		if r.store.route(q); r.store.admission.parked == before {
+		r.store.route(q)
+		if r.store.admission.parked == before {
 			r.noteWait(&q)
 		}
 	}

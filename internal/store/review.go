@@ -78,7 +78,8 @@ func (s *Store) review() {
 	plan, now := &s.schedule, s.now.Mono
 	plan.budget.Elections = s.elections.admit()
 	for pass := 0; ; pass++ {
-		if s.host.Process(); plan.agenda.Next() > now || pass == reviewPasses {
+		s.host.Process()
+		if plan.agenda.Next() > now || pass == reviewPasses {
 			return
 		}
 		for plan.agenda.Next() <= now {
@@ -107,7 +108,8 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
 	}
 	if !s.schedule.budget.Spend(d, r.state.Desc.System()) {
-		if d.Next = s.pulse.next; d.Action == keeper.Campaign {
+		d.Next = s.pulse.next
+		if d.Action == keeper.Campaign {
 			d.Next = clock.Never
 			s.elections.wait(r)
 		}
@@ -172,7 +174,8 @@ func (r *localReplica) facts() *keeper.Range {
 		facts.Promised, facts.Outdated = r.promised(), r.group.Outdated()
 		return facts
 	}
-	switch facts.Tenure, facts.RenewAt = t.phase, t.renewAt; {
+	facts.Tenure, facts.RenewAt = t.phase, t.renewAt
+	switch {
 	case t.phase == keeper.Vacant:
 		facts.Free = r.free()
 	case t.phase == keeper.Holding && t.extendedAt < s.self.steppedAt:

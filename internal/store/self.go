@@ -133,7 +133,8 @@ func (s *Store) judge() (next clock.Mono) {
 		condition = health.Silent
 	}
 	if condition != me.condition {
-		if me.condition = condition; condition == health.Silent {
+		me.condition = condition
+		if condition == health.Silent {
 			s.cfg.Logger.Error("the disk makes no progress: this node's heartbeats no longer count")
 		}
 		s.pokeAll()

@@ -95,7 +95,8 @@ func TestFullShelvesGiveWayInKeyOrder(t *testing.T) {
 		replicas = append(replicas, &localReplica{store: s, state: replica.State{Desc: desc}})
 	}
 	for _, r := range replicas {
-		if r.shelve(write, &r.state); s.applier.shelves.bytes > maxShelvedBytes {
+		r.shelve(write, &r.state)
+		if s.applier.shelves.bytes > maxShelvedBytes {
 			t.Fatalf("%d bytes are shelved", s.applier.shelves.bytes)
 		}
 	}

@@ -155,7 +155,8 @@ func (in *incoming) open(err error) {
 	if err == nil {
 		r, err = s.open(in.State)
 	}
-	if s.fail(err); err == nil {
+	s.fail(err)
+	if err == nil {
 		r.durable = r.saved
 		r.holdBack()
 		s.counters.SnapshotsInstalled++

@@ -117,7 +117,8 @@ func (s *Store) hasRoomFor(o *outgoing) bool {
 	desc, toPeer, awaited := o.replica.state.Desc, 0, 0
 	for _, other := range s.snapshots.sending {
 		if other.to.Node == o.to.Node {
-			if toPeer++; !other.forsaken {
+			toPeer++
+			if !other.forsaken {
 				awaited++
 			}
 		}

@@ -141,7 +141,8 @@ func (r *localReplica) renew(haste consensus.Haste) {
 // acquisition is refused, so is c.
 func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p proposal) {
 	s := r.store
-	if c.Sequence = r.state.Lease.Sequence; r.acquiring() {
+	c.Sequence = r.state.Lease.Sequence
+	if r.acquiring() {
 		c.Sequence++
 	}
 	if c.Kind == replica.Write && s.self.condition != health.Silent &&
@@ -182,7 +183,8 @@ func (r *localReplica) abortMove() {
 
 // resign steps down and says so, so that followers need not wait the lease out.
 func (r *localReplica) resign() {
-	if r.group.StepDown(); r.group.Leading() {
+	r.group.StepDown()
+	if r.group.Leading() {
 		// A sole voter is its own majority. It must not give its word and go on holding.
 		r.store.schedule.agenda.Set(r, r.store.pulse.next)
 		return

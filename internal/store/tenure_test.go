@@ -36,7 +36,8 @@ func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 
 	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
 	write, read := target.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}}), target.get("k")
-	if c.advance(step); !r.acquiring() || target.counters.Writes != 1 || *write != nil || *read != nil {
+	c.advance(step)
+	if !r.acquiring() || target.counters.Writes != 1 || *write != nil || *read != nil {
 		t.Fatalf("it has proposed %d writes, and answered %v and %v", target.counters.Writes, *write, *read)
 	}
 	target.stalled[LogLane] = false
@@ -50,7 +51,8 @@ func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
 	target := c.other(holder).cfg.Node
 	c.await("a fit target", func() bool { return holder.node(target).Condition == health.Fit })
 	holder.Transfer(theRange, target, func(error) {})
-	if c.advance(step); holder.counters.Moves != 1 || holder.serving() {
+	c.advance(step)
+	if holder.counters.Moves != 1 || holder.serving() {
 		t.Errorf("after %d moves it serves %v", holder.counters.Moves, holder.Leases())
 	}
 }

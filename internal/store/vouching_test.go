@@ -16,12 +16,14 @@ func TestTakeoverNeedsAnswersFromAfterTheElection(t *testing.T) {
 	denial := &vouch.Note{Denied: []vouch.Subject{r.subject()}}
 
 	r.askVoters()
-	if inquiry.Hear(denial, r.since-1); r.disowned() != clock.Never {
+	inquiry.Hear(denial, r.since-1)
+	if r.disowned() != clock.Never {
 		t.Error("an answer from before the election counted")
 	}
 	// The rival completes the majority, once its own promise has run out.
 	promised := rival.links.find(holder.cfg.Node).Heard().Add(vouch.Period)
-	if inquiry.Hear(denial, r.since); r.disowned() != promised {
+	inquiry.Hear(denial, r.since)
+	if r.disowned() != promised {
 		t.Errorf("the lease is free at %d, want %d", r.disowned(), promised)
 	}
 }

@@ -61,7 +61,8 @@ func (s *Store) work(lane Lane, job func() error, finish func()) {
 		if err := job(); err != nil {
 			finish = func() { s.fail(err) }
 		}
-		if s.inbox.post(finish, nil); lane == LogLane {
+		s.inbox.post(finish, nil)
+		if lane == LogLane {
 			signal(s.inbox.prompt)
 		}
 	})

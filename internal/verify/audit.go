@@ -124,7 +124,8 @@ func (r *run) audit(ctx context.Context) error {
 		return err
 	}
 	v, err := workload.Verify(ctx, ledger.New(kv), r.posts, requestTimeout, func(int64) {})
-	if r.tally.posts, r.tally.merchants = v.Posts, v.Merchants; v.Err() != nil {
+	r.tally.posts, r.tally.merchants = v.Posts, v.Merchants
+	if v.Err() != nil {
 		r.broke(&r.tally.ledger, "at the end: %v", v.Err())
 	}
 	return err

@@ -40,7 +40,8 @@ func (r *round) operate(ctx context.Context) (wait func()) {
 				g := r.groups[dice.IntN(len(r.groups))]
 				call, cancel := context.WithTimeout(ctx, adminTimeout)
 				did, err := do(call, dice, g)
-				if cancel(); err == nil {
+				cancel()
+				if err == nil {
 					r.tally.count(kind)
 					r.log.note("%s %s: %s", kind, g.name, did)
 				}

@@ -105,7 +105,8 @@ func (r *round) heal(ctx context.Context) (time.Duration, error) {
 	}
 	r.log.note("healing")
 	back, err := drill.Restore(ctx, r.lab)
-	if r.watch.disbelieve(nil); err != nil {
+	r.watch.disbelieve(nil)
+	if err != nil {
 		return time.Since(back.At), err
 	}
 	// Restore knows nothing of the ranges that splits have added.

@@ -86,7 +86,8 @@ func (t *tally) countOps(ops []checker.Op) {
 				t.refused++
 			}
 		default:
-			if t.answers++; marked && op.Answer.Outcome == checker.Done {
+			t.answers++
+			if marked && op.Answer.Outcome == checker.Done {
 				t.acknowledged++
 			}
 		}

@@ -101,7 +101,8 @@ func (w *watch) born(id ranges.ID) {
 func (w *watch) disbelieve(nodes []lab.NodeID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.disbelieved = append(w.disbelieved, nodes...); nodes == nil {
+	w.disbelieved = append(w.disbelieved, nodes...)
+	if nodes == nil {
 		w.disbelieved = nil
 	}
 }

@@ -87,7 +87,8 @@ func (q *Inquiry) find(about Subject) int {
 // whether that is news to the peer, which should then be sent a frame.
 func (q *Inquiry) Ask(about Subject, won, now clock.Mono) (news bool) {
 	i := q.find(about)
-	if news = i < 0 || won > q.won; i < 0 {
+	news = i < 0 || won > q.won
+	if i < 0 {
 		i, q.questions = len(q.questions), append(q.questions, question{Subject: about})
 	}
 	q.questions[i].wantedAt, q.won = now, max(q.won, won)

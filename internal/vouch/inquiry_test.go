@@ -26,7 +26,8 @@ func TestOnlyAnAnswerFromAfterTheElectionCounts(t *testing.T) {
 	} {
 		var q Inquiry
 		q.Ask(holder, start, start)
-		if q.Hear(&Note{Denied: []Subject{c.about}}, c.echo); q.Denied(holder, start) != c.want {
+		q.Hear(&Note{Denied: []Subject{c.about}}, c.echo)
+		if q.Denied(holder, start) != c.want {
 			t.Errorf("%s: should count is %t", c.name, c.want)
 		}
 	}
@@ -53,7 +54,8 @@ func TestQuestionIsRepeatedUntilNobodyWantsIt(t *testing.T) {
 	q.Ask(restarted, start-1, start+1)
 	for i, want := range []Note{{Asking: []Subject{holder, restarted}, Won: start}, {Asking: []Subject{restarted}, Won: start}, {}} {
 		var got Note
-		if q.Fill(&got, start.Add(questionLife)+clock.Mono(i)); !cmp.Equal(got, want) {
+		q.Fill(&got, start.Add(questionLife)+clock.Mono(i))
+		if !cmp.Equal(got, want) {
 			t.Errorf("frame %d: got %+v", i, got)
 		}
 	}
@@ -75,7 +77,8 @@ func TestReply(t *testing.T) {
 		var n Note
 		r.Hear(&Note{Asking: []Subject{holder}, Won: step.won})
 		due := r.Due(until)
-		if r.Fill(&n, until, step.now); due != step.due || slices.Contains(n.Denied, holder) != step.denied {
+		r.Fill(&n, until, step.now)
+		if due != step.due || slices.Contains(n.Denied, holder) != step.denied {
 			t.Errorf("%s: due at %d, denying %v", step.name, due, n.Denied)
 		}
 	}

@@ -49,7 +49,8 @@ func Read[T Integer](r *Reader, v *T) {
 // allocate.
 func (r *Reader) Count() int {
 	var n uint64
-	if Read(r, &n); n > uint64(len(r.rest)) {
+	Read(r, &n)
+	if n > uint64(len(r.rest)) {
 		r.Fail()
 		return 0
 	}

@@ -21,7 +21,8 @@ func TestReadRefusesWhatDoesNotFit(t *testing.T) {
 		{"over 64 bits", append(bytes.Repeat([]byte{0xff}, 10), 1), 0, ErrMalformed},
 	} {
 		r, got := NewReader(c.data), uint32(7)
-		if Read(&r, &got); got != c.want || !errors.Is(r.Err(), c.err) {
+		Read(&r, &got)
+		if got != c.want || !errors.Is(r.Err(), c.err) {
 			t.Errorf("%s: got %d, %v", c.name, got, r.Err())
 		}
 	}
@@ -49,7 +50,8 @@ func TestNothingIsReadAfterAFailure(t *testing.T) {
 	r := NewReader([]byte{9, 1, 1})
 	r.Bytes()
 	var next uint8
-	if Read(&r, &next); next != 0 || r.More() || r.Err() == nil {
+	Read(&r, &next)
+	if next != 0 || r.More() || r.Err() == nil {
 		t.Errorf("read %d, with error %v", next, r.Err())
 	}
 }
@@ -68,7 +70,8 @@ func FuzzFields(f *testing.F) {
 	f.Fuzz(func(t *testing.T, number int64, data []byte) {
 		r := NewReader(Append(AppendBytes(nil, data), number))
 		gotData, gotNumber := r.Bytes(), int64(0)
-		if Read(&r, &gotNumber); r.Err() != nil || r.More() || gotNumber != number || !bytes.Equal(gotData, data) {
+		Read(&r, &gotNumber)
+		if r.Err() != nil || r.More() || gotNumber != number || !bytes.Equal(gotData, data) {
 			t.Fatalf("got %d, %q, %v", gotNumber, gotData, r.Err())
 		}
 		// Any bytes at all are used up, or refused.

@@ -67,7 +67,8 @@ func ReplicaState(resp *api.ExplainResponse, node uint32) (state string, lag *ui
 		if f.GetNodeId() != node {
 			continue
 		}
-		switch lag = new(f.GetLag()); {
+		lag = new(f.GetLag())
+		switch {
 		case !f.GetHealthy():
 			state = "the leader finds it unhealthy"
 		case f.GetNeedsSnapshot():

@@ -150,7 +150,8 @@ func TestInitAtEveryNodeAtOnceMakesOneCluster(t *testing.T) {
 					}
 				})
 			}
-			if inits.Wait(); len(made) != 1 {
+			inits.Wait()
+			if len(made) != 1 {
 				t.Fatalf("%d clusters were created", len(made))
 			}
 			w.expectFounders(<-made, nodes)
