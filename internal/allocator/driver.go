@@ -103,7 +103,7 @@ func (d *driver) glance() {
 	d.acquisitions, d.stirred = status.Acquisitions, d.stirred || acquired || view != d.view
 	requests, trouble := status.Reads+status.Writes, troubled(view, status.Peers)
 	switch age := now.Sub(d.surveyedAt); {
-	case !status.Admitted:
+	case !status.Vetted:
 		return
 	case d.surveys == 0, age >= idleSurveys:
 	case age >= routineSurveys && (trouble || requests != d.requests):

@@ -108,7 +108,7 @@ func (f *fake) Now() clock.Wall { return fakeClock{f.began}.Now().Wall }
 
 func (f *fake) Status() store.Status {
 	defer f.lock()()
-	return store.Status{Admitted: true, Counters: store.Counters{Acquisitions: f.acquisitions}}
+	return store.Status{Vetted: true, Counters: store.Counters{Acquisitions: f.acquisitions}}
 }
 
 func (f *fake) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID] {

@@ -56,7 +56,7 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 			if err != nil {
 				return nil, err
 			}
-			changed := v.admit(a, now)
+			changed := v.enrol(a, now)
 			node = changed[0]
 			return changed, nil
 		}
@@ -78,8 +78,8 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 	return node, nil
 }
 
-// admit returns the new node's record, and then those of the nodes it replaces.
-func (v *View) admit(a Applicant, now time.Duration) []Node {
+// enrol returns the new node's record, and then those of the nodes it replaces.
+func (v *View) enrol(a Applicant, now time.Duration) []Node {
 	node := Node{Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
 	node.ID = v.Nodes[len(v.Nodes)-1].ID + 1
 	var replaced []Node

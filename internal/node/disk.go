@@ -47,7 +47,7 @@ func (w *diskWatch) tend(ctx context.Context) {
 
 // recordProof notes that a copy is current, once the store's peers have shown it.
 func (w *diskWatch) recordProof() error {
-	if !w.dir.Identity().Copied || !w.store.Status().Admitted {
+	if !w.dir.Identity().Copied || !w.store.Status().Vetted {
 		return nil
 	}
 	if err := w.dir.ProveCurrent(); err != nil {

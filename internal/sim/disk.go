@@ -28,7 +28,7 @@ type drive struct {
 	// process is that of the latest start.
 	process ranges.ProcessID
 	// old means that it has been put back from a backup, and copied that the node
-	// can tell, and has yet to be admitted.
+	// can tell, and has yet to be vetted.
 	old, copied bool
 }
 

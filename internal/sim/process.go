@@ -148,7 +148,7 @@ func (p *process) takeReports(reports []store.Report) {
 		return
 	}
 	p.reports = reports
-	p.disk.copied = p.disk.copied && !p.store.Status().Admitted
+	p.disk.copied = p.disk.copied && !p.store.Status().Vetted
 	for i := range reports {
 		p.operator.learn(reports[i].Desc)
 		p.replicas.checkLease(p, &reports[i])

@@ -21,7 +21,7 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 // Read runs a request that does not write, at one instant and within desc's span.
 // The error is for disk failures only.
 func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
-	shape, refusal := admit(req, desc)
+	shape, refusal := shapeFor(req, desc)
 	if refusal != nil {
 		return &api.Response{Error: refusal}, nil
 	}
@@ -84,8 +84,8 @@ func (r *reader) read(req *api.Request, desc *ranges.Descriptor, resp *api.Respo
 	return r.evaluator.Run(req.Batch, &r.view, desc.Span, 0, resp)
 }
 
-// admit returns req's shape, or why the range cannot run it.
-func admit(req *api.Request, desc *ranges.Descriptor) (batch.Shape, *api.Error) {
+// shapeFor returns req's shape, or why the range cannot run it.
+func shapeFor(req *api.Request, desc *ranges.Descriptor) (batch.Shape, *api.Error) {
 	shape, err := batch.Check(req)
 	if err != nil {
 		return shape, &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}

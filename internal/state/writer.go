@@ -113,7 +113,7 @@ func (w *Writer) apply(request []byte, at *replica.State, found Lookups, resp *a
 		return fmt.Errorf("%w: the logged request: %w", ErrCorrupt, err)
 	}
 	var shape batch.Shape
-	if shape, resp.Error = admit(req, at.Desc); resp.Error != nil {
+	if shape, resp.Error = shapeFor(req, at.Desc); resp.Error != nil {
 		return nil
 	}
 	if imported := batch.Imported(req.Batch); imported != nil {

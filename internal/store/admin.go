@@ -126,7 +126,7 @@ func (s *Store) Transfer(id ranges.ID, to ranges.NodeID, done func(error)) {
 // away may have nobody left to tell it so.
 func (s *Store) Forget(proof *ranges.Descriptor) {
 	s.inbox.post(func() {
-		if r := s.replicas[proof.ID]; r != nil && s.self.admitted && proof.Removed(r.self) {
+		if r := s.replicas[proof.ID]; r != nil && s.self.vetted && proof.Removed(r.self) {
 			s.destroy(r)
 		}
 	}, nil)

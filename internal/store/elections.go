@@ -71,21 +71,21 @@ func (e *elections) wait(r *localReplica) {
 	}
 }
 
-// admit returns how many campaigns may start in this turn, and has the keeper look
+// release returns how many campaigns may start in this turn, and has the keeper look
 // at as many of those that wait.
-func (e *elections) admit() int {
+func (e *elections) release() int {
 	room := min(e.left, electionsPerTurn)
-	admitted := e.queue[:min(room, len(e.queue))]
-	for _, r := range admitted {
+	released := e.queue[:min(room, len(e.queue))]
+	for _, r := range released {
 		r.keeping.queued = false
 		r.poke()
 	}
-	clear(admitted)
-	e.queue = e.queue[len(admitted):]
+	clear(released)
+	e.queue = e.queue[len(released):]
 	return room
 }
 
-// due returns when to admit more, if that is before the next beat.
+// due returns when to release more, if that is before the next beat.
 func (e *elections) due(now clock.Mono) clock.Mono {
 	if len(e.queue) > 0 && e.left > 0 {
 		return now.Add(minRound)

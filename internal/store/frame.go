@@ -36,7 +36,7 @@ func (s *Store) receive(a arrival) {
 		return
 	}
 	l := s.links.obtain(a.from)
-	if !s.hear(l, &header, a) || !s.self.admitted {
+	if !s.hear(l, &header, a) || !s.self.vetted {
 		return
 	}
 	s.hearNote(l, &header, &note)

@@ -134,7 +134,7 @@ func (s *Store) beat() {
 	s.examineSelf()
 	s.pruneLinks()
 	s.publishStatus()
-	if !s.self.admitted {
+	if !s.self.vetted {
 		// No write may move the log's position until peers have judged it.
 		return
 	}
@@ -151,7 +151,7 @@ func (s *Store) beat() {
 // startSync returns when to try again, if it is too soon after the last one.
 func (s *Store) startSync() clock.Mono {
 	forBeat := s.pulse.syncOwed
-	if s.host.Writing() || !s.self.admitted || !forBeat && !s.host.SyncUrgent() {
+	if s.host.Writing() || !s.self.vetted || !forBeat && !s.host.SyncUrgent() {
 		return clock.Never
 	}
 	if next := s.pulse.syncedAt.Add(s.pulse.round - minRound/8); s.now.Mono < next {

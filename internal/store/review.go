@@ -76,7 +76,7 @@ func (s *Store) SetPlacement(table *placement.Table) {
 // review carries out the keeper's decisions for every replica that is due.
 func (s *Store) review() {
 	plan, now := &s.schedule, s.now.Mono
-	plan.budget.Elections = s.elections.admit()
+	plan.budget.Elections = s.elections.release()
 	for pass := 0; ; pass++ {
 		s.host.Process()
 		if plan.agenda.Next() > now || pass == reviewPasses {

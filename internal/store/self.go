@@ -26,9 +26,9 @@ const (
 type self struct {
 	startedAt     clock.Mono
 	startPosition raftlog.Position
-	// admitted means that no peer in reach has found the disk old. Until then the
+	// vetted means that no peer in reach has found the disk old. Until then the
 	// node does not vote, acknowledge or write its log.
-	admitted, stopped bool
+	vetted, stopped bool
 
 	disk      health.Disk
 	time      health.Agreement
@@ -69,8 +69,8 @@ func (m *meter) read(count uint64, now clock.Mono) {
 // examineSelf runs on each beat.
 func (s *Store) examineSelf() {
 	me, now := &s.self, s.now.Mono
-	if !me.admitted {
-		s.tryAdmit()
+	if !me.vetted {
+		s.vet()
 	}
 	// In this order, no read counts as finished that does not count as started.
 	finished := s.board.readsFinished.Load()
@@ -109,15 +109,16 @@ func (s *Store) examineSelf() {
 	if s.crowded() || s.strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)
 	}
-	me.willing = me.admitted && !leaving && !me.disk.Slow(now) && now >= me.restUntil
+	me.willing = me.vetted && !leaving && !me.disk.Slow(now) && now >= me.restUntil
 }
 
-func (s *Store) tryAdmit() {
+// vet lets the node take part once its peers have had their chance to find its disk old.
+func (s *Store) vet() {
 	unheard := slices.ContainsFunc(s.links, func(l *link) bool { return l.shared > 0 && l.LatestAt == 0 })
 	if unheard && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait) {
 		return
 	}
-	s.self.admitted = true
+	s.self.vetted = true
 	for _, e := range s.index.current {
 		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
 		e.replica.holdBack()

@@ -84,7 +84,7 @@ func (in *incoming) check() error {
 	member, _ := desc.On(s.cfg.Node)
 	local := s.replicas[desc.ID]
 	switch {
-	case !s.self.admitted:
+	case !s.self.vetted:
 		return errors.New("the node is still starting")
 	case in.To == 0 || member.ID != in.To || in.To <= s.tombstones[desc.ID] || local != nil && local.self > in.To:
 		return fmt.Errorf("replica %d of range %d does not belong on node %d", in.To, desc.ID, s.cfg.Node)

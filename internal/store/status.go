@@ -36,9 +36,9 @@ type board struct {
 type Status struct {
 	// NotReady says why the node cannot serve, and is empty if it can.
 	NotReady string
-	// Admitted means that its peers have not found its disk old. With
+	// Vetted means that its peers have not found its disk old. With
 	// Config.Copied, it means that all of them have found it current.
-	Admitted bool
+	Vetted bool
 	// CaughtUp means that no leader finds it behind, and its engine keeps up.
 	CaughtUp           bool
 	Draining, DiskFull bool
@@ -107,7 +107,7 @@ func (s *Store) publishStatus() {
 	s.board.clusterAhead.Store(int64(cluster) - int64(now))
 
 	status := &Status{
-		Admitted: me.admitted, CaughtUp: me.admitted && s.applier.bytes < busyBacklog,
+		Vetted: me.vetted, CaughtUp: me.vetted && s.applier.bytes < busyBacklog,
 		Draining: me.draining, DiskFull: me.diskFull, DiskSlow: me.disk.Ailing(),
 		ClockAstray: me.time.Astray, ClockOffset: s.now.Wall.Sub(cluster),
 		Replicas: len(s.replicas), Leases: me.leases, Load: me.load.rate, Parked: s.admission.parked,
@@ -133,9 +133,9 @@ func (s *Store) publishStatus() {
 	switch {
 	case me.stopped:
 		status.NotReady = ErrStopped.Error()
-	case !me.admitted && s.cfg.Copied:
+	case !me.vetted && s.cfg.Copied:
 		status.NotReady = "the data directory is a copy, and not every peer has confirmed that it is current"
-	case !me.admitted:
+	case !me.vetted:
 		status.NotReady = "asking peers whether the data directory is current"
 	case me.condition == health.Silent:
 		status.NotReady = "the disk makes no progress"
