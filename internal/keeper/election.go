@@ -39,9 +39,11 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case !hearsMajority(r, nodes, health.Silence):
+		if r.Desc.System() {
+			// Its peers may be healthy by patience, so that no event will come.
+			return wait(NoMajority, onBeat(now+1))
+		}
 		return wait(NoMajority, clock.Never)
-	case tooSlowFor(r, nodes, health.Silence):
-		return wait(NoMajority, onBeat(now+1))
 	}
 	ahead := rank(r, nodes)
 	if turn := max(vacant, r.Restraint).Add(time.Duration(ahead) * stagger); now < turn {

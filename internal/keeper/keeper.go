@@ -49,9 +49,10 @@ type Range struct {
 	RenewAt, Lapses clock.Mono
 	// Unservable means that the lease cannot be served until it has been renewed.
 	Unservable bool
-	// SettledAt is the earliest time to move the lease for balance alone. While
-	// Moving it is when to give the move up.
-	SettledAt clock.Mono
+	// AcquiredAt is when a held lease's acquisition applied.
+	AcquiredAt clock.Mono
+	// MoveDeadline is when a leader that is Moving gives the move up.
+	MoveDeadline clock.Mono
 	// Busy means that a split or membership change is in the log.
 	Busy bool
 	// CaughtUp reports whether a follower could take over at once.
@@ -132,7 +133,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	switch {
 	case self.Quiet >= resignAfter:
 		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
-	case !hearsMajority(r, nodes, resignAfter), tooSlowFor(r, nodes, resignAfter):
+	case !hearsMajority(r, nodes, resignAfter):
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	}
 	switch r.Tenure {
@@ -144,8 +145,8 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 		return Decision{Action: Acquire, Reason: Committing, Next: now.Add(resignAfter)}
 	case Moving:
-		if now < r.SettledAt {
-			return wait(HandingOver, r.SettledAt)
+		if now < r.MoveDeadline {
+			return wait(HandingOver, r.MoveDeadline)
 		}
 		return Decision{Action: AbortMove, Reason: MoveFailed, Next: now}
 	case Holding:
@@ -173,18 +174,16 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	return d
 }
 
+// hearsMajority gives a system range no patience. It has 3 s to find a holder, and
+// must look for a quicker one than a node that lags.
 func hearsMajority(r *Range, nodes Nodes, within time.Duration) bool {
-	return r.Desc.Majority(func(member ranges.Replica) bool { return nodes(member.Node).Quiet < within })
-}
-
-// tooSlowFor reports whether only patience lets this node hear a system range's
-// majority. The range has 3 s to find a holder, and must look for a quicker one.
-func tooSlowFor(r *Range, nodes Nodes, within time.Duration) bool {
-	promptly := func(member ranges.Replica) bool {
+	return r.Desc.Majority(func(member ranges.Replica) bool {
 		node := nodes(member.Node)
-		return node.Quiet < within-node.Patience
-	}
-	return r.Desc.System() && hearsMajority(r, nodes, within) && !r.Desc.Majority(promptly)
+		if r.Desc.System() {
+			return node.Quiet < within-node.Patience
+		}
+		return node.Quiet < within
+	})
 }
 
 func wait(reason Reason, until clock.Mono) Decision { return Decision{Reason: reason, Next: until} }

@@ -31,7 +31,7 @@ func newScene(self, leader int) *scene {
 	}
 	s.Range = Range{
 		Desc: desc, Self: desc.Replicas[self-1], Preferred: []string{"east", "central"}, Leader: desc.Replicas[leader-1], Since: now.Add(-time.Minute),
-		Promised: now.Add(userTiming.Lease), Tenure: Holding, RenewAt: now.Add(userTiming.Renew), Lapses: now.Add(userTiming.Lease), SettledAt: now,
+		Promised: now.Add(userTiming.Lease), Tenure: Holding, RenewAt: now.Add(userTiming.Renew), Lapses: now.Add(userTiming.Lease), AcquiredAt: now.Add(-settle),
 		CaughtUp: func(id ranges.ReplicaID) bool { return !slices.Contains(s.lagging, id) },
 	}
 	return s
@@ -88,7 +88,7 @@ func TestLeader(t *testing.T) {
 		{"a renewal is nearly due", func(s *scene) { s.RenewAt = now + 1 }, Wait, AtHome, 0},
 		{"it is due", func(s *scene) { s.RenewAt = now }, Renew, Renewing, 0},
 		{"requests wait for one", func(s *scene) { s.Unservable = true }, Revive, Renewing, 0},
-		{"the target still has time", func(s *scene) { s.Tenure, s.SettledAt = Moving, now+1 }, Wait, HandingOver, 0},
+		{"the target still has time", func(s *scene) { s.Tenure, s.MoveDeadline = Moving, now+1 }, Wait, HandingOver, 0},
 		{"its time is up", func(s *scene) { s.Tenure = Moving }, AbortMove, MoveFailed, 0},
 		{"no renewal with a stalled disk", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 1) }, Wait, DiskStalled, 0},
 		{"stalled for too long", func(s *scene) { s.quiet(resignAfter, 1) }, StepDown, DiskStalled, 0},
@@ -112,7 +112,7 @@ func TestHolderAtHome(t *testing.T) {
 		{"an outgoing voter", func(s *scene) { s.recast(1, api.Role_ROLE_OUTGOING) }, Move, Leaving, 2},
 		{"three leases apart", func(s *scene) { s.nodes[1].Work.Leases = 3 }, Wait, AtHome, 0},
 		{"four apart", func(s *scene) { s.nodes[1].Work.Leases = 4 }, Move, Balancing, 2},
-		{"not yet settled", func(s *scene) { s.nodes[1].Work.Leases, s.SettledAt = 99, now+1 }, Wait, AtHome, 0},
+		{"not yet settled", func(s *scene) { s.nodes[1].Work.Leases, s.AcquiredAt = 99, s.AcquiredAt+1 }, Wait, AtHome, 0},
 		{"balance never leaves home", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 99, 99 }, Wait, AtHome, 0},
 		{"nor moves a system range", func(s *scene) { s.nodes[1].Work.Leases, s.Desc.Space = 99, api.Space_SPACE_SYSTEM }, Wait, AtHome, 0},
 		{"half of the gap in load", func(s *scene) { s.nodes[1].Work.Load, s.Load = 2000, 1000 }, Move, Balancing, 2},

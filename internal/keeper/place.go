@@ -19,6 +19,8 @@ const (
 	// dwell lets the requests that waited for a new lease be served before it goes
 	// home. Otherwise they would wait for a split or a failover, and then for the move.
 	dwell = 200 * time.Millisecond
+	// settle is how long a lease stays put before it may move for balance alone.
+	settle = 5 * time.Second
 )
 
 // place decides whether a held lease should move.
@@ -27,7 +29,7 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 	stay := wait(AtHome, now.Add(placeEvery))
 	if here > 0 {
 		stay.Reason = NoFitTarget
-		if served := r.SettledAt.Add(dwell - Settle); now < served {
+		if served := r.AcquiredAt.Add(dwell); now < served {
 			return wait(GoingHome, served)
 		}
 	}
@@ -51,7 +53,7 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 			reason = Leaving
 		case there < here:
 			reason = GoingHome
-		case there == here && !r.Desc.System() && now >= r.SettledAt && evensOut(self.Work, node.Work, r.Load):
+		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && evensOut(self.Work, node.Work, r.Load):
 			reason = Balancing
 		default:
 			continue

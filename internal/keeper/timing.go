@@ -52,9 +52,6 @@ const (
 
 	askEvery   = 250 * time.Millisecond
 	retryEvery = 500 * time.Millisecond
-
-	// Settle is how long a lease stays put before it may move for balance alone.
-	Settle = 5 * time.Second
 )
 
 // Backoff returns how long to wait after a replica's attempts-th campaign in a

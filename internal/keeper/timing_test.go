@@ -38,7 +38,7 @@ func TestTimingsRelate(t *testing.T) {
 		{"a promise reaches an idle holder before the last runs out", 3*health.Beat + trip, vouch.Period - lease.Stasis},
 		{"a crash is over in 1.5 s", vouch.Period + trip/2 + trip, 1500 * time.Millisecond},
 		{"a release, a hand-over, a vote and an append fit in MoveTime", 3 * trip, MoveTime(trip)},
-		{"a busy holder looks again by the time that it has settled", placeEvery, Settle},
+		{"a busy holder looks again by the time that it has settled", placeEvery, settle},
 	} {
 		if c.less > c.more {
 			t.Errorf("%s: needs %v, and has %v", c.claim, c.less, c.more)

@@ -183,7 +183,7 @@ func (r *localReplica) facts() *keeper.Range {
 	case t.phase == keeper.Holding && r.uncounted():
 		facts.RenewAt, facts.Unservable = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
 	}
-	facts.Lapses, facts.SettledAt = t.serveUntil.Mono.Add(lease.Stasis), t.settledAt
+	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = t.serveUntil.Mono.Add(lease.Stasis), t.acquiredAt, t.moveDeadline
 	facts.Busy, facts.CaughtUp = t.changingRange, r.mayTakeOver
 	return facts
 }

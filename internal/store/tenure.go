@@ -37,10 +37,10 @@ type tenure struct {
 	pingedAt clock.Mono
 	// extendedAt is when the latest extension was proposed.
 	extendedAt, renewAt clock.Mono
-	// settledAt is keeper.Range.SettledAt.
-	settledAt     clock.Mono
-	movesResumeAt clock.Mono
-	changingRange bool
+	// acquiredAt and moveDeadline are those of keeper.Range.
+	acquiredAt, moveDeadline clock.Mono
+	movesResumeAt            clock.Mono
+	changingRange            bool
 	// kept is the left half, from when a split is proposed until it applies.
 	kept *ranges.Descriptor
 
@@ -168,7 +168,7 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 			slowest = max(slowest, link.RoundTrip)
 		}
 	}
-	r.tenure.settledAt = s.now.Mono.Add(keeper.MoveTime(slowest))
+	r.tenure.moveDeadline = s.now.Mono.Add(keeper.MoveTime(slowest))
 	r.cause = string(reason)
 	s.give(target.Node, r.keeping.load.rate)
 	s.counters.Moves++
@@ -210,7 +210,7 @@ func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome
 	}
 	switch {
 	case c.Kind == replica.Acquire && outcome.Prolonged:
-		t.acquired, t.data, t.settledAt = r.state.Applied.Index, r.ticket, s.now.Mono.Add(keeper.Settle)
+		t.acquired, t.data, t.acquiredAt = r.state.Applied.Index, r.ticket, s.now.Mono
 		t.changingRange, t.kept = false, nil
 		r.setPhase(keeper.Holding)
 		if !s.applier.reached(t.data) {
