@@ -48,7 +48,7 @@ func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 
 // electionLag is the node's lag, unless there are requests left to refuse first.
 func (s *Store) electionLag() time.Duration {
-	if s.loaded() && s.starvation() < strainedStarvation {
+	if s.loaded() && s.starvation.level() < strainedStarvation {
 		return 0
 	}
 	return s.self.lag.latest

@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -11,7 +10,7 @@ import (
 )
 
 // A node's strain has two measures: how much waits for its log and its engine, and
-// how long its loop has waited for a core. It gives up work in steps, so that what
+// its starvation. It gives up work in steps, so that what
 // keeps leases alive goes last. Renewals share each range's log with the writes, so
 // it is the leaders that must hold back, before a majority has to drop anything.
 const (
@@ -36,28 +35,10 @@ const (
 	writeOverhead    = 4 << 10
 )
 
-// A loop that waits for a core longer than starvedWake has more runnable work than
-// longer rounds can save. Its frames wait as long at each goroutine that they pass,
-// so it must refuse requests before its peers take it for failed.
-const (
-	starvedWake = 20 * time.Millisecond
-	// Starvation builds up by the time waited, and wears off as the rounds go by. One
-	// pause, however long, adds only starvedStep.
-	starvedStep = 100 * time.Millisecond
-	// From busyStarvation the node refuses a share of its requests, which rises to
-	// nearly all at maxStarvation. Other leaders' writes are held back only when that
-	// has not helped, or one hot range would stop all that share a node with it.
-	busyStarvation, strainedStarvation, maxStarvation = 2 * starvedStep, 9 * starvedStep, 10 * starvedStep
-	// Below starvedLoad requests a second it is not requests that the CPU goes on.
-	starvedLoad = 1000
-)
-
 func (s *Store) backlog() int { return s.log.Buffered() + s.applier.bytes }
 
-func (s *Store) starvation() time.Duration { return time.Duration(s.board.starved.Load()) }
-
 func (s *Store) strain() health.Strain {
-	switch backlog, starved := s.backlog(), s.starvation(); {
+	switch backlog, starved := s.backlog(), s.starvation.level(); {
 	case backlog > strainedBacklog || starved > strainedStarvation:
 		return health.Strained
 	case backlog > busyBacklog || starved > busyStarvation:
@@ -65,35 +46,6 @@ func (s *Store) strain() health.Strain {
 	default:
 		return health.AtEase
 	}
-}
-
-// noteWake follows a round that ended late by so much.
-func (s *Store) noteWake(late time.Duration) {
-	starved := max(s.starvation()-s.pulse.round, 0)
-	if late > starvedWake && s.loaded() {
-		starved = min(s.starvation()+min(late, starvedStep), maxStarvation)
-	}
-	s.board.starved.Store(int64(starved))
-}
-
-// noteLag runs on each beat. With more threads than cores the loop can wake on time
-// while its frames or its applier wait. Starvation settles where they do so for
-// about 70 and 140 ms. Rounds that have grown tell that from a slow network or disk,
-// which refusing reads would not help.
-func (s *Store) noteLag() {
-	if s.pulse.round > 2*minRound && s.loaded() {
-		lag := max(s.self.lag.latest, s.applier.wait(s.now.Mono)/2)
-		s.board.starved.Store(int64(min(s.starvation()+min(3*lag/2, 3*starvedStep), maxStarvation)))
-	}
-}
-
-func (s *Store) loaded() bool { return s.self.work.rate >= starvedLoad }
-
-// sheds reports whether to refuse a user's request for want of CPU. It is safe from
-// any goroutine.
-func (s *Store) sheds() bool {
-	excess := s.starvation() - busyStarvation
-	return excess > 0 && rand.N(maxStarvation-busyStarvation+starvedStep/2) < excess
 }
 
 // admit returns the refusal of a write that the range should not take on, or nil.

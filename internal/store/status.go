@@ -23,8 +23,6 @@ type board struct {
 	placement atomic.Pointer[placement.Table]
 	// progress and heard are when the disk last worked, and any peer was last heard.
 	progress, heard atomic.Int64
-	// starved is a time.Duration: see starvedWake.
-	starved atomic.Int64
 	// clusterAhead is the cluster's time less this process's monotonic clock.
 	clusterAhead                atomic.Int64
 	readsStarted, readsFinished atomic.Uint64

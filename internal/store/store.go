@@ -75,6 +75,8 @@ type Store struct {
 	index index
 	// timings is written by whichever goroutine did the work.
 	timings Timings
+	// starvation is read by request goroutines.
+	starvation starvation
 
 	// The loop owns the rest.
 
