@@ -61,7 +61,7 @@ type Engine struct {
 	stagingDir string
 	staged     atomic.Uint64
 	// installing is read-locked while a snapshot goes in, and locked while old
-	// request IDs are deleted: the snapshot's mark may still need them.
+	// request IDs are deleted, which the snapshot's mark may still need, or an export is pinned.
 	installing sync.RWMutex
 
 	// commits counts finished commits and ingests. flushed holds how many of them are durable,

@@ -22,50 +22,37 @@ const exportFormat = 1
 // Export is a range's keys as they were at one instant, on their way to a backup.
 // One goroutine uses it at a time.
 type Export struct {
-	desc   *ranges.Descriptor
-	start  []byte
-	cursor cursor
+	desc  *ranges.Descriptor
+	start []byte
+	pin
 }
 
-// Export pins the present view of desc's keys from start on, as Snapshot does.
-func (e *Engine) Export(desc *ranges.Descriptor, start []byte) (*Export, error) {
-	it, err := e.db.NewIter(&iterOptions)
-	return &Export{desc, start, cursor{it: it}}, err
+// Export pins the present view of desc's keys from start on. It waits for the
+// snapshots that are going in.
+func (e *Engine) Export(desc *ranges.Descriptor, start []byte) *Export {
+	e.installing.Lock()
+	defer e.installing.Unlock()
+	return &Export{desc, start, e.pin(desc)}
 }
 
 // WriteTo writes what ReadExport reads.
-func (x *Export) WriteTo(to io.Writer) (int64, error) {
-	w := newChunkWriter(to)
-	if err := x.write(w); err != nil {
-		return w.written, fmt.Errorf("exporting range %d: %w", x.desc.ID, err)
-	}
-	return w.written, nil
-}
-
-func (x *Export) write(w *chunkWriter) error {
+func (x *Export) WriteTo(to io.Writer) (written int64, err error) {
 	// Progress is saved with each write, so it is above the revisions of deleted keys too.
 	var at replica.State
-	progress, _, err := x.cursor.get(rangeKey(nil, x.desc.ID, progressSuffix))
-	if err := cmp.Or(err, at.DecodeProgress(progress)); err != nil {
-		return err
-	}
-	span := keys.Span{Start: x.start, End: x.desc.Span.End}
-	w.buf = wire.AppendBytes(wire.AppendBytes(wire.Append(w.buf, exportFormat), span.Start), span.End)
-	w.buf = wire.Append(w.buf, at.Applied.Index)
-	if err := w.cut(); err != nil {
-		return err
-	}
-	err = x.cursor.each(dataExtent(extent{}, x.desc.Space, span), func(key, record []byte) error {
-		return w.addRecord(key[dataPrefixLen:], record)
+	err = withCursor(x.view, func(c *cursor) error {
+		progress, _, err := c.get(rangeKey(nil, x.desc.ID, progressSuffix))
+		return cmp.Or(err, at.DecodeProgress(progress))
 	})
-	if err != nil {
-		return err
+	if err == nil {
+		span := keys.Span{Start: x.start, End: x.desc.Span.End}
+		header := wire.AppendBytes(wire.AppendBytes(wire.Append(nil, exportFormat), span.Start), span.End)
+		written, err = x.stream(to, wire.Append(header, at.Applied.Index), []extent{dataExtent(extent{}, x.desc.Space, span)}, dataPrefixLen)
 	}
-	return w.finish()
+	if err != nil {
+		return written, fmt.Errorf("exporting range %d: %w", x.desc.ID, err)
+	}
+	return written, nil
 }
-
-// Close lets go of the view. Any error is a read's, which WriteTo has reported.
-func (x *Export) Close() { _ = x.cursor.it.Close() }
 
 // Exported sums up a whole export.
 type Exported struct {

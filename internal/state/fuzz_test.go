@@ -9,14 +9,11 @@ import (
 
 // framed gives a header and a body of records their checksums, which a fuzzer
 // would never get right.
-func framed(t testing.TB, header, records []byte) []byte {
-	var stream bytes.Buffer
-	w := newChunkWriter(&stream)
-	w.buf = append(w.buf, header...)
-	must(t, w.cut())
-	w.buf = append(w.buf, records...)
-	must(t, w.finish())
-	return stream.Bytes()
+func framed(header, records []byte) []byte {
+	w := newChunkWriter(bytes.Clone(header))
+	w.body = append(w.body, records...)
+	w.finish()
+	return w.spooled.Bytes()
 }
 
 // addUnframed is the inverse of framed, for a seed.
@@ -36,7 +33,7 @@ func FuzzSnapshot(f *testing.F) {
 	n.write(st, request(id(now, 1), put("c", "value")))
 	addUnframed(f, n.snapshot(st))
 	f.Fuzz(func(t *testing.T, header, records []byte) {
-		if in, err := n.Receive(bytes.NewReader(framed(t, header, records))); err == nil {
+		if in, err := n.Receive(bytes.NewReader(framed(header, records))); err == nil {
 			defer in.Discard()
 			_ = in.Stage() // It may refuse, and must not panic.
 		}
@@ -47,16 +44,15 @@ func FuzzExport(f *testing.F) {
 	n := newNode(f)
 	st := n.create(1, "b", "m")
 	n.write(st, request(id(now, 1), put("c", "value")))
-	export, err := n.Export(st.Desc, st.Desc.Span.Start)
-	must(f, err)
+	export := n.Export(st.Desc, st.Desc.Span.Start)
 	var stream bytes.Buffer
-	_, err = export.WriteTo(&stream)
+	_, err := export.WriteTo(&stream)
 	export.Close()
 	must(f, err)
 	addUnframed(f, stream.Bytes())
 	f.Fuzz(func(t *testing.T, header, records []byte) {
 		var shown int64
-		x, err := ReadExport(bytes.NewReader(framed(t, header, records)), func(*api.KeyValue) error {
+		x, err := ReadExport(bytes.NewReader(framed(header, records)), func(*api.KeyValue) error {
 			shown++
 			return nil
 		})

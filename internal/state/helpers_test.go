@@ -126,7 +126,9 @@ func (n *node) dump(prefix byte) map[string]string {
 	found := map[string]string{}
 	must(n.t, withCursor(n.db, func(c *cursor) error {
 		return c.each(prefixExtent(prefix), func(key, value []byte) error {
-			found[string(key)] = string(value)
+			if prefix != idPrefix || len(key) > idBucketLen { // A bucket's own key is no ID.
+				found[string(key)] = string(value)
+			}
 			return nil
 		})
 	}))

@@ -17,6 +17,7 @@ import (
 // moves no data.
 //
 //	f                                    the format version
+//	i bucket                             nothing: see Writer.clear
 //	i bucket space group time nonce      a request's encoded response
 //	r range d                            its descriptor
 //	r range p                            its progress

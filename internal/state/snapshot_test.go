@@ -187,15 +187,12 @@ func TestSnapshotCannotReachAnotherRange(t *testing.T) {
 	header, err := reader.next()
 	must(t, err)
 	send := func(header []byte, keys ...[]byte) error {
-		var buf bytes.Buffer
-		w := newChunkWriter(&buf)
-		w.buf = append(w.buf, header...)
-		must(t, w.cut())
+		w := newChunkWriter(bytes.Clone(header))
 		for _, key := range keys {
-			must(t, w.addRecord(key, nil))
+			w.addRecord(key, nil)
 		}
-		must(t, w.finish())
-		_, err := n.install(buf.Bytes(), st.Desc)
+		w.finish()
+		_, err := n.install(w.spooled.Bytes(), st.Desc)
 		return err
 	}
 	inside := dataKey(nil, 0, []byte("c"))

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -26,44 +27,40 @@ const (
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
+// chunkWriter puts a stream together in memory, for the caller to drain.
 type chunkWriter struct {
-	to io.Writer
-	// buf is room for a head, and then the body so far.
-	buf     []byte
-	sum     uint32
-	written int64
+	spooled bytes.Buffer
+	// body is the chunk that is being filled.
+	body []byte
+	sum  uint32
 }
 
-func newChunkWriter(to io.Writer) *chunkWriter {
-	return &chunkWriter{to: to, buf: make([]byte, chunkHeadLen, 512)}
+func newChunkWriter(header []byte) *chunkWriter {
+	w := &chunkWriter{body: header}
+	w.cut()
+	return w
 }
 
-func (w *chunkWriter) addRecord(key, value []byte) error {
-	w.buf = wire.AppendBytes(wire.AppendBytes(w.buf, key), value)
-	if len(w.buf) < chunkBytes {
-		return nil
+func (w *chunkWriter) addRecord(key, value []byte) {
+	w.body = wire.AppendBytes(wire.AppendBytes(w.body, key), value)
+	if len(w.body) >= chunkBytes {
+		w.cut()
 	}
-	return w.cut()
 }
 
-func (w *chunkWriter) cut() error {
-	body := w.buf[chunkHeadLen:]
-	w.sum = crc32.Update(w.sum, castagnoli, body)
-	binary.BigEndian.PutUint32(w.buf, uint32(len(body)))
-	binary.BigEndian.PutUint32(w.buf[4:], w.sum)
-	n, err := w.to.Write(w.buf)
-	w.written += int64(n)
-	w.buf = w.buf[:chunkHeadLen]
-	return err
+func (w *chunkWriter) cut() {
+	w.sum = crc32.Update(w.sum, castagnoli, w.body)
+	head := binary.BigEndian.AppendUint32(w.spooled.AvailableBuffer(), uint32(len(w.body)))
+	w.spooled.Write(binary.BigEndian.AppendUint32(head, w.sum))
+	w.spooled.Write(w.body)
+	w.body = w.body[:0]
 }
 
-func (w *chunkWriter) finish() error {
-	if len(w.buf) > chunkHeadLen {
-		if err := w.cut(); err != nil {
-			return err
-		}
+func (w *chunkWriter) finish() {
+	if len(w.body) > 0 {
+		w.cut()
 	}
-	return w.cut()
+	w.cut()
 }
 
 // chunkReader reads no further than the chunk that it returns.

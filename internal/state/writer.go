@@ -224,6 +224,11 @@ func (w *Writer) clear(space api.Space, span keys.Span) {
 	extents, err := w.view.extents(space, span, 0)
 	w.fail(err)
 	for _, x := range extents {
+		if b, isID := bucketOfKey(x.lo); isID {
+			// The search for buckets stops at this key. Without it, each would step over
+			// all that earlier ones have deleted from the bucket's start.
+			w.fail(w.batch.Set(b.appendPrefix(nil), nil, nil))
+		}
 		deleted := 0
 		w.fail(w.view.walk(x, false, func(key, _ []byte) (bool, error) {
 			if deleted++; deleted > maxPointDeletes {

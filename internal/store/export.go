@@ -18,10 +18,10 @@ func (s *Store) Export(start []byte) (*state.Export, error) {
 	if before == nil || !before.desc.Span.Contains(start) {
 		return nil, ErrNotHolder
 	}
-	export, err := s.cfg.Engine.Export(before.desc, start)
-	if err == nil && !door.stillGrants(before, s.cfg.Clock) {
+	export := s.cfg.Engine.Export(before.desc, start)
+	if !door.stillGrants(before, s.cfg.Clock) {
 		export.Close()
 		return nil, ErrNotHolder
 	}
-	return export, err
+	return export, nil
 }
