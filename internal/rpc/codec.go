@@ -5,14 +5,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
-
-	"tallybrook.example/leasekeeper/api"
 )
-
-// maxUnchecked is the longest request or frame of requests that vtprotobuf decodes.
-// It has no limit on nesting, and takes up to 100 times a message's size in stack, so
-// one of 10 MiB could end the process. The standard decoder stops at 10,000 levels.
-const maxUnchecked = 512 << 10
 
 // buffers has every power of two up to 4 MiB. A pool clears all of a buffer before
 // it lends it, and gRPC's own has no size between 32 KiB and 1 MiB.
@@ -57,7 +50,10 @@ func methodsOf(v any) (generated, error) {
 // codec writes ordinary protobuf, without reflection where it can. It is set
 // on each connection and never registered, since that would change every other
 // use of gRPC in a program that imports the client.
-type codec struct{}
+type codec struct {
+	// serving makes it count a long message's parts before it decodes them.
+	serving bool
+}
 
 func (codec) Name() string { return "proto" }
 
@@ -77,18 +73,17 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 	return mem.BufferSlice{mem.NewBuffer(buf, buffers)}, err
 }
 
-func (codec) Unmarshal(data mem.BufferSlice, v any) error {
+func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
 	m, err := methodsOf(v)
 	if err != nil {
 		return err
 	}
-	switch v.(type) {
-	case *api.Request, *api.Requests:
-		if data.Len() > maxUnchecked {
-			m = reflected{v.(proto.Message)}
-		}
-	}
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free() // UnmarshalVT copies what it keeps
+	if c.serving && buf.Len() > maxUncounted {
+		if err := new(parts).count(buf.ReadOnlyData(), v.(proto.Message).ProtoReflect().Descriptor(), 1); err != nil {
+			return err
+		}
+	}
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }

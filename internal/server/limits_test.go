@@ -104,3 +104,11 @@ func TestFrameOfRefusalsAndALargeResultFitsGRPCsDefault(t *testing.T) {
 		}
 	}
 }
+
+func TestFrameOfMillionsOfRequestsEndsItsStreamUnread(t *testing.T) {
+	kv := serve(t, server.Config{Store: &store{submit: func(*api.Request, func(*api.Response)) { t.Error("a request ran") }}})
+	if _, err := open(t, kv, 2_000_000, api.Space_SPACE_USER).Recv(); err == nil || !strings.Contains(err.Error(), "limit of 262144 messages") {
+		t.Errorf("got %v", err)
+	}
+	open(t, kv, 0, api.Space_SPACE_USER)
+}
