@@ -14,6 +14,9 @@ import (
 // MaxMessage bounds one message in either direction.
 const MaxMessage = 64 << 20
 
+// HandshakeTimeout frees a connection whose caller never proves who it is.
+const HandshakeTimeout = 10 * time.Second
+
 const (
 	// Fixed windows spare the pings that gRPC would send after each burst to
 	// size them. 4 MiB carries 28 MB/s over a round trip of 150 ms.
@@ -24,9 +27,6 @@ const (
 	// long before. gRPC allows no shorter interval.
 	pingEvery   = 10 * time.Second
 	pingTimeout = 5 * time.Second
-
-	// handshakeTimeout frees a connection whose caller never proves who it is.
-	handshakeTimeout = 10 * time.Second
 )
 
 // reconnect finds a restarted node within half a second.
@@ -53,7 +53,7 @@ func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.Clien
 func NewServer(security Security, extra ...grpc.ServerOption) *grpc.Server {
 	return grpc.NewServer(append([]grpc.ServerOption{
 		grpc.Creds(security.Credentials()),
-		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.ConnectionTimeout(HandshakeTimeout),
 		grpc.ForceServerCodecV2(codec{serving: true}),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),

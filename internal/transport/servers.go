@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"net"
 	"sync"
 	"time"
 
@@ -25,9 +24,9 @@ type Servers struct {
 	// Clients and Nodes take their services before Start.
 	Clients, Nodes *grpc.Server
 
-	frames   *grpc.Server
-	refuser  *grpc.Server
-	endpoint *Endpoint
+	frames    *grpc.Server
+	refuser   *grpc.Server
+	listeners [lanes]*laneListener
 }
 
 // NewServers returns the servers of a node that is not yet serving. Of other
@@ -52,11 +51,13 @@ func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpt
 	}
 	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Credentials())...)
 	s := &Servers{
-		Clients:  rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
-		Nodes:    rpc.NewServer(e.opts.ServeNodes, guard...),
-		frames:   rpc.NewServer(e.opts.ServeNodes, append(guard, grpc.StaticStreamWindowSize(frameWindow), grpc.StaticConnWindowSize(frameWindow))...),
-		refuser:  e.newRefuser(),
-		endpoint: e,
+		Clients: rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
+		Nodes:   rpc.NewServer(e.opts.ServeNodes, guard...),
+		frames:  rpc.NewServer(e.opts.ServeNodes, append(guard, grpc.StaticStreamWindowSize(frameWindow), grpc.StaticConnWindowSize(frameWindow))...),
+		refuser: e.newRefuser(),
+	}
+	for l := range s.listeners {
+		s.listeners[l] = newLaneListener(e.listener.Addr(), e.accepted[l])
 	}
 	peerpb.RegisterPeerServer(s.Nodes, peer)
 	peerpb.RegisterPeerServer(s.frames, peer)
@@ -89,9 +90,7 @@ func (s *Servers) byLane() [lanes]*grpc.Server {
 // Start begins to take connections.
 func (s *Servers) Start() {
 	for l, server := range s.byLane() {
-		closed := make(chan struct{})
-		listener := &laneListener{s.endpoint.listener.Addr(), s.endpoint.accepted[l], closed, sync.OnceFunc(func() { close(closed) })}
-		go server.Serve(listener) //nolint:errcheck // The listener fails only when Stop closes it.
+		go server.Serve(s.listeners[l]) //nolint:errcheck // The listener fails only when Stop closes it.
 	}
 }
 
@@ -99,36 +98,18 @@ func (s *Servers) Start() {
 // returns once every handler has.
 func (s *Servers) Stop(grace time.Duration) {
 	var stopping sync.WaitGroup
-	for _, server := range []*grpc.Server{s.Clients, s.Nodes, s.refuser} {
+	for _, l := range [...]lane{clientLane, callLane, refusedLane} {
 		stopping.Go(func() {
-			defer time.AfterFunc(grace, server.Stop).Stop()
-			server.GracefulStop()
+			defer time.AfterFunc(grace, func() { s.abort(l) }).Stop()
+			s.byLane()[l].GracefulStop()
 		})
 	}
 	stopping.Wait()
-	s.frames.Stop()
+	s.abort(frameLane)
 }
 
-// laneListener is one server's share of the endpoint's connections.
-type laneListener struct {
-	addr     net.Addr
-	accepted <-chan net.Conn
-	closed   <-chan struct{}
-	close    func()
+// abort ends every connection of one lane.
+func (s *Servers) abort(l lane) {
+	s.listeners[l].hangUp()
+	s.byLane()[l].Stop()
 }
-
-func (l *laneListener) Accept() (net.Conn, error) {
-	select {
-	case conn := <-l.accepted:
-		return conn, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-}
-
-func (l *laneListener) Close() error {
-	l.close()
-	return nil
-}
-
-func (l *laneListener) Addr() net.Addr { return l.addr }

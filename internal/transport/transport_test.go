@@ -231,3 +231,27 @@ func TestClientsShareThePortAndAreNotLinks(t *testing.T) {
 		t.Errorf("a client's frames got %v over %d links, want no such service and no link", err, m.links.Load())
 	}
 }
+
+func TestStopDoesNotWaitForAHandshake(t *testing.T) {
+	for name, opening := range map[string][]byte{
+		"client": []byte("PRI"),
+		"calls":  {linkMagic, byte(callLane), 0},
+		"frames": {linkMagic, byte(frameLane), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := start(t, "c", 1)
+			conn, err := net.Dial("tcp", m.addr)
+			must(t, err)
+			defer conn.Close()
+			_, err = conn.Write(opening)
+			must(t, err)
+			_, err = conn.Read(make([]byte, 1)) // gRPC has begun, and waits for the rest.
+			must(t, err)
+			began := time.Now()
+			m.servers.Stop(time.Millisecond)
+			if took := time.Since(began); took > rpc.HandshakeTimeout/2 {
+				t.Errorf("it took %v", took)
+			}
+		})
+	}
+}
