@@ -83,6 +83,22 @@ func TestWholeRegionSilent(t *testing.T) {
 	incrementVia(t, kv, 5, 1)
 }
 
+// Nodes 1 and 4 hear each other, so both work, and node 4 goes on naming node 1.
+func TestRegionThatIsCutOffIsLeftAtOnce(t *testing.T) {
+	for _, code := range []api.Code{api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN} {
+		t.Run(code.String(), func(t *testing.T) {
+			c, kv := start(t)
+			c.nodes[1].set(false, refuse(code))
+			c.nodes[4].set(false, func(_ *api.Request, done func(*api.Response), _ func(func(*api.Response))) {
+				done(&api.Response{Error: &api.Error{Code: api.Code_CODE_NOT_HOLDER, Holder: 1}})
+			})
+			c.setHolder("n", 5)
+			incrementVia(t, kv, 5, 1)
+			want(t, "requests to the old holder's neighbour", len(c.nodes[4].requests()), 1)
+		})
+	}
+}
+
 // A node that is cut off may keep sending refusals, which are no sign of life.
 func TestStalledNodeThatKeepsAnsweringIsLeft(t *testing.T) {
 	c, kv := start(t)

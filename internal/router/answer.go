@@ -79,8 +79,8 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		}
 		if !c.oneHop {
 			r.reroute(a, refusal, now)
-		} else if node == r.cfg.Node && c.redirect == 0 {
-			r.fail(c, nil) // the store has waited for a holder already
+		} else if r.endsHop(a, refusal) {
+			r.fail(c, nil)
 			return
 		}
 		r.retry(c, now)
@@ -90,6 +90,16 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 	default:
 		r.fail(c, nil)
 	}
+}
+
+// endsHop reports whether a forwarded call is best given back to its sender.
+func (r *Router) endsHop(a *attempt, refusal *api.Error) bool {
+	if a.link.node == r.cfg.Node {
+		return a.call.redirect == 0 // The store has waited for a holder already.
+	}
+	// A holder that works and has lost its majority is probably cut off together with
+	// us. The store would go on naming it, and only the sender can reach the other side.
+	return !a.link.suspect && (refusal.Code == api.Code_CODE_UNAVAILABLE || refusal.Code == api.Code_CODE_OUTCOME_UNKNOWN)
 }
 
 // reroute corrects the cache from a refusal.
