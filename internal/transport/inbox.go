@@ -24,17 +24,31 @@ type peerServer struct {
 // inbox lets only a node's latest stream deliver. An older one can still have
 // frames in flight, which would otherwise arrive after later ones.
 type inbox struct {
+	// streams counts those that use it, under peerServer.mu. The last one removes it.
+	streams int
+
 	mu     sync.Mutex
 	latest peerpb.Peer_StreamServer
 }
 
-func (p *peerServer) inbox(from ranges.NodeID) *inbox {
+// attach must be followed by detach.
+func (p *peerServer) attach(from ranges.NodeID) *inbox {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.inboxes[from] == nil {
 		p.inboxes[from] = new(inbox)
 	}
+	p.inboxes[from].streams++
 	return p.inboxes[from]
+}
+
+func (p *peerServer) detach(from ranges.NodeID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inboxes[from].streams--
+	if p.inboxes[from].streams == 0 {
+		delete(p.inboxes, from)
+	}
 }
 
 func (p *peerServer) Stream(stream peerpb.Peer_StreamServer) error {
@@ -42,7 +56,8 @@ func (p *peerServer) Stream(stream peerpb.Peer_StreamServer) error {
 	if err != nil {
 		return err
 	}
-	in := p.inbox(h.from)
+	in := p.attach(h.from)
+	defer p.detach(h.from)
 	in.mu.Lock()
 	in.latest = stream
 	in.mu.Unlock()
