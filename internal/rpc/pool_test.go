@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"context"
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/test/bufconn"
+)
+
+func TestPoolDropsOnlyWhatIsDownAndUnaskedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		listener, server := bufconn.Listen(1<<16), NewServer(nil)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		pool := NewPool(nil, grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
+			if addr != "up:1" {
+				return nil, net.ErrClosed
+			}
+			return listener.DialContext(ctx)
+		}))
+		defer pool.Close()
+		ask := func(addr string) *grpc.ClientConn {
+			conn, err := pool.Conn(addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			conn.Connect()
+			return conn
+		}
+
+		up, wanted, left := ask("up:1"), ask("wanted:1"), ask("left:1")
+		time.Sleep(abandonedAfter)
+		ask("wanted:1")
+		time.Sleep(time.Second)
+		ask("new:1")
+		for conn, closed := range map[*grpc.ClientConn]bool{up: false, wanted: false, left: true} {
+			if state := conn.GetState(); (state == connectivity.Shutdown) != closed {
+				t.Errorf("%s is %v", conn.Target(), state)
+			}
+		}
+		if ask("left:1") == left {
+			t.Error("a node that returned got its closed connection")
+		}
+	})
+}
