@@ -18,6 +18,9 @@ const (
 	askNextAfter = 300 * time.Millisecond
 	// maxAsked bounds the nodes that one lookup asks, besides those given to Dial.
 	maxAsked = 8
+	// maxLearned bounds the addresses that are kept, besides those given to Dial. Past it
+	// the oldest is forgotten, until a page names it again.
+	maxLearned = 4096
 )
 
 // locator reads the directory through whichever node answers.
@@ -29,6 +32,8 @@ type locator struct {
 	// addrs is every node heard of. One that is asked and is not the one to
 	// answer goes to the back.
 	addrs []string
+	// learned is those of addrs that pages named, oldest first.
+	learned []string
 	// cluster never changes once Dial has returned.
 	cluster string
 }
@@ -95,9 +100,31 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 	defer l.mu.Unlock()
 	l.cluster = cmp.Or(l.cluster, page.GetClusterId())
 	for _, node := range page.GetNodes() {
-		if node.Addr != "" && !slices.Contains(l.addrs, node.Addr) {
-			l.addrs = append(l.addrs, node.Addr)
+		l.learn(node.Addr)
+	}
+	for _, addr := range failed {
+		if l.remove(addr) {
+			l.addrs = append(l.addrs, addr)
 		}
 	}
-	l.addrs = append(slices.DeleteFunc(l.addrs, func(addr string) bool { return slices.Contains(failed, addr) }), failed...)
+}
+
+func (l *locator) learn(addr string) {
+	if addr == "" || slices.Contains(l.addrs, addr) {
+		return
+	}
+	l.addrs, l.learned = append(l.addrs, addr), append(l.learned, addr)
+	if len(l.learned) > maxLearned {
+		l.remove(l.learned[0])
+		l.learned = l.learned[1:]
+	}
+}
+
+// remove reports whether addr was known.
+func (l *locator) remove(addr string) bool {
+	i := slices.Index(l.addrs, addr)
+	if i >= 0 {
+		l.addrs = slices.Delete(l.addrs, i, i+1)
+	}
+	return i >= 0
 }

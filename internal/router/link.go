@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"maps"
 	"runtime"
 	"slices"
 	"time"
@@ -28,6 +29,9 @@ const (
 	// A node's requests come from its busy clients once in a round of this length, and
 	// are spread over every other node.
 	nodeFrameGap = 2 * time.Millisecond
+
+	// fewLinks are not worth a search for nodes that have left.
+	fewLinks = 256
 )
 
 // link is the way to one node.
@@ -58,6 +62,26 @@ func (r *Router) link(node ranges.NodeID) *link {
 		r.links[node] = l
 	}
 	return l
+}
+
+// forgetDeparted drops the links that have no stream and are in no route. That reads
+// every route, so it waits until the links have doubled.
+func (r *Router) forgetDeparted() {
+	if len(r.links) < max(2*r.linksKept, fewLinks) {
+		return
+	}
+	named := map[ranges.NodeID]bool{}
+	for _, dir := range r.spaces {
+		dir.routes.Scan(func(_ string, rt *route) bool {
+			named[rt.holder] = true
+			for _, node := range rt.voters {
+				named[node] = true
+			}
+			return true
+		})
+	}
+	maps.DeleteFunc(r.links, func(node ranges.NodeID, l *link) bool { return !l.open && !named[node] })
+	r.linksKept = len(r.links)
 }
 
 // heard reports whether l is free of suspicion. If not, it asks for a sign of

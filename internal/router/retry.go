@@ -80,6 +80,7 @@ func (r *Router) sweep() {
 	s := &r.sweeper
 	if s.left == 0 {
 		s.left = len(r.calls)
+		r.forgetDeparted()
 		r.reroutes.earn(reroutesPerSweep)
 		r.copies.earn(1)
 		for _, l := range r.links {

@@ -41,6 +41,7 @@ type Router struct {
 	mu               sync.Mutex
 	spaces           map[api.Space]*directory
 	links            map[ranges.NodeID]*link
+	linksKept        int     // by the last forgetDeparted
 	calls            []*call // unfinished, in no order
 	ended            *call   // finished, with callbacks that unlock has yet to run
 	lastTag          uint64
