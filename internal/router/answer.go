@@ -18,7 +18,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	a.settle()
 	refusal := resp.Error
 	if refusal == nil {
-		a.link.repeats.earn(2)
+		a.dest.repeats.earn(2)
 		r.copies.earn(1)
 		r.reroutes.earn(1 + min(c.retries, 1))
 		if awaited && a.route != nil {
@@ -48,18 +48,18 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 // served notes who answered. That is not the attempt's node if it forwarded.
 func (r *Router) served(a *attempt, holder ranges.NodeID, now clock.Mono) {
 	a.route.holder, a.route.confirmed = holder, now
-	if holder == a.link.node || holder == 0 {
+	if holder == a.dest.node || holder == 0 {
 		return
 	}
-	if l := r.link(holder); l.suspect && now.Sub(l.readdressed) > readdressEvery {
-		l.readdressed = now
+	if dest := r.destination(holder); dest.suspect && now.Sub(dest.readdressed) > readdressEvery {
+		dest.readdressed = now
 		r.refresh(a.call)
 	}
 }
 
 // refused retries the call of an awaited attempt, or fails it.
 func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
-	c, node := a.call, a.link.node
+	c, node := a.call, a.dest.node
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: refusal.Message, node: node}
 	switch refusal.Code {
 	case api.Code_CODE_OVERLOADED:
@@ -71,7 +71,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		if a.req.Forward {
 			c.noteTried(node) // it may be the detour that is full, and not the holder
 		}
-		c.backOff(a.link, now)
+		c.backOff(a.dest, now)
 	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
 		c.noteTried(node)
 		if refusal.Code == api.Code_CODE_NOT_HOLDER {
@@ -94,12 +94,12 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 
 // endsHop reports whether a forwarded call is best given back to its sender.
 func (r *Router) endsHop(a *attempt, refusal *api.Error) bool {
-	if a.link.node == r.cfg.Node {
+	if a.dest.node == r.cfg.Node {
 		return a.call.redirect == 0 // The store has waited for a holder already.
 	}
 	// A holder that works and has lost its majority is probably cut off together with
 	// us. The store would go on naming it, and only the sender can reach the other side.
-	return !a.link.suspect && (refusal.Code == api.Code_CODE_UNAVAILABLE || refusal.Code == api.Code_CODE_OUTCOME_UNKNOWN)
+	return !a.dest.suspect && (refusal.Code == api.Code_CODE_UNAVAILABLE || refusal.Code == api.Code_CODE_OUTCOME_UNKNOWN)
 }
 
 // reroute corrects the cache from a refusal.
@@ -110,7 +110,7 @@ func (r *Router) reroute(a *attempt, refusal *api.Error, now clock.Mono) {
 	case rt == nil:
 	case c.redirect != 0 && !outdated:
 		rt.holder, rt.confirmed = c.redirect, now
-	case rt.holder == a.link.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:
+	case rt.holder == a.dest.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:
 		rt.confirmed = denied
 	}
 	if refusal.Code == api.Code_CODE_WRONG_RANGE {

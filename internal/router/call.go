@@ -60,19 +60,19 @@ type fault struct {
 	node    ranges.NodeID
 }
 
-// attempt is one sending of a call. It is pending while its link lists it.
+// attempt is one sending of a call. It is pending while its destination lists it.
 type attempt struct {
 	req   api.Request // never changes once queued
 	call  *call
-	link  *link
+	dest  *destination
 	route *route // nil when forwarding
 	at    clock.Mono
 	sent  bool // it may have reached the node
 }
 
-// leftAt returns the attempt that was left at l, or nil.
-func (c *call) leftAt(l *link) *attempt {
-	if i := slices.IndexFunc(c.left, func(a *attempt) bool { return a.link == l }); i >= 0 {
+// leftAt returns the attempt that was left at dest, or nil.
+func (c *call) leftAt(dest *destination) *attempt {
+	if i := slices.IndexFunc(c.left, func(a *attempt) bool { return a.dest == dest }); i >= 0 {
 		return c.left[i]
 	}
 	return nil
@@ -81,7 +81,7 @@ func (c *call) leftAt(l *link) *attempt {
 // settle forgets an attempt whose fate is known, or no longer of interest.
 func (a *attempt) settle() {
 	c := a.call
-	delete(a.link.pending, a.req.Tag)
+	delete(a.dest.pending, a.req.Tag)
 	if c.current == a {
 		c.current = nil
 	} else {
@@ -98,8 +98,8 @@ func (a *attempt) abandon() {
 // leave stops waiting for the current attempt, but still listens for its answer.
 func (c *call) leave(why string) {
 	a := c.current
-	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: why, node: a.link.node}
-	c.noteTried(a.link.node)
+	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: why, node: a.dest.node}
+	c.noteTried(a.dest.node)
 	if !a.sent {
 		a.settle()
 		return

@@ -35,13 +35,13 @@ func (c *credit) spend(n, limit int) bool {
 	return true
 }
 
-// throttled holds c back if l's node has lately refused much more than it answered.
-func (c *call) throttled(l *link, now clock.Mono) bool {
-	if c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER || l.repeats.spent <= maxRepeats/2 || l.repeats.spend(1, maxRepeats) {
+// throttled holds c back if dest's node has lately refused much more than it answered.
+func (c *call) throttled(dest *destination, now clock.Mono) bool {
+	if c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER || dest.repeats.spent <= maxRepeats/2 || dest.repeats.spend(1, maxRepeats) {
 		return false
 	}
-	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: l.node}
-	c.backOff(l, now)
+	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: dest.node}
+	c.backOff(dest, now)
 	return true
 }
 
@@ -49,15 +49,15 @@ func (c *call) throttled(l *link, now clock.Mono) bool {
 type debt struct {
 	owed bool
 	// refuser is the node that said it was overloaded, or nil for a reroute.
-	refuser *link
+	refuser *destination
 }
 
 // settle reports whether c could pay. A node that is no longer the one to ask earns
 // nothing, so what was owed to it becomes a reroute.
 func (r *Router) settle(c *call, now clock.Mono) bool {
 	d := &c.debt
-	if l := d.refuser; l != nil {
-		if rt := r.find(c, now); l.suspect || rt == nil || rt.holder != l.node {
+	if dest := d.refuser; dest != nil {
+		if rt := r.find(c, now); dest.suspect || rt == nil || rt.holder != dest.node {
 			d.refuser = nil
 		}
 	}

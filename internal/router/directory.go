@@ -47,8 +47,8 @@ func (r *Router) Learn(page *api.LocateResponse) {
 	defer r.mu.Unlock()
 	r.ids.observe(page.UnixMilli, monotonic())
 	for _, node := range page.Nodes {
-		l := r.link(ranges.NodeID(node.Id))
-		l.addr, l.region = node.Addr, node.Region
+		dest := r.destination(ranges.NodeID(node.Id))
+		dest.addr, dest.region = node.Addr, node.Region
 	}
 	for i, d := range descriptors {
 		if rt := r.learn(d); rt != nil && (rt.holder == 0 || rt.confirmed == denied) && page.Ranges[i].Holder != uint32(rt.holder) {
@@ -64,7 +64,7 @@ func (r *Router) learn(d *ranges.Descriptor) *route {
 		return nil
 	}
 	for _, replica := range d.Replicas {
-		r.link(replica.Node).region = replica.Region
+		r.destination(replica.Node).region = replica.Region
 	}
 	return dir.learn(d)
 }
@@ -136,7 +136,8 @@ func (r *Router) fetch(l *lookup, start string, req *api.LocateRequest) {
 	if rt, _ := dir.find(batch.Shape{Key: req.Key, Before: req.Before}); err == nil && rt == nil {
 		err = errors.New("the directory has no range for it yet")
 	}
-	if l.err = err; err == nil && req.Limit == PageSize {
+	l.err = err
+	if err == nil && req.Limit == PageSize {
 		delete(dir.lookups, start)
 	} else {
 		time.AfterFunc(lookupRest, func() {

@@ -30,8 +30,8 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 	}
 	if holder != 0 && holder != c.avoid {
 		// A node that has been away since it was confirmed has probably lost its leases.
-		if l := r.link(holder); r.heard(l, now) && confirmed >= l.back && c.mayTry(l, now) {
-			r.send(c, l, rt, false, now)
+		if dest := r.destination(holder); r.heard(dest, now) && confirmed >= dest.back && c.mayTry(dest, now) {
+			r.send(c, dest, rt, false, now)
 			return
 		}
 	}
@@ -49,48 +49,48 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 // dispatchHop sends a forwarded call to the holder if it is heard, and
 // otherwise back to the store, which parks it once it too misses the holder.
 func (r *Router) dispatchHop(c *call, now clock.Mono) {
-	l := r.link(r.cfg.Node)
+	dest := r.destination(r.cfg.Node)
 	if c.redirect != 0 {
-		if holder := r.link(c.redirect); r.heard(holder, now) && c.mayTry(holder, now) {
-			l = holder
+		if holder := r.destination(c.redirect); r.heard(holder, now) && c.mayTry(holder, now) {
+			dest = holder
 		} else {
 			c.redirect, c.wake = 0, now.Add(jitter(c.longestPause(now)))
 			return
 		}
 	}
-	r.send(c, l, nil, false, now)
+	r.send(c, dest, nil, false, now)
 }
 
-// mayTry reports whether sending c to l would be more than a needless repeat.
-func (c *call) mayTry(l *link, now clock.Mono) bool {
-	a := c.leftAt(l)
+// mayTry reports whether sending c to dest would be more than a needless repeat.
+func (c *call) mayTry(dest *destination, now clock.Mono) bool {
+	a := c.leftAt(dest)
 	return a == nil || now.Sub(a.at) > c.patience
 }
 
 // detour returns the replica to go through when the holder cannot be asked
 // directly, or nil. A suspect is chosen only if they all are.
-func (r *Router) detour(c *call, rt *route, holder ranges.NodeID, now clock.Mono) *link {
+func (r *Router) detour(c *call, rt *route, holder ranges.NodeID, now clock.Mono) *destination {
 	var home string // where the next holder will be
 	if holder != 0 {
-		home = r.link(holder).region
+		home = r.destination(holder).region
 	}
-	var best *link
+	var best *destination
 	var bestRank []int
 	for _, node := range rt.voters {
-		l := r.link(node)
-		if !c.mayTry(l, now) {
+		dest := r.destination(node)
+		if !c.mayTry(dest, now) {
 			continue
 		}
 		rank := []int{
-			penalty(!r.heard(l, now)),
+			penalty(!r.heard(dest, now)),
 			slices.Index(c.tried, node),
-			penalty(node == holder || (l.back != 0 && now.Sub(l.back) < settling)),
+			penalty(node == holder || (dest.back != 0 && now.Sub(dest.back) < settling)),
 			penalty(node != r.cfg.Node),
-			penalty(l.region != home),
-			penalty(l.region != r.cfg.Region),
+			penalty(dest.region != home),
+			penalty(dest.region != r.cfg.Region),
 		}
 		if best == nil || slices.Compare(rank, bestRank) < 0 {
-			best, bestRank = l, rank
+			best, bestRank = dest, rank
 		}
 	}
 	return best
@@ -103,8 +103,8 @@ func penalty(applies bool) int {
 	return 0
 }
 
-func (r *Router) send(c *call, l *link, rt *route, forward bool, now clock.Mono) {
-	if c.throttled(l, now) {
+func (r *Router) send(c *call, dest *destination, rt *route, forward bool, now clock.Mono) {
+	if c.throttled(dest, now) {
 		return
 	}
 	if c.id == nil && c.shape.Writes {
@@ -113,7 +113,7 @@ func (r *Router) send(c *call, l *link, rt *route, forward bool, now clock.Mono)
 		}
 		c.id = r.ids.make(now)
 	}
-	if old := c.leftAt(l); old != nil {
+	if old := c.leftAt(dest); old != nil {
 		old.abandon()
 	}
 	a := &c.first
@@ -125,7 +125,7 @@ func (r *Router) send(c *call, l *link, rt *route, forward bool, now clock.Mono)
 		Tag: r.lastTag, Batch: c.req.Batch, Id: c.id, Space: c.req.Space,
 		Forward: forward, Background: c.req.Background, WantRevision: c.req.WantRevision,
 	}
-	a.call, a.link, a.route, a.at = c, l, rt, now
+	a.call, a.dest, a.route, a.at = c, dest, rt, now
 	c.current, c.wake, c.redirect, c.avoid = a, now.Add(silence), 0, 0
-	r.enqueue(l, a)
+	r.enqueue(dest, a)
 }

@@ -50,7 +50,7 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 }
 
 // backOff pauses c after an overload.
-func (c *call) backOff(at *link, now clock.Mono) {
+func (c *call) backOff(at *destination, now clock.Mono) {
 	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
 }
@@ -83,12 +83,12 @@ func (r *Router) sweep() {
 		r.forgetDeparted()
 		r.reroutes.earn(reroutesPerSweep)
 		r.copies.earn(1)
-		for _, l := range r.links {
-			l.repeats.earn(1)
+		for _, dest := range r.destinations {
+			dest.repeats.earn(1)
 		}
 	}
-	for _, l := range r.links {
-		l.checkSilence(now, paused)
+	for _, dest := range r.destinations {
+		dest.tend(now, paused)
 	}
 	// Backwards, because finishing a call moves the last one into its place.
 	s.left = min(s.left, len(r.calls))
@@ -115,7 +115,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 		r.fail(c, c.ctx.Err())
 	case now >= c.deadline:
 		r.fail(c, context.DeadlineExceeded)
-	case a != nil && a.link.suspect && (a.at < a.link.lost || now.Sub(a.at) > silence):
+	case a != nil && a.dest.suspect && (a.at < a.dest.lost || now.Sub(a.at) > silence):
 		c.leave("silent")
 		r.retry(c, now)
 	case now < c.wake:
@@ -148,9 +148,9 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 // moved reports whether a went to a holder that has since been replaced. An
 // attempt that is waiting for whoever holds the lease has nothing to gain.
 func (r *Router) moved(a *attempt, now clock.Mono) bool {
-	if a.req.Forward || (a.call.oneHop && a.link.node == r.cfg.Node) {
+	if a.req.Forward || (a.call.oneHop && a.dest.node == r.cfg.Node) {
 		return false
 	}
 	rt := r.find(a.call, now)
-	return rt != nil && rt.holder != 0 && rt.holder != a.link.node && rt.confirmed > a.at && !r.link(rt.holder).suspect
+	return rt != nil && rt.holder != 0 && rt.holder != a.dest.node && rt.confirmed > a.at && !r.destination(rt.holder).suspect
 }

@@ -36,12 +36,12 @@ type Router struct {
 
 	intake intake
 
-	// mu guards the rest, and every call, link and route. It is never held
+	// mu guards the rest, and every call, destination and route. It is never held
 	// while waiting, or while a caller's callback runs.
 	mu               sync.Mutex
 	spaces           map[api.Space]*directory
-	links            map[ranges.NodeID]*link
-	linksKept        int     // by the last forgetDeparted
+	destinations     map[ranges.NodeID]*destination
+	destinationsKept int     // by the last forgetDeparted
 	calls            []*call // unfinished, in no order
 	ended            *call   // finished, with callbacks that unlock has yet to run
 	lastTag          uint64
@@ -54,7 +54,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, links: map[ranges.NodeID]*link{}, ids: newIDSource(),
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(),
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   {lookups: map[string]*lookup{}},
 			api.Space_SPACE_SYSTEM: {lookups: map[string]*lookup{}},

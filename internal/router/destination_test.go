@@ -10,9 +10,9 @@ import (
 func TestNodesThatHaveLeftAreForgotten(t *testing.T) {
 	r := New(Config{})
 	defer r.Close()
-	const streaming, last = 2, 10 * fewLinks
-	r.link(streaming).open = true
-	r.link(1).addr = "first:1"
+	const streaming, last = 2, 10 * fewDestinations
+	r.destination(streaming).open = true
+	r.destination(1).addr = "first:1"
 	for node := uint32(3); node <= last; node++ {
 		r.Learn(&api.LocateResponse{
 			Ranges: []*api.LocatedRange{{Range: &api.Range{Generation: uint64(node), Replicas: []*api.Replica{{NodeId: 1}, {NodeId: node}}}}},
@@ -20,7 +20,7 @@ func TestNodesThatHaveLeftAreForgotten(t *testing.T) {
 		})
 		r.sweep()
 	}
-	if len(r.links) > fewLinks || r.link(1).addr == "" || r.link(last).addr == "" || !r.link(streaming).open {
-		t.Errorf("it keeps %d nodes, and must keep at most %d, with those in use among them", len(r.links), fewLinks)
+	if len(r.destinations) > fewDestinations || r.destination(1).addr == "" || r.destination(last).addr == "" || !r.destination(streaming).open {
+		t.Errorf("it keeps %d nodes, and must keep at most %d, with those in use among them", len(r.destinations), fewDestinations)
 	}
 }
