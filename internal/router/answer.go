@@ -18,9 +18,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	a.settle()
 	refusal := resp.Error
 	if refusal == nil {
-		a.dest.repeats.earn(2)
-		r.copies.earn(1)
-		r.reroutes.earn(1 + min(c.retries, 1))
+		r.earnForResult(a)
 		if awaited && a.route != nil {
 			r.served(a, ranges.NodeID(resp.NodeId), now)
 		}

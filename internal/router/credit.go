@@ -7,6 +7,10 @@ import (
 
 // Every retry is paid for with credit that results earn. So retries can multiply the
 // load for a moment, as a failover needs, and cannot keep a cluster overloaded.
+//
+// There are three accounts. Repeats must slow down for one node and not for the others.
+// Copies cannot share theirs, or a node that is cut off would look overloaded. And the
+// reserve that a failover needs for reroutes would, as copies, double a slow cluster's load.
 const (
 	// A repeat asks a node that has said it is overloaded. Each of that node's results
 	// earns two, and each sweep one. Once half is spent new requests pay as well, since
@@ -35,9 +39,26 @@ func (c *credit) spend(n, limit int) bool {
 	return true
 }
 
+// earnForResult follows the result of attempt a.
+func (r *Router) earnForResult(a *attempt) {
+	a.dest.repeats.earn(2)
+	r.copies.earn(1)
+	r.reroutes.earn(1 + min(a.call.retries, 1))
+}
+
+// earnForSweep lets a few retries go when there are no results at all.
+func (r *Router) earnForSweep() {
+	for _, dest := range r.destinations {
+		dest.repeats.earn(1)
+	}
+	r.copies.earn(1)
+	r.reroutes.earn(reroutesPerSweep)
+}
+
 // throttled holds c back if dest's node has lately refused much more than it answered.
 func (c *call) throttled(dest *destination, now clock.Mono) bool {
-	if c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER || dest.repeats.spent <= maxRepeats/2 || dest.repeats.spend(1, maxRepeats) {
+	exempt := c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER
+	if exempt || dest.repeats.spent <= maxRepeats/2 || dest.repeats.spend(1, maxRepeats) {
 		return false
 	}
 	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: dest.node}
@@ -52,17 +73,24 @@ type debt struct {
 	refuser *destination
 }
 
-// settle reports whether c could pay. A node that is no longer the one to ask earns
-// nothing, so what was owed to it becomes a reroute.
-func (r *Router) settle(c *call, now clock.Mono) bool {
-	d := &c.debt
-	if dest := d.refuser; dest != nil {
-		if rt := r.find(c, now); dest.suspect || rt == nil || rt.holder != dest.node {
-			d.refuser = nil
+// pay reports whether c is free of debt, or now is. A node that is no longer the one
+// to ask earns nothing, so what was owed to it becomes a reroute.
+func (r *Router) pay(c *call, now clock.Mono) bool {
+	if !c.debt.owed {
+		return true
+	}
+	if refuser := c.debt.refuser; refuser != nil {
+		if rt := r.find(c, now); refuser.suspect || rt == nil || rt.holder != refuser.node {
+			c.debt.refuser = nil
 		}
 	}
-	if d.refuser != nil && d.refuser.repeats.spend(1, maxRepeats) || d.refuser == nil && d.owed && r.reroutes.spend(1, maxReroutes) {
-		*d = debt{}
+	account, limit := &r.reroutes, maxReroutes
+	if c.debt.refuser != nil {
+		account, limit = &c.debt.refuser.repeats, maxRepeats
 	}
-	return !d.owed
+	if !account.spend(1, limit) {
+		return false
+	}
+	c.debt = debt{}
+	return true
 }

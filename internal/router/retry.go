@@ -36,7 +36,7 @@ type sweeper struct {
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
 	c.retries, c.debt = c.retries+1, debt{owed: true}
-	if c.retries <= promptRetries && r.settle(c, now) {
+	if c.retries <= promptRetries && r.pay(c, now) {
 		r.dispatch(c, now)
 		return
 	}
@@ -76,16 +76,12 @@ func (r *Router) sweep() {
 	r.mu.Lock()
 	defer r.unlock()
 	now := monotonic()
-	paused := now.Sub(r.sweeper.due) > ownPause
 	s := &r.sweeper
+	paused := now.Sub(s.due) > ownPause
 	if s.left == 0 {
 		s.left = len(r.calls)
 		r.forgetDeparted()
-		r.reroutes.earn(reroutesPerSweep)
-		r.copies.earn(1)
-		for _, dest := range r.destinations {
-			dest.repeats.earn(1)
-		}
+		r.earnForSweep()
 	}
 	for _, dest := range r.destinations {
 		dest.tend(now, paused)
@@ -121,7 +117,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 	case now < c.wake:
 	case a != nil:
 		r.checkSlow(a, now)
-	case !r.settle(c, now):
+	case !r.pay(c, now):
 		c.wake = now.Add(jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
