@@ -18,7 +18,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/session"
 )
 
-// Backend is the node's own KV service for users, which admits, routes and
+// Backend is the node's own KV service for users, which bounds, routes and
 // retries each request.
 type Backend interface {
 	Do(context.Context, *api.Request) (*api.Response, error)

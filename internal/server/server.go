@@ -40,7 +40,7 @@ type Config struct {
 	Router *router.Router
 	// Locate returns a page of the directory. The server fills in its time.
 	Locate func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)
-	// System admits requests for the system space. Only the instance that other
+	// System allows requests for the system space. Only the instance that other
 	// nodes talk to sets it.
 	System bool
 	// Closed, if set, says why users must be kept out for now, or "" if they need not.
@@ -96,7 +96,7 @@ func (u userStore) Submit(req *api.Request, done func(*api.Response)) {
 	u.Store.Submit(req, done)
 }
 
-func (s *Server) admits(space api.Space) bool {
+func (s *Server) serves(space api.Space) bool {
 	return space == api.Space_SPACE_USER || (s.cfg.System && space == api.Space_SPACE_SYSTEM)
 }
 
@@ -179,7 +179,7 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	if err := rpc.CheckCluster(ctx, s.cfg.Cluster); err != nil {
 		return nil, err
 	}
-	if !s.admits(req.Space) {
+	if !s.serves(req.Space) {
 		return nil, status.Error(codes.InvalidArgument, usersOnly)
 	}
 	if req.Limit == 0 || req.Limit > maxPage {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
 )
 
 const (
@@ -75,63 +76,70 @@ func (s *Session) help() {
 	for range min(c.queue.len(), more) {
 		s.addWorker()
 	}
-	if c.watching = c.queue.len() > 0 && c.workers < maxWorkers; c.watching {
+	c.watching = c.queue.len() > 0 && c.workers < maxWorkers
+	if c.watching {
 		c.watch.Reset(helpAfter)
 	}
-	s.flush()
+	s.replies.flush()
 }
 
 func (s *Session) work() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	c := &s.crew
 	for {
-		for yielded := monotonic(); s.crew.queue.len() > 0; {
-			j := s.crew.queue.pop()
-			limit := s.unreadLimit(0)
+		for yielded := monotonic(); c.queue.len() > 0; {
+			j, limit := c.queue.pop(), s.replies.limit(0)
 			s.mu.Unlock()
-			began := monotonic()
-			s.cfg.Budget.working.Add(1)
-			switch {
-			case s.ctx.Err() != nil:
-				s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
-			case limit != "":
-				s.answer(j, s.cfg.Budget.Overloaded(limit))
-			default:
-				s.run(j)
-			}
-			now := monotonic()
-			quick := now.Sub(began) < helpAfter
-			if now.Sub(yielded)*time.Duration(s.cfg.Budget.working.Load()) > readShare {
-				runtime.Gosched()
-				yielded = monotonic()
-			}
-			s.cfg.Budget.working.Add(-1)
+			quick := s.takeTurn(j, limit, &yielded)
 			s.mu.Lock()
-			if s.crew.finished = true; quick && s.crew.watching && s.crew.workers > s.crew.busyWorkers {
-				s.crew.workers--
+			c.finished = true
+			if quick && c.watching && c.workers > c.busyWorkers {
+				c.workers--
 				return
 			}
 		}
-		if s.crew.watching {
-			s.crew.watching = false
-			s.crew.watch.Stop()
-			s.flush()
+		if c.watching {
+			c.watching = false
+			c.watch.Stop()
+			s.replies.flush()
 		}
-		if s.crew.idle || s.ctx.Err() != nil {
-			s.crew.workers--
+		if c.idle || s.ctx.Err() != nil {
+			c.workers--
 			return
 		}
-		s.crew.idle = true
-		s.crew.wake.Wait()
+		c.idle = true
+		c.wake.Wait()
 	}
+}
+
+// takeTurn runs j, or refuses it if limit is set. It then gives way if the worker has
+// had its share since it last yielded. It is called without the lock.
+func (s *Session) takeTurn(j job, limit string, yielded *clock.Mono) (quick bool) {
+	began, working := monotonic(), &s.cfg.Budget.working
+	working.Add(1)
+	defer working.Add(-1)
+	switch {
+	case s.ctx.Err() != nil:
+		s.answer(j, Refusal(api.Code_CODE_UNAVAILABLE, "the stream has ended"))
+	case limit != "":
+		s.answer(j, s.cfg.Budget.Overloaded(limit))
+	default:
+		s.run(j)
+	}
+	now := monotonic()
+	if now.Sub(*yielded)*time.Duration(working.Load()) > readShare {
+		runtime.Gosched()
+		*yielded = monotonic()
+	}
+	return now.Sub(began) < helpAfter
 }
 
 // dismiss sends the idle worker home when the session ends, and frees its budget.
 func (s *Session) dismiss() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.ended = true
-	s.charge(0)
+	s.replies.end()
 	if s.crew.idle {
 		s.addWorker()
 	}

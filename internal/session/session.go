@@ -45,15 +45,15 @@ type Session struct {
 	ctx context.Context
 
 	mu       sync.Mutex // never held across a call to the store
-	requests int        // admitted and not answered
+	requests int        // taken and not answered
 	bytes    int        // their size
 	lastSent bool       // CloseSend has been called
-	ended    bool       // dismiss has run
 	crew     crew
-	outbox   outbox
+	replies  replies
+	beats    beats
 }
 
-// job is an admitted request.
+// job is a request that has been taken.
 type job struct {
 	req    *api.Request
 	size   int
@@ -66,9 +66,8 @@ type job struct {
 func New(ctx context.Context, cfg Config) *Session {
 	s := &Session{cfg: cfg, ctx: ctx}
 	s.crew.wake.L, s.crew.busyWorkers = &s.mu, max(2, runtime.GOMAXPROCS(0)/2)
-	s.outbox.ready = make(chan struct{}, 1)
-	s.outbox.room = make(chan struct{}, 1)
-	s.outbox.greet = true
+	s.replies = replies{budget: cfg.Budget, ready: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	s.beats.greet = true
 	context.AfterFunc(ctx, s.dismiss)
 	return s
 }
@@ -80,18 +79,18 @@ func (s *Session) Send(frame *api.Requests) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(frame.Requests) == 0 {
-		s.outbox.beatDue = true
-		signal(s.outbox.ready)
+		s.beats.due = true
+		signal(s.replies.ready)
 	}
 	for _, req := range frame.Requests {
 		if err := s.awaitRoom(); err != nil {
 			return err
 		}
 		j := job{req: req, size: req.SizeVT(), queued: now}
-		if limit := s.admit(j); limit == "" {
+		if limit := s.reserve(j); limit == "" {
 			s.crew.queue.push(j)
 		} else {
-			s.post(req, s.cfg.Budget.Overloaded(limit), 0)
+			s.respond(req, s.cfg.Budget.Overloaded(limit), 0)
 		}
 	}
 	s.startWork()
@@ -104,11 +103,11 @@ func (s *Session) CloseSend() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastSent = true
-	signal(s.outbox.ready)
+	signal(s.replies.ready)
 }
 
-// admit names the limit that leaves no room for j. It is empty if j was taken.
-func (s *Session) admit(j job) (limit string) {
+// reserve counts j as in flight, or else names the limit that leaves no room for it.
+func (s *Session) reserve(j job) (limit string) {
 	switch {
 	case s.crew.queue.len() > 0 && j.queued.Sub(s.crew.queue.first().queued) > maxQueueWait:
 		return backlogLimit
@@ -152,7 +151,7 @@ func (s *Session) answer(j job, resp *api.Response) {
 	defer s.mu.Unlock()
 	s.requests--
 	s.bytes -= j.size
-	s.post(j.req, resp, size)
+	s.respond(j.req, resp, size)
 }
 
 func monotonic() clock.Mono { return clock.System{}.Now().Mono }
