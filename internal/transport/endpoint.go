@@ -1,9 +1,9 @@
 // Package transport connects a node to other nodes: frames, snapshots and calls.
 //
-// One port serves clients and nodes. A connection between nodes, a link, opens
-// with a few bytes that say who is calling, and is then plain gRPC. Each call on
-// a link names its cluster and the node that it is meant for, and is refused
-// anywhere else, so an address that has changed hands does no harm.
+// One port serves clients and nodes. A peer connection, which is one between
+// nodes, opens with a few bytes that say who is calling, and is then plain gRPC.
+// Each call on it names its cluster and the node that it is meant for, and is
+// refused anywhere else, so an address that has changed hands does no harm.
 //
 // Frames to one node arrive in order or not at all. Sending never blocks.
 package transport
@@ -38,9 +38,9 @@ const (
 )
 
 const (
-	// linkMagic opens a link, and is followed by the lane, the length of the
-	// caller's address, and that address. Neither HTTP/2 nor TLS starts with it.
-	linkMagic = 0
+	// peerMagic opens a peer connection, and is followed by the lane, the length of
+	// the caller's address, and that address. Neither HTTP/2 nor TLS starts with it.
+	peerMagic = 0
 	// greetTimeout frees a connection that never says what it is.
 	greetTimeout = 10 * time.Second
 	// acceptPause waits out a shortage of file descriptors.
@@ -57,9 +57,9 @@ type Options struct {
 	// ServeClients, ServeNodes and DialNodes secure those connections. Nil is
 	// plain text.
 	ServeClients, ServeNodes, DialNodes rpc.Security
-	// MaxClients bounds the connections that are not links. Zero is 4,096.
+	// MaxClients bounds clients' connections. Zero is 4,096.
 	MaxClients int
-	// Authorize, if set, may refuse each call that is not made on a link.
+	// Authorize, if set, may refuse each of a client's calls.
 	Authorize func(ctx context.Context, method string) error
 }
 
@@ -71,7 +71,7 @@ type Endpoint struct {
 	closed   chan struct{}
 	calls    *rpc.Pool
 
-	clients, refused crowd
+	clients, refused connCount
 }
 
 // NewEndpoint takes over a TCP listener. Connections wait until Serve.
@@ -98,25 +98,25 @@ func (e *Endpoint) Close() error {
 	return errors.Join(e.listener.Close(), e.calls.Close())
 }
 
-// Stranger returns a link to whatever node is at addr, for the Formation service.
+// Stranger returns a connection to whatever node is at addr, for the Formation service.
 func (e *Endpoint) Stranger(addr string) (grpc.ClientConnInterface, error) {
 	conn, err := e.calls.Conn(addr)
 	return introduced{conn, handshake{addr: e.opts.Advertise}}, err
 }
 
 func (e *Endpoint) dialer(l lane) grpc.DialOption {
-	greeting := append([]byte{linkMagic, byte(l), byte(len(e.opts.Advertise))}, e.opts.Advertise...)
+	greeting := append([]byte{peerMagic, byte(l), byte(len(e.opts.Advertise))}, e.opts.Advertise...)
 	return grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 		if err != nil {
 			return nil, err
 		}
-		link := e.opts.WrapLink(conn, addr)
-		defer context.AfterFunc(ctx, func() { link.Close() })()
-		if _, err := link.Write(greeting); err != nil {
-			return nil, errors.Join(err, link.Close())
+		wrapped := e.opts.WrapLink(conn, addr)
+		defer context.AfterFunc(ctx, func() { wrapped.Close() })()
+		if _, err := wrapped.Write(greeting); err != nil {
+			return nil, errors.Join(err, wrapped.Close())
 		}
-		return link, nil
+		return wrapped, nil
 	})
 }
 
@@ -147,8 +147,8 @@ func (e *Endpoint) sort(tcp *net.TCPConn) {
 	switch {
 	case l != clientLane:
 		conn = e.opts.WrapLink(conn, peer)
-	case e.clients.admit(tcp, e.opts.MaxClients):
-	case e.refused.admit(tcp, maxRefused):
+	case e.clients.add(tcp, e.opts.MaxClients):
+	case e.refused.add(tcp, maxRefused):
 		l = refusedLane
 	default:
 		tcp.Close()
@@ -162,14 +162,15 @@ func (e *Endpoint) sort(tcp *net.TCPConn) {
 }
 
 func readGreeting(conn *net.TCPConn) (l lane, peer string, err error) {
-	if first, err := peek(conn); err != nil || first != linkMagic {
+	if first, err := peek(conn); err != nil || first != peerMagic {
 		return clientLane, "", err
 	}
 	var head [3]byte
 	if _, err := io.ReadFull(conn, head[:]); err != nil {
 		return 0, "", err
 	}
-	if l = lane(head[1]); l != callLane && l != frameLane {
+	l = lane(head[1])
+	if l != callLane && l != frameLane {
 		return 0, "", fmt.Errorf("unknown lane %d", l)
 	}
 	addr := make([]byte, head[2])

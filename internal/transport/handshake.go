@@ -22,7 +22,7 @@ const (
 
 var errNotServing = status.Error(codes.Unavailable, "the node is not serving yet")
 
-// handshake rides on every call that is made on a link.
+// handshake rides on every call that is made on a peer connection.
 type handshake struct {
 	// addr is the caller's advertised address.
 	addr string
@@ -41,7 +41,8 @@ func (h handshake) attach(ctx context.Context) context.Context {
 func readHandshake(ctx context.Context) (handshake, error) {
 	r := wire.NewReader([]byte(strings.Join(metadata.ValueFromIncomingContext(ctx, handshakeKey), "")))
 	var version int
-	if wire.Read(&r, &version); version != wireVersion {
+	wire.Read(&r, &version)
+	if version != wireVersion {
 		return handshake{}, refusal("this node speaks wire version %d, and the caller %d: run matching versions", wireVersion, version)
 	}
 	h := handshake{addr: string(r.Bytes()), cluster: string(r.Bytes())}
@@ -57,18 +58,18 @@ func refusal(format string, args ...any) error {
 	return status.Errorf(codes.FailedPrecondition, format, args...)
 }
 
-// admission decides whether to take a call that only cluster members may make.
-type admission func(handshake) error
+// memberCheck decides whether to take a call that only cluster members may make.
+type memberCheck func(handshake) error
 
-func (admit admission) check(ctx context.Context, method string) error {
+func (member memberCheck) guard(ctx context.Context, method string) error {
 	h, err := readHandshake(ctx)
 	if err != nil || strings.HasPrefix(method, "/"+peerpb.Formation_ServiceDesc.ServiceName+"/") {
 		return err
 	}
-	return admit(h)
+	return member(h)
 }
 
-func (t *Transport) admit(h handshake) error {
+func (t *Transport) checkMember(h handshake) error {
 	switch {
 	case h.cluster != t.cfg.Cluster:
 		return refusal("%s is in cluster %q, and the caller at %s in %q", t.endpoint.opts.Advertise, t.cfg.Cluster, h.addr, h.cluster)

@@ -14,7 +14,7 @@ import (
 )
 
 // frameWindow is so wide that frames never wait for the receiver's credit, which
-// would make a link that is cut one way fail both ways. The receiver reads at
+// would make a cut in one direction stop both. The receiver reads at
 // once, so the window does not fill.
 const frameWindow = 256 << 20
 
@@ -30,7 +30,7 @@ type Servers struct {
 }
 
 // NewServers returns the servers of a node that is not yet serving. Of other
-// nodes' calls they admit only Formation's. called is told the address of each
+// nodes' calls they take only Formation's. called is told the address of each
 // cluster member that is refused. clientOpts apply to Clients.
 func (e *Endpoint) NewServers(called func(addr string), clientOpts ...grpc.ServerOption) *Servers {
 	return e.newServers(peerpb.UnimplementedPeerServer{}, func(h handshake) error {
@@ -41,11 +41,11 @@ func (e *Endpoint) NewServers(called func(addr string), clientOpts ...grpc.Serve
 
 // NewServers returns the servers of a cluster member.
 func (t *Transport) NewServers(to Receiver) *Servers {
-	return t.endpoint.newServers(&peerServer{store: to, inboxes: map[ranges.NodeID]*inbox{}}, t.admit, nil)
+	return t.endpoint.newServers(&peerServer{store: to, sources: map[ranges.NodeID]*frameSource{}}, t.checkMember, nil)
 }
 
-func (e *Endpoint) newServers(peer peerpb.PeerServer, admit admission, clientOpts []grpc.ServerOption) *Servers {
-	guard := append(Guard(admit.check), grpc.WaitForHandlers(true))
+func (e *Endpoint) newServers(peer peerpb.PeerServer, member memberCheck, clientOpts []grpc.ServerOption) *Servers {
+	guard := append(Guard(member.guard), grpc.WaitForHandlers(true))
 	if e.opts.Authorize != nil {
 		clientOpts = append(Guard(e.opts.Authorize), clientOpts...)
 	}

@@ -18,7 +18,7 @@ import (
 const (
 	chunkBytes = 256 << 10
 	// progressTimeout frees a snapshot's slot, at both ends, when the other end or
-	// the link has stopped. It also bounds the install, which moves no data.
+	// the network has stopped. It also bounds the install, which moves no data.
 	progressTimeout = 15 * time.Second
 	// drainTimeout is the wait for the answer. A whole window may still be on its way
 	// by then, which takes this long at 70 KB/s.
@@ -47,11 +47,11 @@ func (t *Transport) SendSnapshot(to ranges.NodeID, snap io.WriterTo, done func(e
 func (t *Transport) AwaitSnapshots() { t.sending.Wait() }
 
 func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.WriterTo, stuck *time.Timer) error {
-	link, err := t.link(to, t.snapshots.Conn)
+	peer, err := t.reach(to, t.snapshots.Conn)
 	if err != nil {
 		return err
 	}
-	stream, err := peerpb.NewPeerClient(link).Snapshot(ctx)
+	stream, err := peerpb.NewPeerClient(peer).Snapshot(ctx)
 	if err != nil {
 		return err
 	}

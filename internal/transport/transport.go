@@ -43,9 +43,9 @@ type Transport struct {
 	snapshots    *rpc.Pool
 	snapshotRate *rate.Limiter
 
-	// mu guards outboxes, and the queue of each.
-	mu       sync.Mutex
-	outboxes map[ranges.NodeID]*outbox
+	// mu guards senders, and the queue of each.
+	mu      sync.Mutex
+	senders map[ranges.NodeID]*frameSender
 }
 
 // New returns a transport, which dials a node when it first has something for it.
@@ -54,7 +54,7 @@ func New(e *Endpoint, cfg Config) *Transport {
 		cfg: cfg, endpoint: e,
 		snapshots:    rpc.NewPool(e.opts.DialNodes, e.dialer(callLane)),
 		snapshotRate: rate.NewLimiter(rate.Limit(cfg.SnapshotBytesPerSecond), chunkBytes),
-		outboxes:     map[ranges.NodeID]*outbox{},
+		senders:      map[ranges.NodeID]*frameSender{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -66,12 +66,12 @@ func (t *Transport) Close() error {
 	return t.snapshots.Close()
 }
 
-// Conn returns a link for calls that only that node will take.
+// Conn returns a connection for calls that only that node will take.
 func (t *Transport) Conn(to ranges.NodeID) (grpc.ClientConnInterface, error) {
-	return t.link(to, t.endpoint.calls.Conn)
+	return t.reach(to, t.endpoint.calls.Conn)
 }
 
-func (t *Transport) link(to ranges.NodeID, connect func(addr string) (*grpc.ClientConn, error)) (introduced, error) {
+func (t *Transport) reach(to ranges.NodeID, connect func(addr string) (*grpc.ClientConn, error)) (introduced, error) {
 	addr := t.cfg.Resolve(to)
 	if addr == "" {
 		return introduced{}, fmt.Errorf("the address of node %d is not known", to)

@@ -34,9 +34,9 @@ type member struct {
 	frames   chan []byte
 	snapshot func(io.Reader) error
 	// gate is locked while nothing that the member sends gets through.
-	gate  sync.RWMutex
-	links atomic.Int32
-	peer  atomic.Pointer[member]
+	gate    sync.RWMutex
+	wrapped atomic.Int32
+	peer    atomic.Pointer[member]
 }
 
 func (m *member) Deliver(_ ranges.NodeID, frame []byte) { m.frames <- frame }
@@ -69,9 +69,9 @@ func start(t *testing.T, cluster string, id ranges.NodeID) *member {
 	m := &member{addr: listener.Addr().String(), frames: make(chan []byte, 1<<12)}
 	e, err := NewEndpoint(listener, Options{Advertise: m.addr, Logger: slog.New(slog.DiscardHandler), WrapLink: func(conn net.Conn, peer string) net.Conn {
 		if p := m.peer.Load(); p != nil && p.addr != peer {
-			t.Errorf("a link is said to be with %s, not %s", peer, p.addr)
+			t.Errorf("a connection is said to be with %s, not %s", peer, p.addr)
 		}
-		m.links.Add(1)
+		m.wrapped.Add(1)
 		return gated{conn, &m.gate}
 	}})
 	must(t, err)
@@ -218,7 +218,7 @@ func TestAnUnknownWireVersionIsRefused(t *testing.T) {
 	}
 }
 
-func TestClientsShareThePortAndAreNotLinks(t *testing.T) {
+func TestClientsShareThePortAndAreNotPeers(t *testing.T) {
 	m := start(t, "c", 1)
 	conn, err := rpc.Dial(m.addr, nil)
 	must(t, err)
@@ -227,16 +227,16 @@ func TestClientsShareThePortAndAreNotLinks(t *testing.T) {
 	must(t, err)
 	stream, err := peerpb.NewPeerClient(conn).Stream(context.Background())
 	must(t, err)
-	if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Unimplemented || m.links.Load() != 0 {
-		t.Errorf("a client's frames got %v over %d links, want no such service and no link", err, m.links.Load())
+	if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Unimplemented || m.wrapped.Load() != 0 {
+		t.Errorf("a client's frames got %v over %d peer connections, want no such service and none", err, m.wrapped.Load())
 	}
 }
 
 func TestStopDoesNotWaitForAHandshake(t *testing.T) {
 	for name, opening := range map[string][]byte{
 		"client": []byte("PRI"),
-		"calls":  {linkMagic, byte(callLane), 0},
-		"frames": {linkMagic, byte(frameLane), 0},
+		"calls":  {peerMagic, byte(callLane), 0},
+		"frames": {peerMagic, byte(frameLane), 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := start(t, "c", 1)

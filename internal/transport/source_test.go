@@ -35,7 +35,7 @@ func (s fedStream) RecvMsg(m any) error {
 
 func TestOnlyTheLatestStreamDeliversAndTheLastLeavesNothing(t *testing.T) {
 	store := &member{frames: make(chan []byte, 1)}
-	p := &peerServer{store: store, inboxes: map[ranges.NodeID]*inbox{}}
+	p := &peerServer{store: store, sources: map[ranges.NodeID]*frameSource{}}
 	open := func(frame string) fedStream {
 		s := fedStream{feed: make(chan []byte), ended: make(chan error)}
 		go func() { s.ended <- p.Stream(s) }()
@@ -50,7 +50,7 @@ func TestOnlyTheLatestStreamDeliversAndTheLastLeavesNothing(t *testing.T) {
 	if err := <-older.ended; !errors.Is(err, errSuperseded) || len(store.frames) > 0 {
 		t.Errorf("the older stream ended with %v, and delivered %d frames", err, len(store.frames))
 	}
-	if len(p.inboxes) > 0 {
+	if len(p.sources) > 0 {
 		t.Error("a node with no stream is remembered")
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	// defaultMaxClients leaves most of a usual limit on open files to the store.
-	// Links do not count, so clients cannot crowd out other nodes.
+	// Peers do not count, so clients cannot connCount out other nodes.
 	defaultMaxClients = 4096
 	// Connections past the limit are told so, and closed after about refusalTime.
 	// Past maxRefused of those, they are closed without a word.
@@ -24,14 +24,15 @@ const (
 	maxCalls = 4096
 )
 
-// crowd counts open connections. It looks for closed ones only when it seems
+// connCount counts open connections. It looks for closed ones only when it seems
 // full, since gRPC sets no socket options on a connection that is wrapped.
-type crowd struct {
+type connCount struct {
 	mu    sync.Mutex
 	conns []*net.TCPConn
 }
 
-func (c *crowd) admit(conn *net.TCPConn, limit int) bool {
+// add reports whether there was room for conn.
+func (c *connCount) add(conn *net.TCPConn, limit int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.conns) >= limit {

@@ -28,8 +28,8 @@ const (
 // that, TCP backs off during a partition, and is silent long after the heal.
 var frameKeepalive = grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 24 * time.Hour, Timeout: 2 * time.Second})
 
-// outbox is the frames for one node, and the goroutine that sends them.
-type outbox struct {
+// frameSender is the frames for one node, and the goroutine that sends them.
+type frameSender struct {
 	t    *Transport
 	to   ranges.NodeID
 	wake chan struct{}
@@ -39,53 +39,53 @@ type outbox struct {
 	queued int
 }
 
-// Send takes a frame. It is dropped if the link is down or far behind.
+// Send takes a frame. It is dropped if the connection is down or far behind.
 func (t *Transport) Send(to ranges.NodeID, frame []byte) {
 	t.mu.Lock()
-	o := t.outboxes[to]
-	if o == nil {
-		o = &outbox{t: t, to: to, wake: make(chan struct{}, 1)}
-		t.outboxes[to] = o
-		go o.run()
+	s := t.senders[to]
+	if s == nil {
+		s = &frameSender{t: t, to: to, wake: make(chan struct{}, 1)}
+		t.senders[to] = s
+		go s.run()
 	}
-	if o.queued+len(frame) > maxQueued {
-		o.queue, o.queued = nil, 0
+	if s.queued+len(frame) > maxQueued {
+		s.queue, s.queued = nil, 0
 	}
-	o.queue, o.queued = append(o.queue, frame), o.queued+len(frame)
+	s.queue, s.queued = append(s.queue, frame), s.queued+len(frame)
 	t.mu.Unlock()
 	select {
-	case o.wake <- struct{}{}:
+	case s.wake <- struct{}{}:
 	default:
 	}
 }
 
 // take empties the queue, which goes on in spare's memory.
-func (o *outbox) take(spare [][]byte) [][]byte {
+func (s *frameSender) take(spare [][]byte) [][]byte {
 	clear(spare)
-	o.t.mu.Lock()
-	defer o.t.mu.Unlock()
-	frames := o.queue
-	o.queue, o.queued = spare[:0], 0
+	s.t.mu.Lock()
+	defer s.t.mu.Unlock()
+	frames := s.queue
+	s.queue, s.queued = spare[:0], 0
 	return frames
 }
 
-// retire removes the outbox, unless a frame is waiting.
-func (o *outbox) retire() bool {
-	o.t.mu.Lock()
-	defer o.t.mu.Unlock()
-	if len(o.queue) > 0 {
+// retire removes the sender, unless a frame is waiting.
+func (s *frameSender) retire() bool {
+	s.t.mu.Lock()
+	defer s.t.mu.Unlock()
+	if len(s.queue) > 0 {
 		return false
 	}
-	delete(o.t.outboxes, o.to)
+	delete(s.t.senders, s.to)
 	return true
 }
 
-func (o *outbox) run() {
+func (s *frameSender) run() {
 	pause, reported := minRedial, ""
 	for {
 		began := time.Now()
-		err := o.stream()
-		if err == nil || o.t.ctx.Err() != nil {
+		err := s.stream()
+		if err == nil || s.t.ctx.Err() != nil {
 			return
 		}
 		if time.Since(began) > idleAfter {
@@ -93,47 +93,47 @@ func (o *outbox) run() {
 		}
 		if err.Error() != reported {
 			reported = err.Error()
-			o.t.endpoint.opts.Logger.Warn("cannot send to a peer", "peer", o.to, "error", err)
+			s.t.endpoint.opts.Logger.Warn("cannot send to a peer", "peer", s.to, "error", err)
 		}
 		select {
-		case <-o.wake:
+		case <-s.wake:
 		default:
 		}
-		o.take(nil)
+		s.take(nil)
 		time.Sleep(pause)
 		pause = min(2*pause, maxRedial)
-		if !o.await() {
+		if !s.await() {
 			return
 		}
 	}
 }
 
-// await reports whether a frame came before the outbox was retired.
-func (o *outbox) await() bool {
+// await reports whether a frame came before the sender was retired.
+func (s *frameSender) await() bool {
 	select {
-	case <-o.wake:
+	case <-s.wake:
 		return true
 	case <-time.After(idleAfter):
-		return !o.retire()
-	case <-o.t.ctx.Done():
+		return !s.retire()
+	case <-s.t.ctx.Done():
 		return false
 	}
 }
 
-// stream sends on a new connection until it fails, or the outbox is retired.
-func (o *outbox) stream() error {
-	e := o.t.endpoint
-	link, err := o.t.link(o.to, func(addr string) (*grpc.ClientConn, error) {
+// stream sends on a new connection until it fails, or the sender is retired.
+func (s *frameSender) stream() error {
+	e := s.t.endpoint
+	peer, err := s.t.reach(s.to, func(addr string) (*grpc.ClientConn, error) {
 		return rpc.Dial(addr, e.opts.DialNodes, e.dialer(frameLane), frameKeepalive)
 	})
 	if err != nil {
 		return err
 	}
-	defer link.conn.Close()
-	ctx, fail := context.WithCancelCause(o.t.ctx)
+	defer peer.conn.Close()
+	ctx, fail := context.WithCancelCause(s.t.ctx)
 	defer fail(nil)
 	// With retries on, gRPC would keep the first frames for replay.
-	stream, err := peerpb.NewPeerClient(link).Stream(ctx, grpc.MaxRetryRPCBufferSize(0))
+	stream, err := peerpb.NewPeerClient(peer).Stream(ctx, grpc.MaxRetryRPCBufferSize(0))
 	if err != nil {
 		return err
 	}
@@ -143,7 +143,8 @@ func (o *outbox) stream() error {
 	defer idle.Stop()
 	var batch peerpb.Frames
 	for used := false; ; {
-		if batch.Frames = o.take(batch.Frames); len(batch.Frames) > 0 {
+		batch.Frames = s.take(batch.Frames)
+		if len(batch.Frames) > 0 {
 			used = true
 			if stream.Send(&batch) != nil {
 				<-ctx.Done() // RecvMsg has the reason.
@@ -151,11 +152,11 @@ func (o *outbox) stream() error {
 			}
 		}
 		select {
-		case <-o.wake:
+		case <-s.wake:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-idle.C:
-			if !used && o.retire() {
+			if !used && s.retire() {
 				return nil
 			}
 			used = false

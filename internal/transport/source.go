@@ -18,12 +18,12 @@ type peerServer struct {
 	store Receiver
 
 	mu      sync.Mutex
-	inboxes map[ranges.NodeID]*inbox
+	sources map[ranges.NodeID]*frameSource
 }
 
-// inbox lets only a node's latest stream deliver. An older one can still have
+// frameSource lets only a node's latest stream deliver. An older one can still have
 // frames in flight, which would otherwise arrive after later ones.
-type inbox struct {
+type frameSource struct {
 	// streams counts those that use it, under peerServer.mu. The last one removes it.
 	streams int
 
@@ -32,22 +32,22 @@ type inbox struct {
 }
 
 // attach must be followed by detach.
-func (p *peerServer) attach(from ranges.NodeID) *inbox {
+func (p *peerServer) attach(from ranges.NodeID) *frameSource {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.inboxes[from] == nil {
-		p.inboxes[from] = new(inbox)
+	if p.sources[from] == nil {
+		p.sources[from] = new(frameSource)
 	}
-	p.inboxes[from].streams++
-	return p.inboxes[from]
+	p.sources[from].streams++
+	return p.sources[from]
 }
 
 func (p *peerServer) detach(from ranges.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.inboxes[from].streams--
-	if p.inboxes[from].streams == 0 {
-		delete(p.inboxes, from)
+	p.sources[from].streams--
+	if p.sources[from].streams == 0 {
+		delete(p.sources, from)
 	}
 }
 
@@ -56,11 +56,11 @@ func (p *peerServer) Stream(stream peerpb.Peer_StreamServer) error {
 	if err != nil {
 		return err
 	}
-	in := p.attach(h.from)
+	source := p.attach(h.from)
 	defer p.detach(h.from)
-	in.mu.Lock()
-	in.latest = stream
-	in.mu.Unlock()
+	source.mu.Lock()
+	source.latest = stream
+	source.mu.Unlock()
 
 	var batch peerpb.Frames
 	for {
@@ -69,14 +69,14 @@ func (p *peerServer) Stream(stream peerpb.Peer_StreamServer) error {
 		if err := stream.RecvMsg(&batch); err != nil {
 			return err
 		}
-		in.mu.Lock()
-		if in.latest != stream {
-			in.mu.Unlock()
+		source.mu.Lock()
+		if source.latest != stream {
+			source.mu.Unlock()
 			return errSuperseded
 		}
 		for _, frame := range batch.Frames {
 			p.store.Deliver(h.from, frame)
 		}
-		in.mu.Unlock()
+		source.mu.Unlock()
 	}
 }
