@@ -58,7 +58,8 @@ func (c *Client) loadPage(ctx context.Context, key string) (end string, err erro
 	}
 	c.router.Learn(page)
 	if n := len(page.Ranges); n > 0 {
-		if end = string(page.Ranges[n-1].Range.GetEnd()); end == "" || end > key {
+		end = string(page.Ranges[n-1].Range.GetEnd())
+		if end == "" || end > key {
 			return end, nil
 		}
 	}

@@ -29,7 +29,8 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	var sum int64
 	err = l.walk(ctx, m, 1, s.Entries, func(page []Entry) error {
 		for _, e := range page {
-			if sum += e.Amount; sum != e.Balance {
+			sum += e.Amount
+			if sum != e.Balance {
 				return m.damaged("entry %d has balance %d, but the entries up to it add up to %d", e.Seq, e.Balance, sum)
 			}
 			visit(e)

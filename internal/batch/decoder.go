@@ -279,7 +279,8 @@ func (f *fields) next() bool {
 		return false
 	}
 	var n int
-	if f.tag = f.rest[0]; f.tag&7 == delimited {
+	f.tag = f.rest[0]
+	if f.tag&7 == delimited {
 		f.bytes, n = protowire.ConsumeBytes(f.rest[1:])
 	} else {
 		f.number, n = protowire.ConsumeVarint(f.rest[1:])

@@ -33,7 +33,8 @@ func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
 		}
 		if !stopped {
 			full = scan.MaxKeys > 0 && len(out.Kvs) >= int(scan.MaxKeys) || scan.MaxBytes > 0 && size >= int(scan.MaxBytes)
-			if stopped = full || !e.results.add(out, key, r); stopped && !scan.Reverse {
+			stopped = full || !e.results.add(out, key, r)
+			if stopped && !scan.Reverse {
 				out.Resume = e.results.resume(key)
 			}
 			size += len(key) + len(r.Value)

@@ -82,7 +82,8 @@ func checkSize(entry *pb.InternalRaftRequest) error {
 // checkNested charges each level its longest list, and leaves the rest of room to
 // each transaction inside it.
 func checkNested(r *pb.TxnRequest, room int) error {
-	if room -= max(len(r.Compare), len(r.Success), len(r.Failure)); room < 0 {
+	room -= max(len(r.Compare), len(r.Success), len(r.Failure))
+	if room < 0 {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 	if slices.ContainsFunc(r.Compare, func(c *pb.Compare) bool { return len(c.Key) == 0 }) {

@@ -173,7 +173,8 @@ func (g *gatherer) take(ctx context.Context, first page) error {
 }
 
 func (g *gatherer) keep(kvs []*api.KeyValue) error {
-	if g.chosen.add(kvs); g.chosen.size > maxGatherBytes {
+	g.chosen.add(kvs)
+	if g.chosen.size > maxGatherBytes {
 		g.chosen.shed()
 	}
 	if g.chosen.size > maxGatherBytes {

@@ -195,7 +195,8 @@ func (w writer) LocalAddr() net.Addr { return addr{w.Conn.LocalAddr(), w.load} }
 // Write pauses after it has written, so gRPC gathers the next replies meanwhile.
 func (w writer) Write(p []byte) (int, error) {
 	n, err := w.Conn.Write(p)
-	if w.load.noteWrite(n); n < writeBuffer && w.load.busy.Load() {
+	w.load.noteWrite(n)
+	if n < writeBuffer && w.load.busy.Load() {
 		w.load.writing.take(round, &w.load.calls)
 	}
 	return n, err
