@@ -24,6 +24,32 @@ func incrementVia(t *testing.T, kv *client.Client, holder uint32, sum int64) {
 	want(t, "sum", result.Ops[0].Number, sum)
 }
 
+// incrementAtOnce starts n increments together, and returns how many failed.
+func incrementAtOnce(ctx context.Context, kv *client.Client, n int) int {
+	var wg sync.WaitGroup
+	var failed atomic.Int32
+	wg.Add(n)
+	for range n {
+		kv.Start(ctx, increment, func(_ client.Result, err error) {
+			if err != nil {
+				failed.Add(1)
+			}
+			wg.Done()
+		})
+	}
+	wg.Wait()
+	return int(failed.Load())
+}
+
+// sentInAWave gives n increments a second, and returns how many attempts reached to.
+func sentInAWave(t *testing.T, kv *client.Client, n int, to *node) int {
+	to.requests()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	incrementAtOnce(ctx, kv, n)
+	return len(to.requests())
+}
+
 // electOnArrival gives the lease to successor once via has been asked that often.
 func electOnArrival(c *cluster, via, successor ranges.NodeID, asked int32) {
 	var arrivals atomic.Int32
@@ -188,15 +214,7 @@ func TestOverloadStartsNoRetryStorm(t *testing.T) {
 	c, kv := start(t)
 	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
 	const requests = 10_000
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	var wg sync.WaitGroup
-	wg.Add(requests)
-	for range requests {
-		kv.Start(ctx, increment, func(client.Result, error) { wg.Done() })
-	}
-	wg.Wait()
-	if sent := len(c.nodes[1].requests()); sent > 2*requests {
+	if sent := sentInAWave(t, kv, requests, c.nodes[1]); sent > 2*requests {
 		t.Fatalf("%d requests were sent %d times", requests, sent)
 	}
 }
@@ -205,20 +223,8 @@ func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T
 	c, kv := start(t)
 	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
 	const requests = 10_000
-	wave := func() (sent int) {
-		before := len(c.nodes[1].requests())
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		var wg sync.WaitGroup
-		wg.Add(requests)
-		for range requests {
-			kv.Start(ctx, increment, func(client.Result, error) { wg.Done() })
-		}
-		wg.Wait()
-		return len(c.nodes[1].requests()) - before
-	}
-	wave()
-	if sent := wave(); sent > requests/2 {
+	sentInAWave(t, kv, requests, c.nodes[1])
+	if sent := sentInAWave(t, kv, requests, c.nodes[1]); sent > requests/2 {
 		t.Errorf("it was sent %d of %d new requests", sent, requests)
 	}
 	c.nodes[1].set(false, nil)
@@ -237,19 +243,7 @@ func TestRequestsThatWaitForAnOverloadedNodeFollowItsSuccessor(t *testing.T) {
 			c.nodes[1].set(true, swallow)
 		}
 	})
-	var wg sync.WaitGroup
-	var failed atomic.Int32
-	wg.Add(requests)
-	for range requests {
-		kv.Start(t.Context(), increment, func(_ client.Result, err error) {
-			if err != nil {
-				failed.Add(1)
-			}
-			wg.Done()
-		})
-	}
-	wg.Wait()
-	want(t, "failed requests", failed.Load(), 0)
+	want(t, "failed requests", incrementAtOnce(t.Context(), kv, requests), 0)
 }
 
 func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
