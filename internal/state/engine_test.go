@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/replica"
 )
 
 func TestCrashGoesBackToTheLastFlush(t *testing.T) {
@@ -165,14 +166,20 @@ func TestEstimateCountsOnlyItsRange(t *testing.T) {
 	}
 }
 
-func TestFailedReadCommitsNothing(t *testing.T) {
-	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
-	n := openOn(t, errorfs.Wrap(vfs.NewMem(), failing))
-	st := n.create(1, "", "")
+// withFailingReads has "k" at 41 in a table, which cannot be read while failing is on.
+func withFailingReads(t *testing.T) (n *node, st *replica.State, increment []byte, failing *errorfs.Toggle) {
+	failing = &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
+	n = openOn(t, errorfs.Wrap(vfs.NewMem(), failing))
+	st = n.create(1, "", "")
 	n.write(st, request(nil, add("k", 41)))
 	must(t, n.Flush())
-	data, err := request(id(now, 1), add("k", 1)).MarshalVT()
+	increment, err := request(id(now, 1), add("k", 1)).MarshalVT()
 	must(t, err)
+	return n, st, increment, failing
+}
+
+func TestFailedReadCommitsNothing(t *testing.T) {
+	n, st, data, failing := withFailingReads(t)
 
 	n.w.Put(0, []byte("earlier"), []byte("in the same commit"), 1)
 	failing.On()
@@ -193,16 +200,10 @@ func TestFailedReadCommitsNothing(t *testing.T) {
 // A node whose table is damaged stops with no Commit, and must then be able to close
 // its engine in order to rebuild itself.
 func TestFailedApplyLeavesNothingOpen(t *testing.T) {
-	failing := &errorfs.Toggle{Injector: errorfs.ErrInjected.If(errorfs.Reads)}
-	n := openOn(t, errorfs.Wrap(vfs.NewMem(), failing))
-	st := n.create(1, "", "")
-	n.write(st, request(nil, add("k", 41)))
-	must(t, n.Flush())
-	data, err := request(id(now, 1), add("k", 1)).MarshalVT()
-	must(t, err)
+	n, st, data, failing := withFailingReads(t)
 
 	failing.On()
-	_, err = n.w.Apply(data, st, true)
+	_, err := n.w.Apply(data, st, true)
 	failing.Off()
 	if err == nil || n.w.view.it != nil || n.w.ids.it != nil {
 		t.Errorf("got %v, with cursors %p and %p: want an error, and both closed", err, n.w.view.it, n.w.ids.it)
