@@ -45,7 +45,9 @@ func TestOnlyTheLatestStreamDeliversAndTheLastLeavesNothing(t *testing.T) {
 	}
 	older, newer := open("older"), open("newer")
 	close(newer.feed)
-	<-newer.ended
+	if err := <-newer.ended; !errors.Is(err, io.EOF) {
+		t.Fatal(err)
+	}
 	older.feed <- []byte("late")
 	if err := <-older.ended; !errors.Is(err, errSuperseded) || len(store.frames) > 0 {
 		t.Errorf("the older stream ended with %v, and delivered %d frames", err, len(store.frames))
