@@ -128,18 +128,6 @@ func (f *files) rotate(after Position) error {
 	return f.setManifest(f.first, id)
 }
 
-// sweep removes the segments that come before the manifest's first. It needs no
-// sync, since any that a crash brings back are ignored and swept again.
-func (f *files) sweep() error {
-	ids, err := f.list()
-	for _, id := range ids {
-		if id < f.first {
-			err = errors.Join(err, f.fs.Remove(f.segment(id)))
-		}
-	}
-	return err
-}
-
 func (f *files) closeTail() error {
 	tail := f.tail
 	f.tail = nil

@@ -7,8 +7,8 @@
 // as ErrCorrupt.
 //
 // One goroutine, the loop, calls the methods of Log and Group. Apart from Open and
-// Close they never touch the disk. The Run methods of Write and Load do, and may
-// run on any goroutine while the loop goes on. The caller must keep other
+// Close they never touch the disk. The Run methods of Write, Load and Sweep do, and
+// may run on any goroutine while the loop goes on. The caller must keep other
 // processes out of the directory.
 package raftlog
 
@@ -75,6 +75,8 @@ type Log struct {
 	running    *Write // between StartWrite and FinishWrite
 	spare      *Write // finished, kept for its buffer
 	truncating bool   // next or running drops segments
+	// dropped lists the segments that are out of the log and still on the disk.
+	dropped []segmentID
 }
 
 // segment accounts for one file.

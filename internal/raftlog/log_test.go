@@ -42,7 +42,15 @@ func open(t testing.TB, fs vfs.FS, opts Options) *Log {
 func flush(t testing.TB, l *Log) {
 	w := l.StartWrite()
 	must(t, w.Run())
+	finish(t, l, w)
+}
+
+// finish follows a write's Run.
+func finish(t failer, l *Log, w *Write) {
 	l.FinishWrite(w)
+	if s := l.StartSweep(); s != nil {
+		must(t, s.Run())
+	}
 }
 
 // add appends n entries of the given size.
@@ -198,7 +206,7 @@ func TestJobsRunBesideTheLoop(t *testing.T) {
 				must(t, err)
 			}
 		}
-		l.FinishWrite(w)
+		finish(t, l, w)
 		g.Release(through)
 	}
 	if g = open(t, fs, opts).Group(one); g.Last() != 199 || g.Base().Index < 150 {

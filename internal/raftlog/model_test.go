@@ -171,7 +171,7 @@ func (m *machine) stepWrite(t *rapid.T) {
 		must(t, m.write.Run())
 		m.ran, m.durable = true, m.writing
 	default:
-		m.log.FinishWrite(m.write)
+		finish(t, m.log, m.write)
 		m.write, m.synced, m.now.position = nil, m.syncing, m.writing.position
 	}
 }
@@ -280,10 +280,6 @@ func (m *machine) check(t *rapid.T) {
 	for i, key := range modelKeys {
 		g := m.log.Group(key)
 		entries, err := readAll(g)
-		// Between Run and FinishWrite the index may point into segments that are gone.
-		if errors.Is(err, ErrTruncated) && m.write != nil && m.ran && m.write.keepFrom != 0 {
-			return
-		}
 		must(t, err)
 		got.groups[i] = groupContents{g.HardState(), g.Base(), entries}
 		total += len(entries)

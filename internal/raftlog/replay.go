@@ -56,14 +56,14 @@ func (l *Log) resume(tail *scanner) error {
 		content = append(content, make([]byte, headerSize)...)
 		receipt(l.position).put(content[tail.at.offset:], tail.at)
 	}
-	// This syncs the directory too, and so the manifest that sweep relies on.
+	// This syncs the directory too, and so the manifest that the sweep relies on.
 	if err := l.files.setTail(tail.at.segment, content); err != nil {
 		return err
 	}
 	l.active().bytes = int64(len(content))
 	l.synced = address{tail.at.segment, uint32(len(content))}
 	l.prepare()
-	return l.files.sweep()
+	return l.files.sweepLeftovers()
 }
 
 // replayer rebuilds the index from records.

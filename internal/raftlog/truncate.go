@@ -21,8 +21,8 @@ type move struct {
 
 // Truncate drops the oldest segments until the log is within both limits, but never
 // the one being written. durable gives the index up to which a group's state is
-// safe without the log. Groups' bases rise at once. The files go, and Size settles,
-// with the next write; until that is finished Truncate does nothing more.
+// safe without the log. Groups' bases rise at once. Size settles with the next write,
+// and until that is finished Truncate does nothing more. A Sweep then removes the files.
 //
 // A group that still needs an entry of those segments has all the entries that it
 // needs written again. Truncate stops early rather than copy more than a segment's
@@ -145,6 +145,7 @@ func (l *Log) finishTruncation(w *Write) {
 		if s.live != 0 {
 			panic(fmt.Sprintf("raftlog: segment %d was removed with %d entries in use", s.id, s.live))
 		}
+		l.dropped = append(l.dropped, s.id)
 	}
 	l.segments = slices.Delete(l.segments, 0, n)
 	l.truncating = false

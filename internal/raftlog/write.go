@@ -115,10 +115,7 @@ func (w *Write) run(f *files) error {
 	if w.keepFrom == 0 {
 		return nil
 	}
-	if err := f.setManifest(w.keepFrom, f.last); err != nil {
-		return err
-	}
-	return f.sweep()
+	return f.setManifest(w.keepFrom, f.last)
 }
 
 // FinishWrite takes back a write whose Run has returned nil.

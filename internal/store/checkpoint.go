@@ -40,7 +40,7 @@ const (
 	// tidyEvery is the least time between checkpoints that only free space.
 	tidyEvery = 10 * time.Second
 	// maxShrink is how much smaller one checkpoint leaves the log than the last did.
-	// A write waits while its segments are deleted, which took 0.8 s for 1 GiB on ext4.
+	// Syncs share the disk with the deletions, which took 0.8 s for 1 GiB on ext4.
 	maxShrink = 96 << 20
 )
 

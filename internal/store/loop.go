@@ -161,6 +161,9 @@ func (s *Store) startSync() clock.Mono {
 	write, started := s.host.StartSync(), s.now.Mono
 	s.work(LogLane, write.Run, func() {
 		s.host.FinishSync(write)
+		if sweep := s.log.StartSweep(); sweep != nil {
+			s.work(ChoreLane, sweep.Run, func() {})
+		}
 		s.self.disk.Synced(started, s.now.Mono)
 		s.timings.Syncs.Add(s.now.Mono.Sub(started), 1)
 		s.pulse.syncTook = s.now.Mono.Sub(started)
