@@ -63,8 +63,8 @@ const reservation = 5 * time.Minute
 // process, returns any of them for some minutes.
 func FreePort(nodes int) (int, error) {
 	// Below the ports that the kernel gives to outgoing connections, which could
-	// take a dead node's.
-	const low, span, tries = 10_000, 10_000, 100
+	// take a dead node's. They start at 32,768 by default, and on some hosts at 16,384.
+	const low, span, tries = 10_000, 6000, 100
 	for range tries {
 		first := low + rand.IntN(span)
 		block := make([]Node, nodes)
