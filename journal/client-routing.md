@@ -1,7 +1,7 @@
 # Client routing
 
 Two figures depend on the client: the worst wait when a node fails, and CPU for each request. The cluster is meant to
-have a new holder about 1.1 s after a failure, so routing may add 400 ms. All figures here are from the benchmarks in
+have a new holder about 1.1 s after a failure, so routing may add 400 ms. Unless stated, figures are from the benchmarks in
 `client`, which put real servers and routers in front of fake stores on loopback, on a busy 32-CPU virtual machine.
 
 ## Leaving a node
@@ -35,11 +35,45 @@ Rules that came from thinking through faults, and were not measured against alte
   the caller to a stalled disk.
 - **The remains of a split route stay in the cache.** The other half starts on the same nodes, and the directory may be down.
 
+## A region that is cut off
+
+Its nodes hear each other, so they count as working, and clients still reach them. Requests waited about 3 s where the
+leases took 1.4 s. The suspect was the price of retries. A trace of every slow request showed this instead:
+
+| ms | One of the slowest posts |
+|---|---|
+| 0 | Sent to the holder |
+| 749 | The holder has lost its majority, and says so. The client goes through the other replica in that region |
+| 2,094 | That replica at last refuses. It still heard the holder and named it, so its router had asked the two in turn |
+| 2,196 | Answered in another region, where the lease had been for about a second |
+
+A forwarded request now goes back to its sender when a holder that works cannot serve it. A holder that is silent or
+stalled is another matter: its successor is probably near, so the request still waits at the replica.
+
+`go run ./bench/failover --parts loaded --kinds region-cut --ranges 900 --rate 8000 --trials 3 --hold 3s --watch 1s`, with
+nine nodes and the client on four cores, run alternately:
+
+| Seed | | Last lease | Worst wait | Requests over 1 s |
+|---|---|---|---|---|
+| 1 | Before | 1,505 ms | 2,311 ms | 5,852 |
+| 1 | After | 1,409 ms | 1,422 ms | 403 |
+| 2 | Before | 1,458 ms | 2,399 ms | 6,661 |
+| 2 | After | 1,437 ms | 1,544 ms | 445 |
+
+In two trials each at 4,000 a second, a kill, an isolation, a stalled disk and a drain were no slower.
+
+Credit probably made it worse at full load. A copy after 1 s was the only other way out, and past the first 409 copies a
+request stayed until the forwarding gave up, after 2 s. That adds up to about 3 s, which these small runs did not reach.
+
 ## Retry storms
 
 Backoff alone is not enough. Against a node that refuses everything for a second, 10,000 requests were sent 50,589 times.
 Retries after an overload, and second copies of slow requests, now spend credit that results earn. The same test holds
-them under 20,000. Redirects and retries after silence are free, since a failover needs them all at once.
+them under 20,000. Redirects and retries after silence have a reserve as large as a failover needs.
+
+That makes three accounts of one kind of credit, and no two can be joined. [Recovering from overload](recovering-from-overload.md)
+has what happened when reroutes were free, and when copies drew on a node's account. Copies that drew on the reroutes'
+reserve could number 65,536 in place of 409, all sent to a cluster that is already slow.
 
 ## Batching
 
@@ -65,8 +99,8 @@ This helps only above about 1,000 requests a second on one stream. Many small cl
 ## A wrong cluster at a known address
 
 Parallel tests failed with sums one too high. A killed node's port had gone to another test's cluster, and a retry was
-applied there. The tests now keep their ports. The product has the same gap: nothing in `KV` names the cluster, so only
-TLS keeps a client from a different cluster at an old address.
+applied there. The tests now keep their ports. The product had the same gap, so a client's calls name its cluster, and
+the nodes of any other refuse them unread.
 
 ## Loading the directory when dialling
 

@@ -86,7 +86,7 @@ same partitions then cost 2.0 and 2.7 s.
 ## What is left
 
 - On nine nodes with CPU to spare, a region's cut now costs 3.0 to 3.1 s, where it cost 2.3 to 2.7 s (three runs each, alternately),
-  although leases come back 0.5 s sooner. The price of retries is the suspect.
+  although leases come back 0.5 s sooner. The cause was in forwarding, and [client routing](client-routing.md#a-region-that-is-cut-off) has the fix.
 - At three times their capacity, two-core machines still lose about 2% of their leases, in the two seconds before shedding bites.
 - With a region lost, each range needs all three of its replicas, so the slowest machine fails its share of requests.
 - The simulation has no model of CPU, so it runs none of the shedding. Unit tests and real processes do.
