@@ -122,7 +122,8 @@ func (m *member) run(stop context.Context) error {
 	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))
 	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
 	if m.id.Copied {
-		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: if it was only moved, start with --moved")
+		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: " +
+			"if the node has not run since the copy, --moved skips the wait, but on an older copy it can lose acknowledged writes")
 	}
 
 	select {
