@@ -40,28 +40,27 @@ func (s *Store) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for roundEnds := time.Now(); ; {
-		if now := time.Now(); !now.Before(roundEnds) {
-			roundEnds = now.Add(s.pulse.round)
-		}
 		idle, err := s.Turn()
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, s.Stop())
 		}
 		turned := time.Now()
-		timer.Reset(roundEnds.Sub(turned))
-		select {
-		case <-s.inbox.prompt:
-			continue
-		case <-timer.C:
+		// A saturated loop always has a prompt waiting, so a round that is over ends first.
+		if turned.Before(roundEnds) {
+			timer.Reset(roundEnds.Sub(turned))
+			select {
+			case <-s.inbox.prompt:
+				continue
+			case <-timer.C:
+			}
 		}
-		late := min(time.Since(roundEnds), time.Since(turned))
-		s.noteWake(late)
-		s.pulse.round = nextRound(s.pulse.round, late)
+		s.endRound(time.Since(roundEnds))
 		timer.Reset(idle - time.Since(turned))
 		select {
 		case <-s.inbox.wake:
 		case <-timer.C:
 		}
+		roundEnds = time.Now().Add(s.pulse.round)
 	}
 }
 

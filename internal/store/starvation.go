@@ -37,8 +37,9 @@ func (v *starvation) sheds() bool {
 	return excess > 0 && rand.N(maxStarvation-busyStarvation+starvedStep/2) < excess
 }
 
-// noteWake follows a round that ended late by so much.
-func (s *Store) noteWake(late time.Duration) {
+// endRound follows a round that ended late by so much.
+func (s *Store) endRound(late time.Duration) {
+	s.pulse.round = nextRound(s.pulse.round, late)
 	if late > starvedWake && s.loaded() {
 		s.starvation.add(min(late, starvedStep))
 	} else {
