@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/clock"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 )
@@ -54,13 +55,13 @@ func (n *node) applied() uint64 { return n.replicas[theRange].state.Applied.Inde
 
 func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
 	for name, relieve := range map[string]func(c *cluster, busy *node){
-		"at ease": func(_ *cluster, busy *node) { busy.starvation.waited.Store(0) },
+		"at ease": func(_ *cluster, busy *node) { busy.starvation.refusedAt = 0 },
 		"needed":  func(c *cluster, busy *node) { c.other(busy).stalled[LogLane] = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, holder := newCluster(t, voters(3)...)
 			busy := c.other(holder)
-			busy.starvation.waited.Store(int64(busyStarvation + 1))
+			busy.starvation.refusedAt = clock.Never
 			fallBehind(c, holder, busy)
 			written := holder.applied()
 			c.advance(4 * followerCheck)
@@ -79,7 +80,7 @@ func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
 func TestFollowerThatLacksCommittedEntriesDoesNotCampaign(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	busy := c.other(holder)
-	busy.starvation.waited.Store(int64(busyStarvation + 1))
+	busy.starvation.refusedAt = clock.Never
 	fallBehind(c, holder, busy)
 	before := busy.counters.Campaigns
 	c.advance(15 * time.Second)

@@ -48,7 +48,7 @@ func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 
 // electionLag is the node's lag, unless there are requests left to refuse first.
 func (s *Store) electionLag() time.Duration {
-	if s.loaded() && s.starvation.level() < strainedStarvation {
+	if s.loaded() && s.starvation.strain(s.now.Mono) < health.Strained {
 		return 0
 	}
 	return s.self.lag.latest

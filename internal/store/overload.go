@@ -38,14 +38,14 @@ const (
 func (s *Store) backlog() int { return s.log.Buffered() + s.applier.bytes }
 
 func (s *Store) strain() health.Strain {
-	switch backlog, starved := s.backlog(), s.starvation.level(); {
-	case backlog > strainedBacklog || starved > strainedStarvation:
-		return health.Strained
-	case backlog > busyBacklog || starved > busyStarvation:
-		return health.Busy
-	default:
-		return health.AtEase
+	byBacklog := health.AtEase
+	switch backlog := s.backlog(); {
+	case backlog > strainedBacklog:
+		byBacklog = health.Strained
+	case backlog > busyBacklog:
+		byBacklog = health.Busy
 	}
+	return max(byBacklog, s.starvation.strain(s.now.Mono))
 }
 
 // admit returns the refusal of a write that the range should not take on, or nil.

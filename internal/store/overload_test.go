@@ -9,7 +9,7 @@ import (
 
 func TestStarvedNodeRefusesMostReadsAndCountsThem(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
-	holder.starvation.waited.Store(int64(maxStarvation))
+	holder.starvation.shut.Store(true)
 	var refused uint64
 	for range 1000 {
 		if (*holder.get("k")).Error.GetCode() == api.Code_CODE_OVERLOADED {

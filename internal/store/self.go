@@ -104,7 +104,6 @@ func (s *Store) examineSelf() {
 		s.pokeAll()
 	}
 	s.gaugeLag()
-	s.noteLag()
 	s.applier.mark(now)
 	if s.crowded() || s.strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)

@@ -1,61 +1,60 @@
 package store
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
 )
 
-// A loop that waits for a core longer than starvedWake has more runnable work than
-// longer rounds can save. Its frames wait as long at each goroutine that they pass,
-// so it must refuse requests before its peers take it for failed.
 const (
-	starvedWake = 20 * time.Millisecond
-	// One pause, however long, adds only starvedStep.
-	starvedStep = 100 * time.Millisecond
-	// From busyStarvation the node refuses a share of its requests, which rises to
-	// nearly all at maxStarvation. Other leaders' writes are held back only when that
-	// has not helped, or one hot range would stop all that share a node with it.
-	busyStarvation, strainedStarvation, maxStarvation = 2 * starvedStep, 9 * starvedStep, 10 * starvedStep
-	// Below starvedLoad requests a second it is not requests that the CPU goes on.
-	starvedLoad = 1000
+	starvedRound, starvedFrames, starvedApplier = 20 * time.Millisecond, 100 * time.Millisecond, 150 * time.Millisecond
+	starvedGrace, hopeless                      = 100 * time.Millisecond, 500 * time.Millisecond
+	trickle                                     = 8
+	starvedLoad                                 = 1000
 )
 
-// starvation is how short of CPU a node is. It builds up by the time that work has
-// waited, and wears off as the rounds go by. Only the loop changes it.
-type starvation struct{ waited atomic.Int64 }
-
-func (v *starvation) level() time.Duration { return time.Duration(v.waited.Load()) }
-
-func (v *starvation) add(d time.Duration) {
-	v.waited.Store(int64(min(max(v.level()+d, 0), maxStarvation)))
+// starvation is a gate that the loop shuts after a round in which it was behind.
+type starvation struct {
+	shut             atomic.Bool
+	asked            atomic.Int64
+	since, refusedAt clock.Mono
 }
 
-// sheds reports whether to refuse a user's request.
-func (v *starvation) sheds() bool {
-	excess := v.level() - busyStarvation
-	return excess > 0 && rand.N(maxStarvation-busyStarvation+starvedStep/2) < excess
+func (v *starvation) sheds() bool { return v.shut.Load() && v.asked.Add(1) > trickle }
+
+func (v *starvation) note(behind bool, now clock.Mono) {
+	if v.asked.Swap(0) > trickle {
+		v.refusedAt = now
+	}
+	if !behind {
+		v.since = 0
+	} else if v.since == 0 {
+		v.since = now
+	}
+	v.shut.Store(behind && (now.Sub(v.since) >= starvedGrace || v.refusedWithin(time.Second, now)))
 }
 
-// endRound follows a round that ended late by so much.
+func (v *starvation) refusedWithin(d time.Duration, now clock.Mono) bool {
+	return v.refusedAt != 0 && now.Sub(v.refusedAt) < d
+}
+
+func (v *starvation) strain(now clock.Mono) health.Strain {
+	switch {
+	case !v.refusedWithin(2*health.Beat, now):
+		return health.AtEase
+	case v.since != 0 && now.Sub(v.since) > hopeless:
+		return health.Strained
+	}
+	return health.Busy
+}
+
 func (s *Store) endRound(late time.Duration) {
+	now := s.cfg.Clock.Now().Mono
 	s.pulse.round = nextRound(s.pulse.round, late)
-	if late > starvedWake && s.loaded() {
-		s.starvation.add(min(late, starvedStep))
-	} else {
-		s.starvation.add(-s.pulse.round)
-	}
-}
-
-// noteLag runs on each beat. With more threads than cores the loop can wake on time
-// while its frames or its applier wait. Starvation settles where they do so for
-// about 70 and 140 ms. Rounds that have grown tell that from a slow network or disk,
-// which refusing reads would not help.
-func (s *Store) noteLag() {
-	if s.pulse.round > 2*minRound && s.loaded() {
-		lag := max(s.self.lag.latest, s.applier.wait(s.now.Mono)/2)
-		s.starvation.add(min(3*lag/2, 3*starvedStep))
-	}
+	queued := s.pulse.round > 2*minRound && (s.self.lag.latest > starvedFrames || s.applier.wait(now) > starvedApplier)
+	s.starvation.note(late > starvedRound || queued, now)
 }
 
 func (s *Store) loaded() bool { return s.self.work.rate >= starvedLoad }
