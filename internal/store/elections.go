@@ -46,9 +46,12 @@ func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 	e.left = e.allowance
 }
 
+// Below heavyLoad requests a second it is not requests that the CPU goes on.
+const heavyLoad = 1000
+
 // electionLag is the node's lag, unless there are requests left to refuse first.
 func (s *Store) electionLag() time.Duration {
-	if s.loaded() && s.starvation.strain(s.now.Mono) < health.Strained {
+	if s.self.work.rate >= heavyLoad && s.starvation.strain(s.now.Mono) < health.Strained {
 		return 0
 	}
 	return s.self.lag.latest

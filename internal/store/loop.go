@@ -54,8 +54,12 @@ func (s *Store) Run(ctx context.Context) error {
 			case <-timer.C:
 			}
 		}
-		s.endRound(time.Since(roundEnds))
-		timer.Reset(idle - time.Since(turned))
+		idle = max(idle-time.Since(turned), 0)
+		if s.Woken() {
+			idle = 0
+		}
+		s.endRound(time.Since(roundEnds), idle)
+		timer.Reset(idle)
 		select {
 		case <-s.inbox.wake:
 		case <-timer.C:
@@ -72,7 +76,6 @@ func (s *Store) awaitReads() {
 }
 
 // Woken reports whether Turn should be called before the time that it asked for.
-// Only a caller that turns the loop itself, in place of Run, needs it.
 func (s *Store) Woken() bool { return len(s.inbox.wake) > 0 }
 
 // Turn does all that is due, and returns how long the loop may then be idle. It

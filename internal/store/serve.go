@@ -50,7 +50,7 @@ type admission struct {
 func (s *Store) Submit(req *api.Request, done func(*api.Response)) {
 	q := request{Request: req, done: done}
 	s.board.attempts.Add(1)
-	if !q.system() && s.starvation.sheds() {
+	if !q.system() && s.starvation.sheds(s.cfg.Clock.Now().Mono) {
 		done(s.overloaded("the node is short of CPU: retry after backing off"))
 		return
 	}
