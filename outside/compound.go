@@ -15,18 +15,13 @@ import (
 var compound = []fault{
 	// The only other replica at home fails before the first has caught up.
 	{"relay", false, func(t *trial) {
-		h := t.aimAtHot()
-		t.sigkill(t.victim)
-		t.burst(h, 5*time.Second, func() {})
-		heir := t.holderOf(h)
+		heir := t.outrun(5*time.Second, t.sigkill)
 		t.revive()
 		t.waitUpTo(500 * time.Millisecond)
 		t.sigkill(heir)
 	}},
 	{"relay-slow-link", false, func(t *trial) {
-		h := t.aimAtHot()
-		t.sigkill(t.victim)
-		t.burst(h, 4*time.Second, func() {})
+		t.outrun(4*time.Second, t.sigkill)
 		t.lab("fault", "slow-link", "--node", t.victim.String(), "--rate", "200kB/s")
 		t.revive()
 		t.waitUpTo(3 * time.Second)
@@ -53,23 +48,17 @@ var compound = []fault{
 		t.kill("power-loss", t.victim)
 	}},
 	{"region-then-node", false, func(t *trial) {
-		h := t.aimAtHot()
-		t.isolate(t.region(t.victim))
-		t.burst(h, 7*time.Second, func() {})
-		heir := t.holderOf(h)
+		heir := t.outrun(7*time.Second, t.isolateRegion)
 		t.mend()
 		t.waitUpTo(800 * time.Millisecond)
 		t.sigkill(heir)
 	}},
 	// Every majority now needs replicas that are seconds behind.
 	{"region-then-region", false, func(t *trial) {
-		h := t.aimAtHot()
-		t.isolate(t.region(t.victim))
-		t.burst(h, 7*time.Second, func() {})
-		heir := t.holderOf(h)
+		heir := t.outrun(7*time.Second, t.isolateRegion)
 		t.mend()
 		t.waitUpTo(500 * time.Millisecond)
-		t.isolate(t.region(heir))
+		t.isolateRegion(heir)
 	}},
 	// The first region may not be up when the second goes, so no limit applies.
 	{"rolling-blackout", true, func(t *trial) {
@@ -169,9 +158,17 @@ func (t *trial) region(of labNode) []labNode {
 	return slices.DeleteFunc(t.all(), func(n labNode) bool { return nodes[n-1].Region != nodes[of-1].Region })
 }
 
-func (t *trial) isolate(nodes []labNode) {
-	t.fail(nodes...)
-	t.fault("isolate", nodes...)
+func (t *trial) isolateRegion(of labNode) {
+	t.fail(t.region(of)...)
+	t.fault("isolate", t.region(of)...)
+}
+
+// outrun strikes a hot group's holder, leaves it a burst of writes behind, and returns its heir.
+func (t *trial) outrun(burst time.Duration, strike func(labNode)) labNode {
+	h := t.aimAtHot()
+	strike(t.victim)
+	t.burst(h, burst, func() {})
+	return t.holderOf(h)
 }
 
 // mend ends the faults so far, and starts no dead node.
