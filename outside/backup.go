@@ -48,7 +48,7 @@ func (r *run) restore(ctx context.Context, b backup) error {
 	defer cancel()
 	var addrs []string
 	for i := range 5 {
-		addrs = append(addrs, fmt.Sprint("127.0.0.1:", r.port+3*labNodes+i))
+		addrs = append(addrs, fmt.Sprint("127.0.0.1:", r.port+3*int(guest)+i))
 	}
 	join := strings.Join(addrs, ",")
 	for i, addr := range addrs {

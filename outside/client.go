@@ -21,18 +21,21 @@ import (
 // client speaks raw gRPC, by the rules in docs/client.md.
 type client struct {
 	run     *run
-	links   []*link
+	options []grpc.DialOption
+	links   [guest]*link // The guest's is set when it first joins.
 	liar    *liar
 	cluster string
 	epoch   int64    // The cluster's time when now() was 0.
 	ids     sync.Map // A node's ID in the cluster, to its labNode.
 	// outages is odd while a fault may take a range's majority.
 	outages atomic.Int64
+	// roomy is set while one disk is nearly full, and the others have room.
+	roomy atomic.Bool
 }
 
 func dial(ctx context.Context, r *run) (*client, error) {
 	c := &client{run: r}
-	options := []grpc.DialOption{
+	c.options = []grpc.DialOption{
 		grpc.WithChainUnaryInterceptor(func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, o ...grpc.CallOption) error {
 			return invoke(c.bind(ctx), method, req, reply, conn, o...)
 		}),
@@ -46,18 +49,24 @@ func dial(ctx context.Context, r *run) (*client, error) {
 	}
 	if r.lie {
 		c.liar = &liar{}
-		options = append(options, grpc.WithUnaryInterceptor(c.liar.etcd))
+		c.options = append(c.options, grpc.WithUnaryInterceptor(c.liar.etcd))
 	}
 	for _, n := range r.lab.nodes {
-		conn, err := grpc.NewClient(n.Addr, options...)
-		if err != nil {
+		if err := c.connect(n); err != nil {
 			return nil, err
 		}
-		c.links = append(c.links, &link{kv: api.NewKVClient(conn), admin: api.NewAdminClient(conn), etcd: etcdserverpb.NewKVClient(conn), conn: conn})
 	}
 	page, err := c.links[0].kv.Locate(ctx, &api.LocateRequest{Key: []byte("east/"), Limit: 1})
 	c.cluster, c.epoch = page.GetClusterId(), page.GetUnixMilli()-now().Milliseconds()
 	return c, err
+}
+
+func (c *client) connect(n member) error {
+	conn, err := grpc.NewClient(n.Addr, c.options...)
+	if err == nil {
+		c.links[n.ID-1] = &link{kv: api.NewKVClient(conn), admin: api.NewAdminClient(conn), etcd: etcdserverpb.NewKVClient(conn), conn: conn}
+	}
+	return err
 }
 
 const clusterHeader = "leasekeeper-cluster"
@@ -106,6 +115,9 @@ func (c *client) attempt(ctx context.Context, n labNode, via route, req *api.Req
 	if err != nil {
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN, Message: err.Error()}}
 	}
+	if req.Id != nil && final(resp) && c.roomy.Load() {
+		c.run.spared.check(!isDiskFull(resp), func() string { return fmt.Sprintf("n%d, by route %d: %v", n, via, resp) })
+	}
 	if resp.Result != nil && via == direct {
 		c.ids.Store(resp.NodeId, n)
 		if req.Id == nil {
@@ -124,15 +136,18 @@ func final(resp *api.Response) bool {
 	return true
 }
 
-// settle retries under one ID until the answer is final. It outlives ctx, so
-// that a workload always knows its own state, and gives up after 90 s.
+func isDiskFull(resp *api.Response) bool { return resp.GetError().GetCode() == api.Code_CODE_DISK_FULL }
+
+// settle retries under one ID until the answer is final, and waits for room on
+// disks that this program fills. It outlives ctx, so that a workload always knows
+// its own state, and gives up after 90 s.
 func (c *client) settle(ctx context.Context, req *api.Request) *api.Response {
 	ctx = context.WithoutCancel(ctx)
 	start, outages := now(), c.outages.Load()
 	n, via := anyNode(), route(rand.IntN(int(routes)))
 	for {
 		resp := c.attempt(ctx, n, via, req, 1500*time.Millisecond)
-		if gaveUp := now()-start > 90*time.Second; final(resp) || gaveUp {
+		if gaveUp := now()-start > 90*time.Second; gaveUp || final(resp) && (!c.run.lab.smallDisks || !isDiskFull(resp)) {
 			if gaveUp || outages%2 == 0 && outages == c.outages.Load() {
 				c.run.answered.within(now()-start, 15*time.Second, "asked at "+began.Add(start).Format(time.TimeOnly))
 			}

@@ -29,9 +29,7 @@ var compound = []fault{
 	}},
 	{"relay-wiped", false, func(t *trial) {
 		t.aimAtHot()
-		t.fail(t.victim)
-		t.dead = append(t.dead, t.victim)
-		t.lab("wipe", "--node", t.victim.String())
+		t.wipe(t.victim)
 		t.wait(2 * time.Second)
 		t.revive()
 		t.waitUpTo(2500 * time.Millisecond)
@@ -212,15 +210,19 @@ func (t *trial) splitBelow(h *hotGroup) func() {
 	}
 }
 
-// clusterID returns the ID that a live node now has in the cluster, or 0.
-func (t *trial) clusterID(node labNode) uint32 {
+// summary returns what a live node says of itself, or nil.
+func (t *trial) summary(node labNode) *api.NodeSummary {
 	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
 	defer cancel()
-	status, _ := t.run.client.at(node).admin.Status(ctx, &api.StatusRequest{})
+	link := t.run.client.at(node)
+	status, _ := link.admin.Status(ctx, &api.StatusRequest{})
 	for _, n := range status.GetNodes() {
-		if n.Node.Addr == t.run.lab.nodes[node-1].Addr && n.Vitals != nil {
-			return n.Node.Id
+		if n.Node.Addr == link.conn.Target() && n.Vitals != nil {
+			return n
 		}
 	}
-	return 0
+	return nil
 }
+
+// clusterID returns the ID that a live node now has in the cluster, or 0.
+func (t *trial) clusterID(node labNode) uint32 { return t.summary(node).GetNode().GetId() }

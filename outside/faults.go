@@ -20,7 +20,14 @@ const idleFaults = 6
 
 var blackout = fault{"blackout", true, func(t *trial) { t.kill("power-loss", t.all()...) }}
 
-var faults = slices.Concat(simple, compound)
+var faults = slices.Concat(simple, compound, damaging(), reshaping, cramping)
+
+// families may be named in place of their faults.
+var families = map[string][]fault{"simple": simple, "compound": compound, "damage": damaging(), "reshape": reshaping, "space": cramping}
+
+func (f fault) needsSmallDisks() bool {
+	return slices.ContainsFunc(cramping, func(c fault) bool { return c.name == f.name })
+}
 
 var simple = []fault{
 	{"sigkill", false, func(t *trial) { t.sigkill(t.victim) }},
@@ -84,11 +91,7 @@ var simple = []fault{
 		}
 	}},
 	{"sigterm", false, func(t *trial) { t.dead = append(t.dead, t.victim); t.lab("stop", "--node", t.victim.String()) }},
-	{"wipe", false, func(t *trial) {
-		t.fail(t.victim)
-		t.dead = append(t.dead, t.victim)
-		t.lab("wipe", "--node", t.victim.String())
-	}},
+	{"wipe", false, func(t *trial) { t.wipe(t.victim) }},
 	{"full-disk", false, func(t *trial) { t.mayExit = true; t.fault("full-disk", t.victim) }},
 	{"delay", false, func(t *trial) {
 		t.lab("fault", "delay", "--node", t.victim.String(), "--by", fmt.Sprint(100+t.random.IntN(900), "ms"))
@@ -165,9 +168,13 @@ func faultNames() (names []string) {
 
 func chooseFaults(names string) (chosen []fault, err error) {
 	if names == "" {
-		return slices.Clone(faults), nil
+		return slices.DeleteFunc(slices.Clone(faults), fault.needsSmallDisks), nil
 	}
 	for name := range strings.SplitSeq(names, ",") {
+		if family, ok := families[name]; ok {
+			chosen = append(chosen, family...)
+			continue
+		}
 		i := slices.Index(faultNames(), name)
 		if i < 0 {
 			return nil, fmt.Errorf("no fault is called %q: see --help", name)

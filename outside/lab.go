@@ -23,8 +23,10 @@ var regions = []string{"east", "central", "west"}
 
 // merchant returns the key group of a lab's nth merchant in a region.
 func merchant(region, n int) string {
-	return fmt.Sprintf("%s/{%08d}/", regions[region], region*labRanges/3*75+n)
+	return fmt.Sprintf("%s/{%08d}/", regions[region], merchantNumber(region, n))
 }
+
+func merchantNumber(region, n int) int { return region*labRanges/3*75 + n }
 
 // labNode is a node's number in the lab, from 1. Its ID in the cluster may differ.
 type labNode int
@@ -41,6 +43,7 @@ type member struct {
 type lab struct {
 	binary, dir string
 	cpus        string   // If set, the nodes run on these only.
+	smallDisks  bool     // Each node has a file system of its own.
 	nodes       []member // As they first started: all but PID stays true.
 }
 
@@ -119,7 +122,9 @@ func (l *lab) alive(n labNode) bool {
 }
 
 func (l *lab) checkLogs(p *promise) {
-	for _, n := range l.nodes {
+	nodes, err := l.members()
+	p.check(err == nil, func() string { return err.Error() })
+	for _, n := range nodes {
 		text, err := os.ReadFile(filepath.Join(l.labDir(), fmt.Sprintf("n%d.log", n.ID)))
 		at := max(bytes.Index(text, []byte("panic:")), bytes.Index(text, []byte("fatal error:")))
 		p.check(err == nil && at < 0, func() string { return fmt.Sprintf("node %d: %v %s", n.ID, err, text[max(at, 0):]) })

@@ -210,7 +210,7 @@ func (w *watcher) systemHolder() labNode {
 	defer w.mu.Unlock()
 	counts := make([]int, labNodes)
 	for _, r := range w.ranges {
-		if r.System {
+		if r.System && r.holder != guest {
 			counts[r.holder-1]++
 		}
 	}

@@ -24,6 +24,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/signal"
+	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -38,17 +40,18 @@ type options struct {
 	port, writes        int
 	times               float64
 	capacity            int64
-	lie                 bool
+	lie, botch, onePass bool
 }
 
 // run is what the workloads and the faults share.
 type run struct {
 	options
-	lab     *lab
-	client  *client
-	leases  *watcher
-	hot     []*hotGroup // One for each region.
-	backups []backup
+	lab        *lab
+	client     *client
+	leases     *watcher
+	hot        []*hotGroup // One for each region.
+	backups    []backup
+	lateAudits []func(context.Context) // For traffic that a fault sent itself.
 	*promises
 }
 
@@ -59,10 +62,11 @@ func main() {
 	var o options
 	flag.StringVar(&o.binary, "binary", "", "the leasekeeper program, as an absolute path")
 	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "no fault under load starts after this long")
+	flag.BoolVar(&o.onePass, "once", false, "try each fault once, however long that takes, in place of --duration")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the faults and the requests")
-	flag.IntVar(&o.port, "port", 17000, "the first of the 26 ports that it uses")
+	flag.IntVar(&o.port, "port", 17000, "the first of the 29 ports that it uses")
 	flag.StringVar(&o.rtt, "rtt", "30,75,45", "as for 'lab up'")
-	flag.StringVar(&o.faults, "faults", "", "only these faults under load: "+strings.Join(faultNames(), ","))
+	flag.StringVar(&o.faults, "faults", "", "only these faults under load, or the families simple, compound, damage, reshape and space: "+strings.Join(faultNames(), ","))
 	flag.StringVar(&o.idle, "idle", "", "these faults with no traffic, in place of the first six, or of none if --faults is given")
 	flag.IntVar(&labRanges, "ranges", labRanges, "as for 'lab up', and at least 30")
 	flag.StringVar(&o.overload, "overload", "", "in place of the faults, confine the nodes to these CPUs (as for taskset -c) and overload them")
@@ -70,6 +74,7 @@ func main() {
 	flag.Float64Var(&o.times, "times", 3, "with --overload, the multiple of capacity to offer")
 	flag.Int64Var(&o.capacity, "capacity", 0, "with --overload, the requests a second to take as capacity, in place of a search")
 	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
+	flag.BoolVar(&o.botch, "botch", false, "leave out a step that some faults rely on, such as the witness, to see their checks fail")
 	flag.Parse()
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -107,14 +112,22 @@ func check(ctx context.Context, o options) (err error) {
 	}
 	defer func() {
 		err = errors.Join(err, r.lab.do("down"))
-		if err == nil || o.lie {
+		if r.lab.smallDisks {
+			err = errors.Join(err, r.lab.unmountDisks())
+		}
+		if err == nil || o.lie || o.botch {
 			os.RemoveAll(dir)
 		} else {
 			log.Print("the nodes' logs and data, and the record of appends, are in ", dir)
 		}
 	}()
+	if r.lab.smallDisks = slices.ContainsFunc(slices.Concat(quiet, chosen), fault.needsSmallDisks); r.lab.smallDisks {
+		if err := r.lab.mountDisks(); err != nil {
+			return err
+		}
+	}
 	// The traffic itself must cause splits, and a long fault must cause repairs.
-	startFlags := []string{"--range-size", "128KiB", "--dead-after", "20s"}
+	startFlags := []string{"--range-size", "128KiB", "--dead-after", "20s", "--split-load", strconv.Itoa(splitLoad)}
 	if o.overload != "" {
 		startFlags = nil
 	}
@@ -158,7 +171,7 @@ func (r *run) exercise(ctx context.Context, quiet, chosen []fault) error {
 
 	traffic, stop := context.WithCancel(ctx)
 	defer stop()
-	workloads := []workload{sequences, banks, modelled, spans, blobs, etcdMarks, hotKeys, newcomers, meddle}
+	workloads := []workload{sequences, banks, modelled, spans, blobs, etcdMarks, hotKeys, newcomers, postings, meddle}
 	audits := make([]func(context.Context), len(workloads))
 	var running sync.WaitGroup
 	for i, w := range workloads {
@@ -174,7 +187,7 @@ func (r *run) exercise(ctx context.Context, quiet, chosen []fault) error {
 	if err := r.round(ctx, blackout, 1, random, idle); err != nil {
 		return err
 	}
-	for _, audit := range audits {
+	for _, audit := range slices.Concat(audits, r.lateAudits) {
 		audit(ctx)
 	}
 	r.lab.checkLogs(r.noPanic)

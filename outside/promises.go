@@ -66,6 +66,8 @@ type promises struct {
 	idleUser, idleSystem, busyUser, busySystem, home, repaired, answered              *promise
 	passive, commands, noPanic                                                        *promise
 	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
+	posted, reposted, conflicts, declined, floorKept, ledgerReads                     *promise
+	returns, identity, complete, grown, retired, splitByLoad, cramped, spared         *promise
 	shed, floodExact, kept, recovered, floodUser, floodSystem                         *promise
 }
 
@@ -104,6 +106,20 @@ func newPromises() *promises {
 	p.exitCodes = row("A command's exit code says truly whether its write happened", "commands")
 	p.newcomerServed = row("While majorities live, a new client is served within 15 s", "clients")
 	p.backedUp = row("A backup through a failover restores each group at one instant, with all that was acknowledged", "commands and groups")
+	p.posted = row("Ledger: each entry is one post that was not refused, and each receipt is an entry", "entries and receipts")
+	p.reposted = row("Ledger: a repeat, however late, returns the first receipt", "repeats")
+	p.conflicts = row("Ledger: a conflict means that the ID has other content", "conflicts")
+	p.declined = row("Ledger: a post is declined only if its ID is unused and it would break its floor", "declines")
+	p.floorKept = row("Ledger: no entry breaks its floor", "entries with a floor")
+	p.ledgerReads = row("Ledger: balances, lists, lookups and statements are current, archived or not", "reads")
+	p.returns = row("A node with a damaged, old or once full disk returns with no operator", "disks")
+	p.identity = row("A node that lost acknowledged writes gives up its ID, and one that lost none keeps it", "disks")
+	p.complete = row("A returned or new replica has every entry", "groups read from it")
+	p.grown = row("A new node takes its share while nodes fail", "checks")
+	p.retired = row("A decommissioned node is in no range, and five live nodes always stay", "checks")
+	p.splitByLoad = row("A busy range splits between groups, though its holder fails", "ranges")
+	p.cramped = row("A nearly full node gives its leases away, and if all are, only reads and deletes work", "checks")
+	p.spared = row("No write gets DISK_FULL while other nodes have room", "writes beside one full disk")
 	p.shed = row("Overload: the excess is refused, and every refusal is retryable", "floods")
 	p.floodExact = row("Overload: no answer is stale, no write lost, and no refused write happens", "answers and final sums")
 	p.kept = row("Overload: no lease is lost", "floods")

@@ -24,7 +24,7 @@ const (
 
 // rounds goes through every fault before it repeats any.
 func (r *run) rounds(ctx context.Context, chosen []fault, random *rand.Rand) error {
-	for i, end := 0, now()+r.duration; now() < end; i++ {
+	for i, end := 0, now()+r.duration; r.onePass && i < len(chosen) || !r.onePass && now() < end; i++ {
 		if i%len(chosen) == 0 {
 			random.Shuffle(len(chosen), func(a, b int) { chosen[a], chosen[b] = chosen[b], chosen[a] })
 		}
@@ -48,6 +48,7 @@ func (r *run) round(ctx context.Context, f fault, victim labNode, random *rand.R
 		defer r.client.outages.Add(1)
 	}
 	r.leases.takeGaps(now())
+	cpu := readCPUTime()
 	f.inject(t)
 	t.wait(time.Duration(2000+random.IntN(1500)) * time.Millisecond)
 	if !f.outage {
@@ -71,8 +72,8 @@ func (r *run) round(ctx context.Context, f fault, victim labNode, random *rand.R
 	r.repaired.within(whole, 3*time.Minute, what)
 
 	gap := r.leases.takeGaps(now())
-	log.Printf("    longest gap: user %.2fs, system %.2fs; home in %.1fs; whole in %.1fs; load %s",
-		gap.user.Seconds(), gap.system.Seconds(), home.Seconds(), whole.Seconds(), loadAverage())
+	log.Printf("    longest gap: user %.2fs, system %.2fs; home in %.1fs; whole in %.1fs; load %s; CPUs %d%% busy",
+		gap.user.Seconds(), gap.system.Seconds(), home.Seconds(), whole.Seconds(), loadAverage(), cpu.percentBusySince())
 	if !f.outage {
 		r.checkGaps(gap, load, what)
 	}
@@ -276,5 +277,6 @@ const (
 	blobMerchant      = 5
 	markMerchant      = 6
 	newcomerMerchant  = 7
-	workloadMerchants = 8
+	ledgerMerchant    = 8
+	workloadMerchants = 9
 )

@@ -84,10 +84,7 @@ func sequences(ctx context.Context, r *run) func(context.Context) {
 				for range 10 {
 					s.repeat(ctx, r, random)
 				}
-				entries, err := r.client.scanAll(ctx, s.Group+"e/", after(s.Group+"e/"), false, 0)
-				if r.durable.check(err == nil, func() string { return err.Error() }) {
-					s.check(r.promises, entries)
-				}
+				s.audit(ctx, r)
 			})
 		}
 		auditing.Wait()
@@ -95,6 +92,13 @@ func sequences(ctx context.Context, r *run) func(context.Context) {
 		if err := os.WriteFile(filepath.Join(r.lab.dir, "sequences.json"), record, 0o644); err != nil {
 			log.Print(err)
 		}
+	}
+}
+
+func (s *sequence) audit(ctx context.Context, r *run) {
+	entries, err := r.client.scanAll(ctx, s.Group+"e/", after(s.Group+"e/"), false, 0)
+	if r.durable.check(err == nil, func() string { return err.Error() }) {
+		s.check(r.promises, entries)
 	}
 }
 

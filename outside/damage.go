@@ -1,0 +1,133 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// damaging has two faults for each harm: as it would commonly come, and in a trap.
+func damaging() (all []fault) {
+	for _, h := range harms {
+		all = append(all,
+			fault{h.name, false, func(t *trial) { t.befall(h) }},
+			fault{"trap-" + h.name, true, func(t *trial) { t.trap(h) }})
+	}
+	return all
+}
+
+// befall harms a hot group's holder. Its neighbour loses power as it comes back.
+func (t *trial) befall(h harm) {
+	hot := t.aimAtHot()
+	id, old := t.clusterID(t.victim), t.photographLive()
+	t.burst(hot, 2*time.Second, func() { t.sigkill(t.victim) })
+	t.harm(h, old)
+	t.startHarmed()
+	t.waitUpTo(1500 * time.Millisecond)
+	t.kill("power-loss", t.neighbour())
+	t.wait(3 * time.Second)
+	t.checkReturn(h, id)
+}
+
+// trap makes the victim's memory all that stands between acknowledged writes and their loss.
+//
+// Central has two replicas of every range. While it is cut off, each write needs
+// all of the other three. Then those fail, and central returns with the harmed
+// victim. If that votes as its old self, they are a majority that lacks the writes.
+func (t *trial) trap(h harm) {
+	central := t.region(2)
+	rest := slices.DeleteFunc(t.all(), func(n labNode) bool { return slices.Contains(central, n) })
+	t.victim = pick(t.random, rest...)
+	id := t.clusterID(t.victim)
+	t.isolateRegion(2)
+	t.wait(time.Second)
+	old := t.photographLive()
+	t.wait(4 * time.Second)
+	// The manual promises nothing without the witness, so a botched run shows that the trap can spring.
+	if h.traceless && !t.run.botch {
+		witness := pick(t.random, slices.DeleteFunc(slices.Clone(rest), func(n labNode) bool { return n == t.victim })...)
+		log.Printf("    n%d is the witness", witness)
+		rest = slices.DeleteFunc(rest, func(n labNode) bool { return n == witness })
+	}
+	t.kill("kill", rest...)
+	t.harm(h, old)
+	t.mend()
+	t.wait(time.Second)
+	t.startHarmed()
+	t.wait(6 * time.Second)
+	t.checkReturn(h, id)
+}
+
+// photographLive pauses the victim, so that the image is one that a crash could have left.
+func (t *trial) photographLive() image {
+	t.signal(t.victim, syscall.SIGSTOP)
+	defer t.signal(t.victim, syscall.SIGCONT)
+	t.wait(50 * time.Millisecond)
+	files, err := photograph(t.run.lab.dataDir(t.victim))
+	t.err = errors.Join(t.err, err)
+	return files
+}
+
+func (t *trial) harm(h harm, old image) {
+	dir := t.run.lab.dataDir(t.victim)
+	current, err := photograph(dir)
+	if err == nil {
+		log.Printf("    %s on n%d", h.name, t.victim)
+		err = h.do(scene{dir, old, current, t.random})
+	}
+	t.err = errors.Join(t.err, err)
+}
+
+// startHarmed takes no offence if the victim exits at once: checkReturn judges that.
+func (t *trial) startHarmed() {
+	if err := t.run.lab.do("start", "--node", t.victim.String()); err != nil {
+		log.Print("    ", err)
+	}
+}
+
+// checkReturn starts every dead node, and holds the victim to its fate. Like
+// systemd, it starts the victim again if it exits.
+func (t *trial) checkReturn(h harm, was uint32) {
+	t.dead = slices.DeleteFunc(t.dead, func(n labNode) bool { return n == t.victim })
+	t.revive()
+	const mostExits = 3
+	exits := 0
+	awaitWhole := func() (whole bool) {
+		await(t.ctx, time.Minute, func() bool {
+			if !t.run.lab.alive(t.victim) {
+				exits++
+				t.startHarmed()
+			}
+			_, code := t.run.lab.operate("status", "--check")
+			whole = code == 0
+			return whole || exits == mostExits
+		})
+		return whole
+	}
+	back := awaitWhole()
+	if back {
+		// Damage may lie hidden until it is read.
+		t.probeReplicas(t.victim)
+		back = awaitWhole()
+	}
+	is := t.clusterID(t.victim)
+	outcome := fmt.Sprintf("after %s, n%d was node %d and is node %d; exits: %d; whole: %v", h.name, t.victim, was, is, exits, back)
+	log.Print("    ", outcome)
+	t.run.returns.check(back, func() string { return outcome })
+	if back && h.fate != either {
+		t.run.identity.check((is == was) == (h.fate == kept), func() string { return outcome })
+	}
+	// Hidden damage must not add up, over the rounds, to a lost majority.
+	if !back || is == was && h.fate != kept {
+		t.wipe(t.victim)
+	}
+}
+
+func (t *trial) wipe(n labNode) {
+	t.fail(n)
+	t.dead = append(t.dead, n)
+	t.lab("wipe", "--node", n.String())
+}
