@@ -104,21 +104,30 @@ func (l *lab) operate(args ...string) (string, int) {
 }
 
 func (l *lab) signal(n labNode, s syscall.Signal) error {
-	nodes, err := l.members()
+	pid, err := l.pid(n)
 	if err != nil {
 		return err
 	}
-	return syscall.Kill(nodes[n-1].PID, s)
+	return syscall.Kill(pid, s)
 }
 
-// alive is false for a zombie too, since nobody may be there to reap one.
 func (l *lab) alive(n labNode) bool {
+	_, err := l.pid(n)
+	return err == nil
+}
+
+// pid finds a running node. A dead one's pid may be a stranger's by now, or a
+// zombie's, which has no command line.
+func (l *lab) pid(n labNode) (int, error) {
 	nodes, err := l.members()
 	if err != nil {
-		return false
+		return 0, err
 	}
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", nodes[n-1].PID))
-	return err == nil && !bytes.Contains(stat, []byte(") Z "))
+	pid := nodes[n-1].PID
+	if line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid)); !bytes.Contains(line, []byte(l.labDir())) {
+		return 0, fmt.Errorf("n%d is not running", n)
+	}
+	return pid, nil
 }
 
 func (l *lab) checkLogs(p *promise) {
