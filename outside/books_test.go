@@ -3,7 +3,6 @@ package main
 import (
 	"testing"
 
-	"tallybrook.example/leasekeeper/api"
 	goclient "tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -67,18 +66,4 @@ func TestEachFlawInABookBreaksItsPromise(t *testing.T) {
 
 func showing(balance int64) func([]ledger.Entry) bool {
 	return func(state []ledger.Entry) bool { return balanceOf(state) == balance }
-}
-
-func TestAReplicaThatLacksAnEntryIsFound(t *testing.T) {
-	all := entriesOf("a", "b", "c")
-	for name, c := range map[string]struct {
-		entries []*api.KeyValue
-		broken  int
-	}{"whole": {all, 0}, "no first": {all[1:], 1}, "no last": {all[:2], 1}, "none": {nil, 1}} {
-		p := &promise{}
-		checkComplete(p, "", &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Value: []byte("3")}}}, {Kvs: c.entries}}})
-		if p.broken != c.broken {
-			t.Errorf("%s: broken %d times", name, p.broken)
-		}
-	}
 }

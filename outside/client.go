@@ -116,7 +116,7 @@ func (c *client) attempt(ctx context.Context, n labNode, via route, req *api.Req
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN, Message: err.Error()}}
 	}
 	if req.Id != nil && final(resp) && c.roomy.Load() {
-		c.run.spared.check(!isDiskFull(resp), func() string { return fmt.Sprintf("n%d, by route %d: %v", n, via, resp) })
+		c.run.checkSpared(resp)
 	}
 	if resp.Result != nil && via == direct {
 		c.ids.Store(resp.NodeId, n)

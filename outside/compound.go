@@ -27,6 +27,23 @@ var compound = []fault{
 		t.waitUpTo(3 * time.Second)
 		t.sigkill(t.neighbour())
 	}},
+	// Every lease is pressed on a node that is far behind, and can catch up only slowly.
+	{"lagging-transferee", false, func(t *trial) {
+		h := t.aimAtHot()
+		id := t.clusterID(t.victim)
+		t.sigkill(t.victim)
+		t.burst(h, 5*time.Second, func() {})
+		t.lab("fault", "slow-link", "--node", t.victim.String(), "--rate", "100kB/s")
+		t.revive()
+		for range 4 {
+			var pressing sync.WaitGroup
+			for _, view := range t.layout(t.neighbour()).on(id) {
+				pressing.Go(func() { t.transfer(t.neighbour(), &api.RangeRef{Id: view.Range.Id}, id) })
+			}
+			pressing.Wait()
+			t.wait(time.Second)
+		}
+	}},
 	{"relay-wiped", false, func(t *trial) {
 		t.aimAtHot()
 		t.wipe(t.victim)
@@ -109,10 +126,7 @@ var compound = []fault{
 		h := t.aimAtHot()
 		for range 8 {
 			t.burst(h, 300*time.Millisecond, func() {
-				ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
-				defer cancel()
-				to := t.clusterID(pick(t.random, t.all()...))
-				_, _ = t.run.client.at(t.victim).admin.Transfer(ctx, &api.TransferRequest{Range: &api.RangeRef{Key: []byte(h.group)}, To: to}) // It may be refused.
+				t.transfer(t.victim, &api.RangeRef{Key: []byte(h.group)}, t.clusterID(pick(t.random, t.all()...)))
 			})
 		}
 		t.kill("power-loss", t.holderOf(h))
@@ -208,6 +222,13 @@ func (t *trial) splitBelow(h *hotGroup) func() {
 		defer cancel()
 		_, _ = t.run.client.at(t.neighbour()).admin.Split(ctx, &api.SplitRequest{Key: []byte(key[:len(key)-1])})
 	}
+}
+
+// transfer asks through a node for a lease to move, which may be refused.
+func (t *trial) transfer(at labNode, ref *api.RangeRef, to uint32) {
+	ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
+	defer cancel()
+	_, _ = t.run.client.at(at).admin.Transfer(ctx, &api.TransferRequest{Range: ref, To: to})
 }
 
 // summary returns what a live node says of itself, or nil.

@@ -114,15 +114,32 @@ func (t *trial) checkReturn(h harm, was uint32) {
 		back = awaitWhole()
 	}
 	is := t.clusterID(t.victim)
-	outcome := fmt.Sprintf("after %s, n%d was node %d and is node %d; exits: %d; whole: %v", h.name, t.victim, was, is, exits, back)
-	log.Print("    ", outcome)
-	t.run.returns.check(back, func() string { return outcome })
-	if back && h.fate != either {
-		t.run.identity.check((is == was) == (h.fate == kept), func() string { return outcome })
-	}
+	c := comeback{harm: h.name, fate: h.fate, node: t.victim, was: was, is: is, exits: exits, whole: back}
+	log.Print("    ", c)
+	c.check(t.run.promises)
 	// Hidden damage must not add up, over the rounds, to a lost majority.
 	if !back || is == was && h.fate != kept {
 		t.wipe(t.victim)
+	}
+}
+
+// comeback is what became of a node that was started on a harmed directory.
+type comeback struct {
+	harm    string
+	fate    fate
+	node    labNode
+	was, is uint32
+	exits   int
+	whole   bool
+}
+
+func (c comeback) String() string {
+	return fmt.Sprintf("after %s, n%d was node %d and is node %d; exits: %d; whole: %v", c.harm, c.node, c.was, c.is, c.exits, c.whole)
+}
+
+func (c comeback) check(p *promises) {
+	if p.returns.check(c.whole && c.is != 0, c.String) && c.fate != either {
+		p.identity.check((c.is == c.was) == (c.fate == kept), c.String)
 	}
 }
 

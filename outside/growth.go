@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log"
 	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -24,8 +23,8 @@ var reshaping = []fault{
 		t.kill("power-loss", t.regionWithGuest(t.victim)...)
 		t.wait(4 * time.Second)
 		t.revive()
-		t.awaitShare(id)
-		t.dismiss(guest, id, func() {
+		t.awaitShare()
+		t.dismiss(map[labNode]uint32{guest: id}, func() {
 			t.kill("power-loss", t.regionWithGuest(t.victim%3+1)...)
 			t.wait(4 * time.Second)
 			t.revive()
@@ -40,8 +39,8 @@ var reshaping = []fault{
 		t.wait(4 * time.Second)
 		t.mend()
 		t.revive()
-		t.awaitShare(id)
-		t.dismiss(guest, id, func() { t.fail(guest); t.fault("power-loss", guest) })
+		t.awaitShare()
+		t.dismiss(map[labNode]uint32{guest: id}, func() { t.fail(guest); t.fault("power-loss", guest) })
 	}},
 	// A founder is decommissioned while it is dead, and other nodes fail in turn.
 	{"retire-dead", false, func(t *trial) {
@@ -50,7 +49,7 @@ var reshaping = []fault{
 		t.fail(t.victim)
 		t.fault("kill", t.victim)
 		t.wait(2 * time.Second)
-		t.dismiss(t.victim, id, func() {
+		t.dismiss(map[labNode]uint32{t.victim: id}, func() {
 			n := pick(t.random, t.others()...)
 			t.kill("power-loss", n)
 			t.wait(3 * time.Second)
@@ -76,11 +75,58 @@ var reshaping = []fault{
 		t.kill("kill", t.region(3)...)
 		t.wait(3 * time.Second)
 		out, code := t.run.lab.operate("node", "decommission", id, "--wait=false")
-		if !t.run.retired.check(code != 0, func() string { return "only four live nodes would be left: " + out }) {
+		if !t.run.checkFiveStay(code, out) {
 			t.operate("node", "recommission", id)
 		}
 	}},
+	// West is away for longer than --dead-after, and is then given up.
+	{"retire-region", false, func(t *trial) {
+		west := t.region(3)
+		ids := map[labNode]uint32{}
+		for _, n := range west {
+			ids[n] = t.clusterID(n)
+		}
+		t.fail(west...)
+		t.fault("power-loss", west...)
+		t.wait(deadAfter + 8*time.Second)
+		t.layout(2).checkSpread(t.run.stayed)
+		t.dismiss(ids, func() {
+			n := pick[labNode](t.random, 1, 4, 7)
+			t.kill("power-loss", n)
+			t.wait(3 * time.Second)
+			t.revive()
+			t.fail(west...)
+		})
+		t.dead = append(t.dead, west...)
+	}},
+	// The node that has to take a dead one's replicas fails as that falls due.
+	{"rebuild", false, func(t *trial) {
+		t.victim = pick[labNode](t.random, 1, 4, 7)
+		id, heir := t.clusterID(t.victim), t.neighbour()
+		t.fail(t.victim)
+		t.fault("kill", t.victim)
+		t.wait(5 * time.Second) // A move that was under way may finish.
+		before := t.layout(2)
+		t.wait(deadAfter - 9*time.Second)
+		t.layout(2).checkKeeps(t.run.stayed, before, id)
+		t.wait(4 * time.Second)
+		t.waitUpTo(2 * time.Second)
+		t.kill("power-loss", heir)
+		t.wait(2 * time.Second)
+		t.revive()
+		t.fail(t.victim)
+		var all layout
+		await(t.ctx, 2*time.Minute, func() bool { all = t.layout(2); return len(all) > 0 && len(all.on(id)) == 0 })
+		all.checkWithout(t.run.rebuilt, id)
+		t.probeReplicas(heir)
+		t.dead = append(t.dead, t.victim)
+	}},
 	{"load-split", false, func(t *trial) { t.splitByLoad() }},
+}
+
+// checkFiveStay takes the end of a decommission that would leave four live nodes.
+func (p *promises) checkFiveStay(code int, out string) bool {
+	return p.retired.check(code != 0, func() string { return "only four live nodes would be left: " + out })
 }
 
 func (t *trial) regionWithGuest(of labNode) []labNode {
@@ -112,41 +158,57 @@ func (t *trial) welcome() (id uint32) {
 	return id
 }
 
-// awaitShare allows a margin beyond the manual's 4%, since the lab's counts are small and ranges keep splitting.
-func (t *trial) awaitShare(id uint32) {
-	var has, most uint64
-	ok := await(t.ctx, 2*time.Minute, func() bool {
-		has = t.summary(guest).GetVitals().GetReplicas()
-		most = max(t.summary(3).GetVitals().GetReplicas(), t.summary(6).GetVitals().GetReplicas())
+func (t *trial) awaitShare() {
+	var s share
+	await(t.ctx, 2*time.Minute, func() bool {
+		s.has = t.summary(guest).GetVitals().GetReplicas()
+		s.most = max(t.summary(3).GetVitals().GetReplicas(), t.summary(6).GetVitals().GetReplicas())
 		_, code := t.run.lab.operate("status", "--check")
-		return code == 0 && has+2+most/10 >= most
+		s.whole = code == 0
+		return s.isFair()
 	})
-	outcome := fmt.Sprintf("node %d has %d replicas, and the fullest of its region %d", id, has, most)
-	log.Print("    ", outcome)
-	t.run.grown.check(ok, func() string { return outcome })
+	log.Print("    ", s)
+	t.run.grown.check(s.isFair(), s.String)
 	t.probeReplicas(guest)
 }
 
-// dismiss decommissions a node through a fault, and takes the command at its
-// word: the disk is erased at once, and a whole region is lost besides.
-func (t *trial) dismiss(n labNode, id uint32, meanwhile func()) {
-	t.operate("node", "decommission", fmt.Sprint(id), "--wait=false")
+// share is the replicas of a new node, and of the fullest of its region.
+type share struct {
+	has, most uint64
+	whole     bool
+}
+
+// isFair allows a margin beyond the manual's 4%, since the lab's counts are small and ranges keep splitting.
+func (s share) isFair() bool { return s.whole && s.has > 0 && s.has+2+s.most/10 >= s.most }
+
+func (s share) String() string {
+	return fmt.Sprintf("the new node has %d replicas, and the fullest of its region %d; whole: %v", s.has, s.most, s.whole)
+}
+
+// dismiss decommissions nodes through a fault, and takes the command at its
+// word: the disks are erased at once, and a whole region is lost besides.
+func (t *trial) dismiss(ids map[labNode]uint32, meanwhile func()) {
+	for _, id := range ids {
+		t.operate("node", "decommission", fmt.Sprint(id), "--wait=false")
+	}
 	if !t.run.botch {
 		t.waitUpTo(700 * time.Millisecond)
 		meanwhile()
-		t.operate("node", "decommission", fmt.Sprint(id), "--max-wait", "2m")
+		for _, id := range ids {
+			t.operate("node", "decommission", fmt.Sprint(id), "--max-wait", "2m")
+		}
 	}
-	for _, space := range []api.Space{api.Space_SPACE_USER, api.Space_SPACE_SYSTEM} {
-		left, err := t.ranges(2, &api.RangesRequest{Space: space, ReplicaOn: id})
-		t.run.retired.check(err == nil && len(left) == 0, func() string { return fmt.Sprintf("node %d is still in %d ranges: %v %v", id, len(left), err, left) })
+	all := t.layout(2)
+	for n, id := range ids {
+		all.checkWithout(t.run.retired, id)
+		t.fail(n)
+		t.lab("wipe", "--node", n.String())
 	}
-	t.fail(n)
-	t.lab("wipe", "--node", n.String())
 	t.kill("power-loss", t.region(2)...)
 }
 
 // ranges asks a node that the caller knows to be live.
-func (t *trial) ranges(at labNode, req *api.RangesRequest) (all []*api.ReplicaView, err error) {
+func (t *trial) ranges(at labNode, req *api.RangesRequest) (all layout, err error) {
 	ctx, cancel := context.WithTimeout(t.ctx, 10*time.Second)
 	defer cancel()
 	for {
@@ -179,9 +241,7 @@ func (t *trial) probeReplica(n labNode, id uint32, group string) {
 	}
 	// A node that has only just returned is refused the lease, and the keeper may soon move it on.
 	await(t.ctx, 3*time.Second, func() bool {
-		ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
-		defer cancel()
-		_, _ = t.run.client.at(n).admin.Transfer(ctx, &api.TransferRequest{Range: &api.RangeRef{Key: []byte(group)}, To: id})
+		t.transfer(n, &api.RangeRef{Key: []byte(group)}, id)
 		resp := t.run.client.attempt(t.ctx, n, direct, read(get(group+"n"), scan(group+"e/", after(group+"e/"), false, 0)), 2*time.Second)
 		if resp.Result != nil {
 			checkComplete(t.run.complete, group, resp.Result)
@@ -202,6 +262,9 @@ func checkComplete(p *promise, group string, result *api.BatchResult) {
 	}
 	p.check(ok, func() string { return fmt.Sprintf("%s counts %d entries, and has %d", group, count, len(entries.Kvs)) })
 }
+
+// deadAfter is --dead-after.
+const deadAfter = 20 * time.Second
 
 // splitLoad is --split-load. The steady traffic reaches it only on single groups, which cannot split.
 const splitLoad = 200
@@ -234,7 +297,7 @@ func (t *trial) splitByLoad() {
 			}
 		})
 	}
-	var pieces []*api.ReplicaView
+	var pieces layout
 	split := func() bool {
 		pieces, _ = t.ranges(t.neighbour(), &api.RangesRequest{Start: []byte(prefix), End: []byte(after(prefix))})
 		return len(pieces) > 1
@@ -243,16 +306,12 @@ func (t *trial) splitByLoad() {
 	await(t.ctx, time.Duration(9000+t.random.IntN(6000))*time.Millisecond, split)
 	t.victim = t.holderOf(&hotGroup{group: prefix})
 	t.kill("power-loss", t.victim)
-	ok := await(t.ctx, time.Minute, split)
+	await(t.ctx, time.Minute, split)
 	log.Printf("    %d ranges after %.1fs", len(pieces), (now() - start).Seconds())
 	t.wait(2 * time.Second)
 	stop()
 	running.Wait()
-	for _, piece := range pieces {
-		_, inside, _ := strings.Cut(string(piece.Range.Start), "}")
-		ok = ok && inside == ""
-	}
-	r.splitByLoad.check(ok, func() string { return fmt.Sprint(prefix, " is in ", pieces) })
+	pieces.checkSplit(r.splitByLoad)
 	r.lateAudits = append(r.lateAudits, func(ctx context.Context) {
 		for _, s := range groups {
 			s.audit(ctx, r)

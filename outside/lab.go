@@ -14,7 +14,10 @@ import (
 	"time"
 )
 
-const labNodes = 7
+const (
+	labNodes   = 7
+	defaultRTT = "30,75,45"
+)
 
 // labRanges is set once, from the flags.
 var labRanges = 30
@@ -32,6 +35,13 @@ func merchantNumber(region, n int) int { return region*labRanges/3*75 + n }
 type labNode int
 
 func (n labNode) String() string { return strconv.Itoa(int(n)) }
+
+func (n labNode) region() string {
+	if n == guest {
+		return "west"
+	}
+	return regions[int(n-1)%len(regions)]
+}
 
 type member struct {
 	ID                 labNode

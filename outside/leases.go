@@ -166,19 +166,20 @@ func (w *watcher) isFailed(n labNode) bool {
 }
 
 // census counts the ranges seen with a lease since a time, of all that were ever seen.
+// A node's word that it is preferred counts only if its region bears that out.
 func (w *watcher) census(since time.Duration) (allLeased bool, shareAtHome float64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	leased, home := 0, 0
+	leased, atHome := 0, 0
 	for _, r := range w.ranges {
 		if r.seen > since {
 			leased++
-			if r.Preferred {
-				home++
+			if home := homeOf(r.Start); r.Preferred && (r.System || home == "" || home == r.holder.region()) {
+				atHome++
 			}
 		}
 	}
-	return leased == len(w.ranges), float64(home) / float64(len(w.ranges))
+	return leased == len(w.ranges), float64(atHome) / float64(len(w.ranges))
 }
 
 // holderOf returns the working node that was just seen to hold a user key, or 0.

@@ -65,7 +65,7 @@ func main() {
 	flag.BoolVar(&o.onePass, "once", false, "try each fault once, however long that takes, in place of --duration")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the faults and the requests")
 	flag.IntVar(&o.port, "port", 17000, "the first of the 29 ports that it uses")
-	flag.StringVar(&o.rtt, "rtt", "30,75,45", "as for 'lab up'")
+	flag.StringVar(&o.rtt, "rtt", defaultRTT, "as for 'lab up'")
 	flag.StringVar(&o.faults, "faults", "", "only these faults under load, or the families simple, compound, damage, reshape and space: "+strings.Join(faultNames(), ","))
 	flag.StringVar(&o.idle, "idle", "", "these faults with no traffic, in place of the first six, or of none if --faults is given")
 	flag.IntVar(&labRanges, "ranges", labRanges, "as for 'lab up', and at least 30")
@@ -76,6 +76,7 @@ func main() {
 	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
 	flag.BoolVar(&o.botch, "botch", false, "leave out a step that some faults rely on, such as the witness, to see their checks fail")
 	flag.Parse()
+	nearest = nearestRegions(o.rtt)
 	log.SetFlags(log.Ltime | log.Lmicroseconds)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := check(ctx, o)
@@ -127,7 +128,7 @@ func check(ctx context.Context, o options) (err error) {
 		}
 	}
 	// The traffic itself must cause splits, and a long fault must cause repairs.
-	startFlags := []string{"--range-size", "128KiB", "--dead-after", "20s", "--split-load", strconv.Itoa(splitLoad)}
+	startFlags := []string{"--range-size", "128KiB", "--dead-after", deadAfter.String(), "--split-load", strconv.Itoa(splitLoad)}
 	if o.overload != "" {
 		startFlags = nil
 	}

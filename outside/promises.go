@@ -68,6 +68,7 @@ type promises struct {
 	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
 	posted, reposted, conflicts, declined, floorKept, ledgerReads                     *promise
 	returns, identity, complete, grown, retired, splitByLoad, cramped, spared         *promise
+	placed, stayed, rebuilt                                                           *promise
 	shed, floodExact, kept, recovered, floodUser, floodSystem                         *promise
 }
 
@@ -117,6 +118,9 @@ func newPromises() *promises {
 	p.complete = row("A returned or new replica has every entry", "groups read from it")
 	p.grown = row("A new node takes its share while nodes fail", "checks")
 	p.retired = row("A decommissioned node is in no range, and five live nodes always stay", "checks")
+	p.placed = row("Once whole, a range has two replicas at home, two in the nearest region and one in the third", "heals")
+	p.stayed = row("No replica is rebuilt before --dead-after, or for a lost region", "checks")
+	p.rebuilt = row("A dead node's replicas are rebuilt, though their new node fails", "nodes")
 	p.splitByLoad = row("A busy range splits between groups, though its holder fails", "ranges")
 	p.cramped = row("A nearly full node gives its leases away, and if all are, only reads and deletes work", "checks")
 	p.spared = row("No write gets DISK_FULL while other nodes have room", "writes beside one full disk")

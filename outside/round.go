@@ -49,6 +49,9 @@ func (r *run) round(ctx context.Context, f fault, victim labNode, random *rand.R
 	}
 	r.leases.takeGaps(now())
 	cpu := readCPUTime()
+	if random.IntN(2) == 0 {
+		t.skewSome()
+	}
 	f.inject(t)
 	t.wait(time.Duration(2000+random.IntN(1500)) * time.Millisecond)
 	if !f.outage {
@@ -70,6 +73,9 @@ func (r *run) round(ctx context.Context, f fault, victim labNode, random *rand.R
 	err := r.awaitWhole(ctx)
 	whole := now() - healed
 	r.repaired.within(whole, 3*time.Minute, what)
+	if err == nil {
+		t.awaitSpread()
+	}
 
 	gap := r.leases.takeGaps(now())
 	log.Printf("    longest gap: user %.2fs, system %.2fs; home in %.1fs; whole in %.1fs; load %s; CPUs %d%% busy",
@@ -138,6 +144,15 @@ func (t *trial) neighbour() labNode {
 		return t.victim + 3
 	}
 	return t.victim - 3
+}
+
+// skewSome sets some clocks as far behind the others as the promises allow, until the next heal.
+func (t *trial) skewSome() {
+	nodes := t.all()
+	t.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
+	behind := list(nodes[:1+t.random.IntN(len(nodes)-1)])
+	log.Printf("    clocks are 250 ms behind on %s", behind)
+	t.lab("fault", "skew", "--node", behind, "--by=-250ms")
 }
 
 func (t *trial) wait(d time.Duration) { sleep(t.ctx, d) }
@@ -238,7 +253,12 @@ func (t *trial) probeDrain() {
 			t.wait(time.Second)
 			t.run.commands.check(await(t.ctx, 5*time.Second, func() bool { all, _ := t.run.leases.census(now() - 300*time.Millisecond); return all }),
 				func() string { return "node drain returned, and the other nodes do not hold every lease" })
-			t.run.leases.setFailed()
+			// The drain must outlast a restart.
+			t.sigkill(t.victim)
+			t.revive()
+			t.wait(5 * time.Second)
+			vitals := t.summary(t.victim).GetVitals()
+			t.run.commands.check(vitals != nil && vitals.Leases == 0, func() string { return fmt.Sprint("drained and restarted: ", vitals) })
 			t.operate("node", "undrain", id)
 		}
 	}

@@ -24,11 +24,9 @@ var cramping = []fault{
 		t.run.client.roomy.Store(true)
 		defer t.run.client.roomy.Store(false)
 		t.fill(lowSpace, t.victim)
-		gone := await(t.ctx, 10*time.Second, func() bool {
-			v := t.summary(t.victim).GetVitals()
-			return v.GetNotReady() != "" && v.GetLeases() == 0
-		})
-		t.run.cramped.check(gone, func() string { return fmt.Sprint("10 s after its disk filled: ", t.summary(t.victim)) })
+		var vitals *api.NodeVitals
+		await(t.ctx, 10*time.Second, func() bool { vitals = t.summary(t.victim).GetVitals(); return hasStoodDown(vitals) })
+		t.run.checkStoodDown(vitals)
 		// With a region gone, the full node's syncs are needed for a majority.
 		t.burst(h, time.Second, func() { t.kill("power-loss", t.region(t.victim%3+1)...) })
 		t.wait(4 * time.Second)
@@ -49,9 +47,6 @@ var cramping = []fault{
 	}},
 	{"all-low-space", true, func(t *trial) {
 		key := merchant(0, 2) + "spare"
-		try := func(req *api.Request) *api.Response {
-			return t.run.client.attempt(t.ctx, anyNode(), routed, req, 10*time.Second)
-		}
 		t.run.client.settle(t.ctx, t.run.client.write(batch(put(key, "1"))))
 		t.fill(lowSpace, t.all()...)
 		t.wait(4 * time.Second)
@@ -59,14 +54,13 @@ var cramping = []fault{
 		t.wait(2 * time.Second)
 		t.revive()
 		t.wait(3 * time.Second)
-		for _, op := range []*api.Op{put(key, "2"), add(key, 1)} {
-			resp := try(t.run.client.write(batch(op)))
-			t.run.cramped.check(resp.GetError().GetCode() == api.Code_CODE_DISK_FULL, func() string { return fmt.Sprint(op, " gave ", resp) })
-		}
-		resp := try(read(get(key)))
-		t.run.cramped.check(strings.Join(valuesOf(resp), "") == "1", func() string { return fmt.Sprint("a get gave ", resp) })
-		resp = try(t.run.client.write(batch(deleteRange(key, after(key)))))
-		t.run.cramped.check(resp.Result != nil, func() string { return fmt.Sprint("a delete gave ", resp) })
+		t.run.checkAllFull(key, func(op *api.Op) *api.Response {
+			req := read(op)
+			if op.GetGet() == nil {
+				req = t.run.client.write(batch(op))
+			}
+			return t.run.client.attempt(t.ctx, anyNode(), routed, req, 10*time.Second)
+		})
 		t.free(t.all()...)
 	}},
 	// Every log ends in a torn write at about the same moment, and none may be taken for damage.
@@ -81,12 +75,35 @@ var cramping = []fault{
 		t.kill("kill", t.all()...)
 		t.free(t.all()...)
 		t.revive()
-		t.err = errors.Join(t.err, t.run.awaitWhole(t.ctx))
+		whole := t.run.awaitWhole(t.ctx) == nil
 		for i, n := range t.all() {
-			is := t.clusterID(n)
-			t.run.identity.check(is == before[i], func() string { return fmt.Sprintf("n%d was node %d, and is node %d", n, before[i], is) })
+			comeback{harm: "all-no-space", fate: kept, node: n, was: before[i], is: t.clusterID(n), whole: whole}.check(t.run.promises)
 		}
 	}},
+}
+
+func hasStoodDown(v *api.NodeVitals) bool { return v.GetNotReady() != "" && v.GetLeases() == 0 }
+
+func (p *promises) checkStoodDown(v *api.NodeVitals) {
+	p.cramped.check(hasStoodDown(v), func() string { return fmt.Sprint("10 s after its disk filled: ", v) })
+}
+
+// checkAllFull tries each kind of operation on a key that holds 1.
+func (p *promises) checkAllFull(key string, try func(*api.Op) *api.Response) {
+	want := func(op *api.Op, fits func(*api.Response) bool) {
+		resp := try(op)
+		p.cramped.check(fits(resp), func() string { return fmt.Sprint(op, " gave ", resp) })
+	}
+	want(put(key, "2"), isDiskFull)
+	want(add(key, 1), isDiskFull)
+	want(get(key), func(resp *api.Response) bool { return strings.Join(valuesOf(resp), "") == "1" })
+	want(deleteRange(key, after(key)), func(resp *api.Response) bool { return resp.Result != nil })
+	want(get(key), func(resp *api.Response) bool { return resp.Result != nil && len(valuesOf(resp)) == 0 })
+}
+
+// checkSpared takes the final answer to a write, made while only one disk was nearly full.
+func (p *promises) checkSpared(resp *api.Response) {
+	p.spared.check(!isDiskFull(resp), resp.String)
 }
 
 func (l *lab) disk(n labNode) string { return filepath.Join(l.dir, fmt.Sprint("disk", n)) }
@@ -99,7 +116,7 @@ func (l *lab) mountDisks() error {
 			return err
 		}
 		if err := syscall.Mount("tmpfs", l.disk(n), "tmpfs", 0, "size="+diskSize); err != nil {
-			return fmt.Errorf("mounting a small disk: %w: run under 'unshare -rm'", err)
+			return fmt.Errorf("mounting a small disk: %w: the faults of space need root", err)
 		}
 		if err := errors.Join(os.Mkdir(data, 0o700), os.Symlink(data, l.dataDir(n))); err != nil {
 			return err

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+func TestEachWrongComebackBreaksItsPromise(t *testing.T) {
+	for name, c := range map[string]struct {
+		comeback
+		stuck, wrongID bool
+	}{
+		"replaced, as it should be":  {comeback{fate: replaced, was: 1, is: 8, whole: true}, false, false},
+		"kept, as it should be":      {comeback{fate: kept, was: 1, is: 1, whole: true}, false, false},
+		"free to do either":          {comeback{fate: either, was: 1, is: 8, whole: true}, false, false},
+		"votes as its old self":      {comeback{fate: replaced, was: 1, is: 1, whole: true}, false, true},
+		"gives up an honest disk":    {comeback{fate: kept, was: 1, is: 8, whole: true}, false, true},
+		"exits at every start":       {comeback{fate: either, was: 1, exits: 3}, true, false},
+		"the rest are whole without": {comeback{fate: replaced, was: 1, whole: true}, true, false},
+	} {
+		p := newPromises()
+		c.check(p)
+		if stuck, wrongID := p.returns.broken > 0, p.identity.broken > 0; stuck != c.stuck || wrongID != c.wrongID {
+			t.Errorf("%s: stuck is %v, and wrong ID %v", name, stuck, wrongID)
+		}
+	}
+}
+
+func TestAReplicaThatLacksAnEntryIsFound(t *testing.T) {
+	all := entriesOf("a", "b", "c")
+	for name, c := range map[string]struct {
+		entries []*api.KeyValue
+		broken  int
+	}{"whole": {all, 0}, "no first": {all[1:], 1}, "no last": {all[:2], 1}, "none": {nil, 1}} {
+		p := &promise{}
+		checkComplete(p, "", &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Value: []byte("3")}}}, {Kvs: c.entries}}})
+		if p.broken != c.broken {
+			t.Errorf("%s: broken %d times", name, p.broken)
+		}
+	}
+}
+
+func TestEachFlawOnAFullDiskBreaksItsPromise(t *testing.T) {
+	full := &api.Response{Error: &api.Error{Code: api.Code_CODE_DISK_FULL}}
+	done := &api.Response{Result: &api.BatchResult{Results: []*api.OpResult{{}}}}
+	holding := func(value string) *api.Response {
+		return &api.Response{Result: &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Value: []byte(value)}}}}}}
+	}
+	var p *promises
+	var answers []*api.Response // To a put, an add, a get, a delete and a get.
+	var vitals *api.NodeVitals
+	for name, spoil := range map[string]func() *promise{
+		"honest":                   func() *promise { p.checkSpared(done); return nil },
+		"keeps a lease":            func() *promise { vitals.Leases = 1; return p.cramped },
+		"says that it is ready":    func() *promise { vitals.NotReady = ""; return p.cramped },
+		"does not answer":          func() *promise { vitals = nil; return p.cramped },
+		"takes a put":              func() *promise { answers[0] = done; return p.cramped },
+		"takes an add":             func() *promise { answers[1] = done; return p.cramped },
+		"a refused put happened":   func() *promise { answers[2] = holding("2"); return p.cramped },
+		"refuses a delete":         func() *promise { answers[3] = full; return p.cramped },
+		"a delete did not happen":  func() *promise { answers[4] = holding("1"); return p.cramped },
+		"refuses when it need not": func() *promise { p.checkSpared(full); return p.spared },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p, answers, vitals = newPromises(), []*api.Response{full, full, holding("1"), done, done}, &api.NodeVitals{NotReady: "full"}
+			want := spoil()
+			p.checkStoodDown(vitals)
+			p.checkAllFull("k", func(*api.Op) (next *api.Response) { next, answers = answers[0], answers[1:]; return next })
+			wantBroken(t, p, want)
+		})
+	}
+}
