@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -46,18 +46,12 @@ func (r *run) backUp() {
 func (r *run) restore(ctx context.Context, b backup) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	var addrs []string
-	for i := range 5 {
-		addrs = append(addrs, fmt.Sprint("127.0.0.1:", r.port+3*int(guest)+i))
+	addrs, stop, err := r.startSpares(b.dir, func(int) []string { return nil })
+	defer stop()
+	if err != nil {
+		return err
 	}
 	join := strings.Join(addrs, ",")
-	for i, addr := range addrs {
-		node := exec.Command(r.binary, "start", "--dir", fmt.Sprint(b.dir, "-n", i), "--addr", addr, "--join", join, "--cache", "16MiB")
-		if err := node.Start(); err != nil {
-			return err
-		}
-		defer func() { _, _ = node.Process.Kill(), node.Wait() }()
-	}
 	sleep(ctx, time.Second)
 	if out, code := r.lab.command("restore", b.dir, "--addr", join, "--nodes", "5", "--no-placement"); code != 0 {
 		return errors.New(out)
@@ -75,4 +69,24 @@ func (r *run) restore(ctx context.Context, b backup) error {
 		b.reads[i].result = resp.Result
 	}
 	return nil
+}
+
+// probeSpoiled harms a backup's files one at a time, and puts each back.
+func (r *run) probeSpoiled(dir string) {
+	random := r.random(850)
+	for range 12 {
+		files, err := photograph(dir)
+		s := scene{dir: dir, now: files, random: random}
+		if err != nil {
+			r.spoiledBackup.check(false, err.Error)
+			return
+		}
+		name := pick(random, "manifest", s.any("data-*"), s.any("data-*"))
+		whole := slices.Clone(files[name])
+		err = s.spoil(name)
+		out, code := r.lab.operate("restore", "--check", dir)
+		err = errors.Join(err, s.write(name, whole))
+		r.spoiledBackup.check(err == nil && code != 0, func() string { return fmt.Sprintf("%s was harmed: %v: %s", name, err, out) })
+	}
+	r.expect(0, "", "restore", "--check", dir)
 }

@@ -1,6 +1,9 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -69,5 +72,20 @@ func TestEachFlawOnAFullDiskBreaksItsPromise(t *testing.T) {
 			p.checkAllFull("k", func(*api.Op) (next *api.Response) { next, answers = answers[0], answers[1:]; return next })
 			wantBroken(t, p, want)
 		})
+	}
+}
+
+// The program 'true' passes every backup, and 'false' none.
+func TestAcceptingAHarmedBackupIsFound(t *testing.T) {
+	for _, program := range []string{"true", "false"} {
+		dir := t.TempDir()
+		for _, name := range []string{"manifest", "data-00"} {
+			if err := os.WriteFile(filepath.Join(dir, name), slices.Repeat([]byte(name), 9), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		r := &run{promises: newPromises(), lab: &lab{binary: program}}
+		r.probeSpoiled(dir)
+		wantBroken(t, r.promises, map[string]*promise{"true": r.spoiledBackup, "false": r.commands}[program])
 	}
 }

@@ -101,6 +101,7 @@ func hotKeys(ctx context.Context, r *run) func(context.Context) {
 			for i, h := range r.hot {
 				h.checkRead(r.backedUp, b.reads[i])
 			}
+			r.probeSpoiled(b.dir)
 		}
 	}
 }

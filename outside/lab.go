@@ -149,3 +149,30 @@ func (l *lab) checkLogs(p *promise) {
 		p.check(err == nil && at < 0, func() string { return fmt.Sprintf("node %d: %v %s", n.ID, err, text[max(at, 0):]) })
 	}
 }
+
+const spareNodes = 5
+
+// spareAddr is past the lab's ports, the guest's included.
+func (r *run) spareAddr(i int) string { return fmt.Sprint("127.0.0.1:", r.port+3*int(guest)+i) }
+
+// startSpares starts nodes outside the lab, which wait for a cluster. Call stop even after an error.
+func (r *run) startSpares(dirPrefix string, flags func(i int) []string) (addrs []string, stop func(), err error) {
+	var nodes []*exec.Cmd
+	stop = func() {
+		for _, node := range nodes {
+			_, _ = node.Process.Kill(), node.Wait()
+		}
+	}
+	for i := range spareNodes {
+		addrs = append(addrs, r.spareAddr(i))
+	}
+	for i, addr := range addrs {
+		args := []string{"start", "--dir", fmt.Sprint(dirPrefix, "-n", i), "--addr", addr, "--join", strings.Join(addrs, ","), "--cache", "16MiB"}
+		node := exec.Command(r.binary, append(args, flags(i)...)...)
+		if err := node.Start(); err != nil {
+			return nil, stop, err
+		}
+		nodes = append(nodes, node)
+	}
+	return addrs, stop, nil
+}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -68,6 +69,21 @@ func TestALeaseIsNotHomeOnItsHoldersWordAlone(t *testing.T) {
 		w.record(holder, []polled{{lease: lease{1, 1}, Preferred: true, Start: "east/{1}"}}, 0, 0)
 		if _, share := w.census(-1); share != want {
 			t.Errorf("held by n%d: %v at home", holder, share)
+		}
+	}
+}
+
+func TestTooManyRightsAndTooFewAreFound(t *testing.T) {
+	for admits, broken := range map[rank]int{nobody: 2, asClient: 1, asAdmin: 0, asNode: 1} {
+		p := &promise{}
+		checkRoles(p, []caller{{rank: nobody}, {rank: asClient}, {rank: asAdmin}}, []deed{{"Status", asAdmin, func(c caller) error {
+			if c.rank < admits {
+				return errors.New("denied")
+			}
+			return nil
+		}}})
+		if p.broken != broken {
+			t.Errorf("a node that admits rank %d: broken %d times", admits, p.broken)
 		}
 	}
 }

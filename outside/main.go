@@ -64,7 +64,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 5*time.Minute, "no fault under load starts after this long")
 	flag.BoolVar(&o.onePass, "once", false, "try each fault once, however long that takes, in place of --duration")
 	flag.Uint64Var(&o.seed, "seed", 1, "decides the faults and the requests")
-	flag.IntVar(&o.port, "port", 17000, "the first of the 29 ports that it uses")
+	flag.IntVar(&o.port, "port", 17000, "the first of the 30 ports that it uses")
 	flag.StringVar(&o.rtt, "rtt", defaultRTT, "as for 'lab up'")
 	flag.StringVar(&o.faults, "faults", "", "only these faults under load, or the families simple, compound, damage, reshape and space: "+strings.Join(faultNames(), ","))
 	flag.StringVar(&o.idle, "idle", "", "these faults with no traffic, in place of the first six, or of none if --faults is given")
@@ -169,6 +169,9 @@ func (r *run) exercise(ctx context.Context, quiet, chosen []fault) error {
 	r.probeLimits(ctx)
 	r.probeEtcd(ctx)
 	r.probeCommands()
+	if err := r.probeRoles(ctx); err != nil {
+		return err
+	}
 
 	traffic, stop := context.WithCancel(ctx)
 	defer stop()

@@ -68,7 +68,7 @@ type promises struct {
 	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
 	posted, reposted, conflicts, declined, floorKept, ledgerReads                     *promise
 	returns, identity, complete, grown, retired, splitByLoad, cramped, spared         *promise
-	placed, stayed, rebuilt                                                           *promise
+	placed, stayed, rebuilt, spoiledBackup, roles                                     *promise
 	shed, floodExact, kept, recovered, floodUser, floodSystem                         *promise
 }
 
@@ -107,6 +107,7 @@ func newPromises() *promises {
 	p.exitCodes = row("A command's exit code says truly whether its write happened", "commands")
 	p.newcomerServed = row("While majorities live, a new client is served within 15 s", "clients")
 	p.backedUp = row("A backup through a failover restores each group at one instant, with all that was acknowledged", "commands and groups")
+	p.spoiledBackup = row("A backup with a changed, short or missing file is refused", "backups")
 	p.posted = row("Ledger: each entry is one post that was not refused, and each receipt is an entry", "entries and receipts")
 	p.reposted = row("Ledger: a repeat, however late, returns the first receipt", "repeats")
 	p.conflicts = row("Ledger: a conflict means that the ID has other content", "conflicts")
@@ -132,6 +133,7 @@ func newPromises() *promises {
 	p.floodSystem = row("Overload and a crash: a system range within 3 s", "faults")
 	p.passive = row("The HTTP paths answer while the disk is stalled", "calls")
 	p.commands = row("Commands print and exit as documented", "cases")
+	p.roles = row("Under TLS, each certificate may do what its role allows and no more", "cases")
 	p.noPanic = row("No node panics, or exits without cause", "checks")
 	return p
 }
