@@ -13,6 +13,7 @@ their day. [docs/](../docs) describes the present.
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
+| [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 
 ## The store

@@ -51,3 +51,13 @@ which a client would have cached. It now carries the applied descriptor. That wa
 damage was first read by a write, the store stopped with no commit, so the writer's iterators were still open, and Pebble
 panics if it is closed then. A failed write now closes them (`TestFailedApplyLeavesNothingOpen`). An outgoing snapshot could
 have done the same, so a stopping node now waits for those.
+
+**A run stopped after 76 rounds** because a killed node could not listen again: the kernel had given its port to an outgoing connection.
+The lab now chooses its ports below the kernel's range.
+
+## By floods and planned work
+
+| Bug | Shown by | Told in |
+|---|---|---|
+| A saturated loop never counted as short of CPU, and lost over half of the leases | A flood of nodes that had one core each | [refusing-requests](refusing-requests.md) |
+| Outgoing snapshots emptied the block cache | A decommission under load that missed 400 ms in half of its runs | [snapshots-install](snapshots-install.md#posts-that-wait-while-a-cluster-shrinks) |

@@ -87,7 +87,8 @@ same partitions then cost 2.0 and 2.7 s.
 
 - On nine nodes with CPU to spare, a region's cut now costs 3.0 to 3.1 s, where it cost 2.3 to 2.7 s (three runs each, alternately),
   although leases come back 0.5 s sooner. The cause was in forwarding, and [client routing](client-routing.md#a-region-that-is-cut-off) has the fix.
-- At three times their capacity, two-core machines still lose about 2% of their leases, in the two seconds before shedding bites.
+- At three times their capacity, two-core machines still lost about 2% of their leases. That was blamed on the two seconds before
+  shedding bites, wrongly: see [refusing requests](refusing-requests.md).
 - With a region lost, each range needs all three of its replicas, so the slowest machine fails its share of requests.
 - The simulation has no model of CPU, so it runs none of the shedding. Unit tests and real processes do.
 - A load generator with 200,000 goroutines spends 45% of its CPU collecting garbage, and after a pause of 5 s took 15 s or more to

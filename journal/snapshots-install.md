@@ -80,8 +80,24 @@ in the Raft log, with no flush.
 
 ## Posts that wait while a cluster shrinks
 
-The fault suite's limit for planned work is 400 ms. In two runs of four, about 38 posts of 2 to 3 million waited up to 540 and 640 ms while three
-nodes were decommissioned, once on a quiet machine. Reads went on, and the count is that of one node's posts, so its applier or its
-log had stopped for about half a second. A node that takes in thousands of small ranges flushes some 25 times a second, and Pebble
-stopped writes at 100 levels in level 0, which one long compaction can reach. That was not observed, since stalls were not logged.
-They now are, and the limit is 1,000. The one run since had a worst wait of 190 ms, which does not prove the guess.
+The fault suite's limit for planned work is 400 ms. In about half of its runs, some 38 posts of 2 to 3 million waited 420 to 640 ms
+while three nodes were decommissioned. Reads went on, and the count is that of one node's posts.
+
+**The first guess was wrong.** A node that takes in thousands of small ranges flushes some 25 times a second, and Pebble stopped writes
+at 100 levels in level 0. The limit went to 1,000, and the next run passed. But two runs with timings around every apply and sync
+both failed, at 466 and 471 ms, with no stall. Level 0 did reach 104 levels, so the higher limit stays.
+
+| Those runs showed | Change |
+|---|---|
+| The applier waited on misses in the block cache, whose size had fallen to nothing. Each outgoing snapshot held an iterator until its receiver answered. That pinned up to eight flushed memtables of 32 MiB, and Pebble charges those to the cache | A snapshot or an export pins files, and opens an iterator only to read the next megabyte (0865e53) |
+| Destroying a replica looked for buckets of request IDs, and stepped over all that earlier ones had deleted: 80 to 170 ms a commit | It leaves a key at the head of each bucket |
+| Unlinking a checkpoint's log segments held up the next sync for 100 to 170 ms | Another worker unlinks them (7e5e855) |
+
+| Not chosen | Why |
+|---|---|
+| A larger cache | It hides the fault until more snapshots are open at once |
+| A plain `pebble.Snapshot` | It loses the keys that an ingest excises |
+| The set of buckets in memory | It would have to be rebuilt at each start, and kept in step with every install |
+
+In the same instrumented run afterwards, at most two flushed memtables were pinned, no apply took over 80 ms, and the posts' p99.9 fell
+from 202 to 123 ms. The worst wait was 320 ms, for a read during a handover.
