@@ -76,7 +76,8 @@ No request failed and no answer was wrong in any run. The limit on a wait is 400
 
 The larger run is a miss: 155 of 3.1 million requests waited over 400 ms, at a load average
 of 50 to 100. In the second of the 640 ms wait, a node that was not being restarted fell
-silent, and the run's logs have two stalls of the shared disk. The cause of the 530 ms wait is not known.
+silent, and the run's logs have two stalls of the shared disk. The 530 ms wait is of the kind that
+[outgoing snapshots caused](snapshots-install.md#posts-that-wait-while-a-cluster-shrinks).
 
 | With 1,200 ranges and 1,000 requests/s | Took | Moves |
 |---|---|---|
@@ -95,6 +96,13 @@ Two more waits are at the limit, and not reliably under it:
   last came 100 ms into the run, when the client had nothing cached.
 
 At the default size, 150 MB of random values and 150 MB of zeros each split into three ranges.
+
+## Moves with no CPU to spare
+
+With twelve nodes on two cores, growing makes requests wait seconds. The guess was that too many moves run at once, so a node whose
+rounds had grown was allowed one at a time. In one run each, growing took 76 s in place of 40 s, and its worst wait was 2.7 s in
+place of 2.9 s. Shrinking, which counts as repair and was not changed, gave 0.9 and 3.1 s in the same runs. So the
+noise is far larger than any gain, and the limit was not kept. What those requests wait for was not traced.
 
 ## Idle cost
 
