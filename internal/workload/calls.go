@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -130,6 +131,10 @@ func (c *caller) postNew(ctx context.Context, a *account, act action) error {
 	switch {
 	case refused(err):
 		return wrong("new post %q was refused: %w", p.ID, err)
+	case turnedAway(err):
+		// It is not sent again, so if it did happen the history or the audit shows it.
+		a.history.sent--
+		return err
 	case err != nil:
 		a.unknown = append(a.unknown, n)
 		return err
@@ -144,6 +149,11 @@ func (c *caller) postNew(ctx context.Context, a *account, act action) error {
 
 func refused(err error) bool {
 	return errors.Is(err, ledger.ErrDeclined) || errors.Is(err, ledger.ErrConflict)
+}
+
+// turnedAway reports whether the store has promised that a post had no effect.
+func turnedAway(err error) bool {
+	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable)
 }
 
 func (c *caller) postDeclined(ctx context.Context, a *account) error {

@@ -95,6 +95,8 @@ type Config struct {
 	Duration time.Duration
 	// Timeout is the wait at which a request has failed. Zero means DefaultTimeout.
 	Timeout time.Duration
+	// CheckTimeout takes its place in the preload and the final checks. Zero means Timeout.
+	CheckTimeout time.Duration
 	// MaxInFlight bounds the requests under way. Later ones wait their turn, and
 	// the wait counts. Zero means DefaultMaxInFlight.
 	MaxInFlight int
@@ -103,6 +105,9 @@ type Config struct {
 
 	// Acknowledged, if set, gets a line for each acknowledged post, for Verify.
 	Acknowledged io.Writer
+	// Observe, if set, is told of each request of the traffic as it is sent, and its
+	// result when the request ends. Many goroutines call them at once.
+	Observe func(due time.Time) (ended func(wait time.Duration, err error))
 	// ServerCPU, if set, returns the CPU time that the servers have used since
 	// some fixed moment.
 	ServerCPU func() time.Duration
@@ -128,6 +133,9 @@ func (c Config) withDefaults() Config {
 	if c.Timeout == 0 {
 		c.Timeout = DefaultTimeout
 	}
+	if c.CheckTimeout == 0 {
+		c.CheckTimeout = c.Timeout
+	}
 	if c.MaxInFlight == 0 {
 		c.MaxInFlight = DefaultMaxInFlight
 	}
@@ -151,7 +159,7 @@ func (c Config) Validate() error {
 		return fmt.Errorf("there is no shard %d of %d: shards are counted from 0", c.Shard.Index, c.Shard.Count)
 	case c.Region != "" && !slices.Contains(c.Regions, c.Region):
 		return fmt.Errorf("region %q is not one of %q", c.Region, c.Regions)
-	case min(c.Warmup, c.Duration, c.Timeout) < 0 || min(c.MaxInFlight, c.Preload) < 0:
+	case min(c.Warmup, c.Duration, c.Timeout, c.CheckTimeout) < 0 || min(c.MaxInFlight, c.Preload) < 0:
 		return errors.New("times and counts cannot be negative")
 	}
 	_, count := c.population()

@@ -71,6 +71,18 @@ func (r *Run) Report() Report {
 	return report
 }
 
+// SetRate changes the requests a second from the next arrival on. Their spread over
+// the merchants stays that of Config.Rate.
+func (r *Run) SetRate(rate float64) error {
+	cfg := r.cfg
+	cfg.Rate = rate
+	if err := cfg.Validate(); err != nil {
+		return err
+	}
+	r.schedule.rate.Store(&rate)
+	return nil
+}
+
 // Stop sends no more requests. Those in flight and the final checks go on.
 func (r *Run) Stop() { r.stop() }
 
@@ -105,7 +117,7 @@ func (r *Run) preload(ctx context.Context) error {
 		return nil
 	}
 	id := newRunID() // these posts are history, like an earlier run's
-	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
+	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
 	first, count := r.cfg.population()
 	for number := first; number < first+count; number++ {
 		if !r.cfg.owns(number) {
@@ -144,7 +156,7 @@ func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant, progressed 
 }
 
 func (r *Run) resolve(ctx context.Context) error {
-	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
+	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
 	for _, a := range r.accounts.unsettled() {
 		for _, n := range a.unknown {
 			more := checks.start(a.merchant, func(ctx context.Context, _ func()) error {
@@ -163,7 +175,7 @@ func (r *Run) resolve(ctx context.Context) error {
 }
 
 func (r *Run) audit(ctx context.Context) error {
-	checks := newChecks(ctx, &r.problems, r.cfg.Timeout)
+	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
 	for number := range r.accounts.numbers() {
 		m := r.cfg.merchant(int(number))
 		more := checks.start(m, func(ctx context.Context, progressed func()) error {

@@ -8,10 +8,12 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -335,4 +337,50 @@ func TestPercentiles(t *testing.T) {
 	if w.Over400ms != 1600 || w.Over1s != 1000 {
 		t.Errorf("%d over 400 ms and %d over 1 s", w.Over400ms, w.Over1s)
 	}
+}
+
+func TestAPostRefusedAsOverloadedMustNotHappen(t *testing.T) {
+	for name, happens := range map[string]bool{"honest": false, "applied all the same": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				posts := 0
+				l := altered{fake: newFake(), post: func(b *book, p ledger.Posting) (ledger.Receipt, error) {
+					if posts++; posts%10 != 0 {
+						return b.post(p)
+					}
+					if happens {
+						_, _ = b.post(p)
+					}
+					return ledger.Receipt{}, client.ErrOverloaded
+				}}
+				if r := start(t, l, busy()).Wait(); r.Failed == 0 || r.Resolved != 0 || (r.Wrong > 0) != happens {
+					t.Errorf("%d failed, %d were sent again and %d answers were wrong", r.Failed, r.Resolved, r.Wrong)
+				}
+			})
+		})
+	}
+}
+
+func TestTheRateChangesDuringARun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var bySecond [2]atomic.Int64
+		cfg, began := busy(), time.Now()
+		cfg.Observe = func(due time.Time) func(time.Duration, error) {
+			return func(time.Duration, error) { bySecond[due.Sub(began)/time.Second].Add(1) }
+		}
+		run := start(t, newFake(), cfg)
+		time.Sleep(time.Second)
+		if run.SetRate(0) == nil {
+			t.Error("a rate of zero was accepted")
+		}
+		if err := run.SetRate(3 * cfg.Rate); err != nil {
+			t.Fatal(err)
+		}
+		mustPass(t, run.Wait())
+		for second, want := range []float64{cfg.Rate, 3 * cfg.Rate} {
+			if got := float64(bySecond[second].Load()); math.Abs(got/want-1) > 0.05 {
+				t.Errorf("second %d had %v requests, want %v", second, got, want)
+			}
+		}
+	})
 }

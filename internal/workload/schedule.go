@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
@@ -37,8 +38,9 @@ type arrival struct {
 	limit    int // of a list
 }
 
-// schedule draws a run's arrivals. One goroutine uses it.
+// schedule draws a run's arrivals. One goroutine uses it, and any may set its rate.
 type schedule struct {
+	rate  atomic.Pointer[float64]
 	cfg   Config
 	rand  *rand.Rand
 	ranks zipf
@@ -50,6 +52,7 @@ type schedule struct {
 
 func newSchedule(cfg Config) *schedule {
 	s := &schedule{cfg: cfg, rand: rand.New(rand.NewPCG(cfg.Seed, 0))}
+	s.rate.Store(&cfg.Rate)
 	s.first, s.count = cfg.population()
 	s.offset = s.rand.IntN(s.count)
 	// Steps of the golden ratio leave the hottest merchants far apart.
@@ -67,7 +70,7 @@ func (s *schedule) merchantAt(rank int) int { return s.first + (s.offset+rank*s.
 
 // next returns the next arrival of any shard.
 func (s *schedule) next() arrival {
-	s.seconds += s.rand.ExpFloat64() / s.cfg.Rate
+	s.seconds += s.rand.ExpFloat64() / *s.rate.Load()
 	a := arrival{at: time.Duration(s.seconds * float64(time.Second))}
 	a.merchant = s.merchantAt(s.rank())
 	switch u, p := s.rand.Float64(), s.cfg.Profile; {

@@ -136,6 +136,10 @@ func (r *Run) releaseFrom(ctx context.Context, origin time.Time, next arrival, u
 func (r *Run) send(origin time.Time, j job) {
 	defer j.release.leave()
 	m := r.cfg.merchant(j.merchant)
+	ended := func(time.Duration, error) {}
+	if r.cfg.Observe != nil {
+		ended = r.cfg.Observe(origin.Add(j.at))
+	}
 	lag := time.Since(origin) - j.at
 	err := errNotSent
 	if lag < r.cfg.Timeout {
@@ -145,6 +149,7 @@ func (r *Run) send(origin time.Time, j job) {
 	if err != nil {
 		r.problems.add(m, j.action.String(), err)
 	}
+	ended(wait, err)
 	if j.at >= r.cfg.Warmup {
 		r.meter.record(j.action, j.at-r.cfg.Warmup, lag, wait, err == nil || isWrong(err))
 	}
