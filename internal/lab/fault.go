@@ -21,7 +21,7 @@ const (
 	Delay     Kind = "delay"      // add By to what Nodes send to the other nodes
 	SlowLink  Kind = "slow-link"  // limit what each of Nodes receives to Rate
 	StallDisk Kind = "stall-disk" // block reads, writes and syncs
-	SlowDisk  Kind = "slow-disk"  // add By to each sync
+	SlowDisk  Kind = "slow-disk"  // add By to each sync, and limit writes to Rate if it is set
 	FullDisk  Kind = "full-disk"  // fail writes with ENOSPC, and report no free space
 	Skew      Kind = "skew"       // add By to the wall clock
 )
@@ -88,6 +88,8 @@ type Conditions struct {
 	SyncDelay, Skew                                        time.Duration
 	// InboundRate is in bytes a second, over all links. Zero is no limit.
 	InboundRate int64
+	// DiskRate is the same for writes to all files.
+	DiskRate int64
 }
 
 // Conditions returns what the faults do to a node.
@@ -109,7 +111,7 @@ func (c *Cluster) Conditions(id NodeID) Conditions {
 		case FullDisk:
 			out.DiskFull = true
 		case SlowDisk:
-			out.SyncDelay = f.By
+			out.SyncDelay, out.DiskRate = f.By, f.Rate
 		case Skew:
 			out.Skew = f.By
 		case SlowLink:

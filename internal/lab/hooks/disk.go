@@ -27,6 +27,48 @@ func (d disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return usage, err
 }
 
+func (d disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return d.capped(d.FS.Create(name, category))
+}
+
+func (d disk) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return d.capped(d.FS.OpenReadWrite(name, category, opts...))
+}
+
+func (d disk) capped(f vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return cappedFile{f, d.hooks}, nil
+}
+
+// cappedFile shares the disk's rate with the node's other files.
+type cappedFile struct {
+	vfs.File
+	hooks *Hooks
+}
+
+func (f cappedFile) Write(p []byte) (int, error) {
+	f.hooks.awaitWritten(len(p))
+	return f.File.Write(p)
+}
+
+func (f cappedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.hooks.awaitWritten(len(p))
+	return f.File.WriteAt(p, offset)
+}
+
+// awaitWritten takes as long as the disk needs for so many bytes.
+func (h *Hooks) awaitWritten(bytes int) {
+	for w := h.present.Load(); w.written != nil && bytes > 0; w = h.present.Load() {
+		part := min(bytes, w.written.Burst())
+		if wait := w.written.ReserveN(time.Now(), part).Delay(); wait > 0 {
+			w.outlasts(wait)
+		}
+		bytes -= part
+	}
+}
+
 // Remove fails for a missing file, as a real disk does and errorfs does not.
 func (d disk) Remove(name string) error {
 	d.hooks.awaitDisk()

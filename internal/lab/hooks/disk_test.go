@@ -18,6 +18,7 @@ func TestDiskFaults(t *testing.T) {
 	calls := map[string]func(vfs.FS, vfs.File) error{
 		"read":   func(_ vfs.FS, f vfs.File) error { _, err := f.ReadAt(make([]byte, 1), 0); return err },
 		"write":  func(_ vfs.FS, f vfs.File) error { _, err := f.Write([]byte("y")); return err },
+		"bulk":   func(_ vfs.FS, f vfs.File) error { _, err := f.Write(make([]byte, 129)); return err },
 		"sync":   func(_ vfs.FS, f vfs.File) error { return f.SyncData() },
 		"remove": func(disk vfs.FS, _ vfs.File) error { return disk.Remove("missing") },
 	}
@@ -35,6 +36,8 @@ func TestDiskFaults(t *testing.T) {
 		{name: "slow sync", call: "sync", under: lab.Conditions{SyncDelay: 300 * ms}, takes: 300 * ms},
 		{name: "a heal ends a slow sync", call: "sync", under: lab.Conditions{SyncDelay: time.Hour}, takes: healAfter},
 		{name: "slow syncs spare writes", call: "write", under: lab.Conditions{SyncDelay: 300 * ms}},
+		{name: "capped, after a burst of one byte", call: "bulk", under: lab.Conditions{DiskRate: 64}, takes: 2 * time.Second},
+		{name: "a heal ends a cap", call: "bulk", under: lab.Conditions{DiskRate: 1}, takes: healAfter},
 		{name: "full", call: "write", under: lab.Conditions{DiskFull: true}, fails: syscall.ENOSPC},
 		{name: "full spares reads", call: "read", under: lab.Conditions{DiskFull: true}},
 	} {

@@ -37,8 +37,8 @@ type weather struct {
 	lab.Conditions
 	// outbound has the links that are not plain, by the peer's address.
 	outbound map[string]lab.Link
-	// inbound is nil when there is no limit.
-	inbound *rate.Limiter
+	// inbound and written are nil when there is no limit.
+	inbound, written *rate.Limiter
 	// over is closed when another weather has taken this one's place.
 	over chan struct{}
 }
@@ -121,11 +121,16 @@ func (h *Hooks) load(dir string) (lab.Node, error) {
 
 func (h *Hooks) set(conditions lab.Conditions, outbound map[string]lab.Link) {
 	next := &weather{Conditions: conditions, outbound: outbound, over: make(chan struct{})}
-	if limit := conditions.InboundRate; limit > 0 {
-		// A burst of 10 ms, so that small frames are not held up long by bulk.
-		next.inbound = rate.NewLimiter(rate.Limit(limit), int(limit/100)+1)
-	}
+	next.inbound, next.written = limiter(conditions.InboundRate), limiter(conditions.DiskRate)
 	if last := h.present.Swap(next); last != nil {
 		close(last.over)
 	}
+}
+
+// limiter has a burst of 10 ms, so that small frames and writes are not held up long by bulk.
+func limiter(bytesPerSecond int64) *rate.Limiter {
+	if bytesPerSecond <= 0 {
+		return nil
+	}
+	return rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond/100)+1)
 }
