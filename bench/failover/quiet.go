@@ -41,8 +41,8 @@ func measureQuiet(ctx context.Context, c *cluster, out io.Writer) error {
 		}{
 			{"steady", pass},
 			{"cpu", func() error { return c.hogCPU(ctx) }},
-			{"disk", func() error { return c.hiccup(ctx, lab.StallDisk) }},
-			{"network", func() error { return c.hiccup(ctx, lab.Isolate) }},
+			{"disk", func() error { return drill.Hiccup(ctx, c.Lab, lab.StallDisk, c.opts.stretch, c.rand) }},
+			{"network", func() error { return drill.Hiccup(ctx, c.Lab, lab.Isolate, c.opts.stretch, c.rand) }},
 		} {
 			log.Print(weather.name)
 			answered, stop := l.Report().Answered, l.bystanders.observe(func(ledger.Merchant) bool { return true })
@@ -78,23 +78,6 @@ func (c *cluster) hogCPU(ctx context.Context) error {
 	}
 	defer stop()
 	return sleep(ctx, c.opts.stretch)
-}
-
-// hiccup sets the fault on one node after another, for 500, 400, 300 and 200 ms in turn.
-func (c *cluster) hiccup(ctx context.Context, fault lab.Kind) error {
-	const longest, step, gap = 500 * time.Millisecond, 100 * time.Millisecond, time.Second
-	for n, began := 0, time.Now(); time.Since(began) < c.opts.stretch; n++ {
-		victim := c.layout.Nodes[c.rand.IntN(c.opts.nodes)].ID
-		// Setting the fault takes time, as does ending it, and one of the two is part of it.
-		end := time.Now().Add(longest - time.Duration(n%4)*step)
-		if err := c.Inject(ctx, lab.Fault{Kind: fault, Nodes: []lab.NodeID{victim}}); err != nil {
-			return err
-		}
-		if err := errors.Join(sleep(ctx, time.Until(end)), c.Heal(ctx), sleep(ctx, gap)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // writeStretches gives cores, MB and syncs for one node, and the rest for all.
