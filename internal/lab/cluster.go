@@ -66,6 +66,8 @@ type Cluster struct {
 	Certs string `json:"certs,omitempty"`
 	// Cores is how many each node is confined to, or zero.
 	Cores int `json:"cores,omitempty"`
+	// SharedCores is how many all the nodes together are confined to, or zero.
+	SharedCores int `json:"shared_cores,omitempty"`
 	// StartFlags are added to every node's start command.
 	StartFlags []string `json:"start_flags,omitempty"`
 	// Faults are those set since the last heal. Kills are not among them.

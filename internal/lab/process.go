@@ -1,6 +1,7 @@
 package lab
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,10 +158,16 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
 	}, c.StartFlags)
 	// Twice the fair share, since load is never even.
-	threads := strconv.Itoa(max(2*runtime.GOMAXPROCS(0)/len(c.Nodes), minThreads))
+	threads := strconv.Itoa(max(2*cmp.Or(c.SharedCores, runtime.GOMAXPROCS(0))/len(c.Nodes), minThreads))
 	if c.Cores > 0 {
-		first := (int(n.ID) - 1) * c.Cores % runtime.NumCPU()
-		args, threads = slices.Concat([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, first+c.Cores-1)}, args), ""
+		threads = ""
+	}
+	if count := cmp.Or(c.Cores, c.SharedCores); count > 0 {
+		allowed, err := allowedCPUs()
+		if err != nil {
+			return child{}, err
+		}
+		args = slices.Concat([]string{"taskset", "-c", cpuList(allowed, (int(n.ID)-1)*c.Cores, count)}, args)
 	}
 	cmd := exec.Command(args[0], args[1:]...)
 	// Of two settings the later counts, so the caller's own GOMAXPROCS wins.
@@ -180,6 +187,26 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 		close(started.exited)
 	}()
 	return started, nil
+}
+
+// allowedCPUs returns those that this process may run on. taskset would let a node
+// leave them.
+func allowedCPUs() ([]uint64, error) {
+	self, err := procfs.Self()
+	if err != nil {
+		return nil, err
+	}
+	status, err := self.NewStatus()
+	return status.CpusAllowedList, err
+}
+
+// cpuList names count of the allowed CPUs, going round from the one at first.
+func cpuList(allowed []uint64, first, count int) string {
+	names := make([]string, count)
+	for i := range names {
+		names[i] = strconv.FormatUint(allowed[(first+i)%len(allowed)], 10)
+	}
+	return strings.Join(names, ",")
 }
 
 // awaitUp returns once the process answers, or has paused itself as told.

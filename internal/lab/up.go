@@ -29,6 +29,9 @@ type Options struct {
 	TLS bool
 	// Cores confines each node of a new lab to that many, as on a machine of its own.
 	Cores int
+	// SharedCores confines all the nodes of a new lab to the same few, so that the rest
+	// of the machine can overload them.
+	SharedCores int
 	// StartFlags are added to every node's start command.
 	StartFlags []string
 	// Binary is the leasekeeper program. The default is the running one.
@@ -101,8 +104,11 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 }
 
 func (l *Lab) planNew(opts Options) (*Cluster, error) {
-	c := &Cluster{Ranges: opts.Ranges, Merchants: opts.Ranges * MerchantsPerRange, RTT: DefaultRTT, Port: cmp.Or(opts.Port, DefaultPort), Cores: opts.Cores}
+	c := &Cluster{Ranges: opts.Ranges, Merchants: opts.Ranges * MerchantsPerRange, RTT: DefaultRTT, Port: cmp.Or(opts.Port, DefaultPort)}
+	c.Cores, c.SharedCores = opts.Cores, opts.SharedCores
 	switch {
+	case c.Cores > 0 && c.SharedCores > 0:
+		return nil, errors.New("give nodes cores of their own or cores to share, not both")
 	case opts.Nodes < MinNodes:
 		return nil, fmt.Errorf("a new lab needs --nodes of at least %d, one for each replica of a range, not %d", MinNodes, opts.Nodes)
 	case c.Ranges <= 0 || c.Ranges > maxRanges || c.Ranges%len(Regions) != 0:

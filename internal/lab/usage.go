@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // Meter is a reading of what a node's process has used since it started.
@@ -60,6 +62,20 @@ func (n Node) Meter(ctx context.Context) (Meter, error) {
 		}
 	}
 	return m, nil
+}
+
+// PeakMemory returns the most bytes that a running node's process has had resident.
+func (n Node) PeakMemory() (uint64, error) {
+	pid, _, err := n.Process()
+	if err != nil {
+		return 0, err
+	}
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0, fmt.Errorf("node %d is not running: %w", n.ID, err)
+	}
+	status, err := proc.NewStatus()
+	return status.VmHWM, err
 }
 
 // Since returns the usage from an earlier reading of the same process to m.
