@@ -79,6 +79,10 @@ type cluster struct {
 func newCluster(t *testing.T) cluster { return newClusterOf(t, nodes, *userRanges) }
 
 func newClusterOf(t *testing.T, nodes, userRanges int) cluster {
+	return newClusterWith(t, lab.Options{Nodes: nodes, Ranges: userRanges})
+}
+
+func newClusterWith(t *testing.T, opts lab.Options) cluster {
 	c := cluster{ctx: suite}
 	if deadline, ok := t.Deadline(); ok {
 		var cancel func()
@@ -87,7 +91,7 @@ func newClusterOf(t *testing.T, nodes, userRanges int) cluster {
 	}
 	first := *port
 	if first == 0 {
-		first = must(lab.FreePort(nodes))(t)
+		first = must(lab.FreePort(opts.Nodes))(t)
 	}
 	dir := must(os.MkdirTemp("", "leasekeeper-faults-"))(t)
 	t.Cleanup(func() {
@@ -97,7 +101,8 @@ func newClusterOf(t *testing.T, nodes, userRanges int) cluster {
 			check(t, os.RemoveAll(dir))
 		}
 	})
-	c.Lab = c.up(t, lab.Options{Dir: dir, Nodes: nodes, Ranges: userRanges, RTT: &rtt, Port: first})
+	opts.Dir, opts.RTT, opts.Port = dir, &rtt, first
+	c.Lab = c.up(t, opts)
 	t.Cleanup(func() { check(t, c.Down(context.Background())) })
 	c.Cluster = must(c.Lab.Cluster())(t)
 	return c
