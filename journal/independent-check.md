@@ -1,21 +1,34 @@
 # An independent check
 
-The store's own tests share its client, and its authors' reading of the promises. `outside/` shares neither. It was
-written from the requirements, `docs/`, the `.proto` files and `--help`, without sight of the code or its tests. It imports only
-the generated `api` package and etcd's API types.
+The store's own tests share its client, and its authors' reading of the promises. `outside/` was written from the
+requirements, `docs/`, the `.proto` files and `--help`, without sight of the code or its tests. It speaks raw gRPC through the
+generated `api` package and etcd's API types. Only the ledger's workload calls the public `client` and `ledger` packages, as
+an application would.
+
+At 76fa8c1 it found no wrong answer and no lost write. [Four of its 57 rows broke](#what-broke).
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
-go run -C outside . --binary /tmp/leasekeeper --duration 8m --seed 1
-taskset -c 2-3 go run -C outside . --binary /tmp/leasekeeper --ranges 300 --overload 0-1    # about 3.5 minutes
+check="go run -C outside . --binary /tmp/leasekeeper"
+$check --duration 8m --seed 1                     # about 40 of the faults, by the seed
+$check --faults simple,compound --once            # 9 minutes
+$check --faults damage,reshape --once             # 17 minutes
+$check --faults space --once                      # 3 minutes, as root, with 14 GiB of memory
+taskset -c 2-5 $check --ranges 300 --overload 0-1 # 3 minutes
 ```
 
-It starts seven nodes with 30 ranges on ports 17000 to 17025, with `--range-size 128KiB --dead-after 20s`. Six faults
-come with no traffic, then 44 kinds under traffic, and last a power cut to every node, after which the record is checked.
-Splits and lease transfers go on throughout. It exits 1 if a promise broke.
+It starts seven nodes with 30 ranges, on 30 ports from `--port`, with `--range-size 128KiB --dead-after 20s --split-load 200`.
+Unless `--faults` is given, six faults come with no traffic. Then come faults under traffic, and last a power cut to every
+node, after which the record is checked. Splits and lease transfers go on throughout, and in half of the rounds some clocks are
+250 ms behind the rest. It exits 1 if a promise broke, and keeps the nodes' logs and data.
 
-26 kinds are simple (`outside/faults.go`). The other 18 are compound (`outside/compound.go`): most strike while a node or
-region is catching up, or during a burst of writes, a split, a backup or lag.
+| Family | Kinds | What they do |
+|---|---|---|
+| `simple` | 26 | Crashes, pauses, cuts, stalls and wrong clocks |
+| `compound` | 19 | Strike while a node or region is catching up, or during a burst of writes, a split, a backup or lag |
+| `damage` | 32 | 16 harms to a stopped node's files: old copies, rollbacks, and changed, short or missing files. Each also comes as a *trap*, where the harmed node and two that lag are a majority. If it votes as its old self, acknowledged writes are lost |
+| `reshape` | 8 | Growth, decommissioning a node or a region, rebuilding a dead node and a split by load, each with a failure in the middle |
+| `space` | 4 | Fill a real 2 GiB file system under one node or all, to below the reserve or to the last byte. They run only if named |
 
 `--overload` confines the nodes, with default settings, to the CPUs given. It raises the rate in steps of 3 s to find
 *capacity*, the highest at which 99% are served within 1 s. It then offers three times that for 30 s and half of it for
@@ -35,148 +48,150 @@ There is no search for a linearization. Each workload is built so that only one 
 | etcd puts, each to a new key | The version counts how often it applied |
 | Writes while most disks are stalled, or 250 ms slow | None may be acknowledged sooner |
 | Hot keys: 6 to 126 writers overwrite, delete and range-delete six small keys, and repeat recent IDs | Each write also adds 1 to a counter, so the model can replay them in order. Every get and scan must match a state that was current |
+| The ledger: up to three posts race under one ID, some with other content or another floor, beside two archivers. Many give up early | The final entries must explain every receipt, conflict, decline and read. Their sum must be what the balance's key holds |
 | Backups through a crash, restored to five new nodes | Each hot group must come back as one of those states, revisions included |
 | New clients: five runs of `txn` a second, each adding 1 to its own key | The key must agree with the exit code |
 | The flood: adds and gets over every merchant | A sum is never below one already shown, nor above the writes that were not refused |
 
+## What broke
+
+| Promise | Seen | To repeat |
+|---|---|---|
+| `docs/operations.md`: a node whose files are damaged joins as a new node by itself | With its `identity` file changed, cut short or missing, it exits at every start, and says to use an empty directory. 7 of 7 trials, with seeds 701, 707 and 714. It never voted, and the other 15 harms needed no operator | `--faults identity --once` |
+| `docs/operations.md`: writes get `DISK_FULL` if no node has room | They also get it when one holder crosses its reserve while six nodes have room, the first within 20 ms. The error is final, so `ledger.Post` failed. 10 writes with seed 704 and 74 with seed 710 | `--faults low-space --duration 1m --ranges 300` |
+| A flood costs no lease | At 180,000 a second on two CPUs, about eight times what was served, there were 193 new leases against 129 planned moves. A user range had none for 5.1 s, and a system range for 2.7 s. Peers logged that one node fell silent, and then round trips of up to 1 s | The flags of [seed 716](#overload) |
+| Service is normal within 10 s of a flood. This limit is the checker's own | Not so in the same run. But its rate of 15,000 a second was not sustained with no flood either, so this shows no failure to recover | The same |
+
+Seeds 701, 704 and 707 ran at 8b77881, and the others at 76fa8c1.
+
 ## Results
 
-Commit b67df20, round trips of 30, 75 and 45 ms. Three runs at a time shared 12 cores of a 32-core machine whose load
-average was 27 to 68. The figures add up these four, each run once:
+Commit 76fa8c1, round trips of 30, 75 and 45 ms. Up to two runs at a time shared six cores of a 32-core machine, and kept
+them up to 96% busy. Its load average was 28 to 114. The figures add up these four, each run once:
 
-| Run | Flags after `--binary` |
-|---|---|
-| Simple | `--seed 401 --duration 270s --faults` the 26 `--idle sigkill,sigstop,isolate,stall-disk,deaf,region` |
-| Compound | `--seed 402 --duration 270s --ranges 300 --faults` the 18 `--idle after-lag,hot-freeze,region-then-region,beside-a-laggard` |
-| Overload, 20% writes | `--seed 403 --ranges 300 --overload` two CPUs |
-| Overload, 80% writes | `--seed 404 --ranges 300 --writes 80 --overload` two CPUs |
-
-All 38 rows held in these. Two of the rows for overload [broke in earlier runs](#overload-misses).
+| Seed | Flags | Rounds |
+|---|---|---|
+| 713 | `--faults simple,compound --once --ranges 300 --idle sigkill,sigstop,isolate,stall-disk,deaf,region` | 52 |
+| 714 | `--faults damage,reshape --once` | 41 |
+| 715 | `--duration 6m` | 36 |
+| 710 | `--faults low-space,low-space,no-space,low-space,all-low-space,all-no-space --once --ranges 300` | 7 |
 
 | Promise | Measured |
 |---|---|
-| No two nodes serve a range at once | 12,741 leases |
-| A read reflects all that was acknowledged or read before it began | 34,633 reads |
-| A failed or deposed node refuses, or answers freshly | 10,335 reads sent straight to one |
-| Writes take effect in real-time order, with no gap | 69,100 appends |
-| An acknowledged write survives the faults and a last power cut | 68,954 appends |
-| No write is acknowledged before a majority has synced it | 210 writes with disks stalled or slow |
-| One request ID applies once | 105,121 appends |
-| A repeat returns the first result, at once or after splits, moves and restarts | 44,692 repeats |
-| A refused write never happens | 29,367 refusals |
-| Revisions rise with each write, and never go back | 103,733 revisions |
-| A batch is atomic, and keeps its bounds | 26,946 scans of a bank |
-| Conditions, operations and their errors are as batch.proto says | 10,793 random batches |
-| Scans and range deletes are exact across splitting ranges | 4,886 spans, some read by gets or `RangeStream` |
-| Large values come back whole | 231 reads of up to 2 MB |
-| An etcd write applies once if acknowledged, and not if refused | 10,768 puts |
-| etcd's API answers and refuses as documented | 34 cases, twice |
-| Limits hold to the byte, and a refusal changes nothing | 33 cases, twice |
-| No traffic: a user range regains a lease within 10 s | 10 faults; worst 2.37 s (`beside-a-laggard`) |
-| No traffic: a system range within 3 s | 10 faults; worst 1.39 s (`beside-a-laggard`) |
-| Under load: a user range within 10 s | 54 faults; worst 7.61 s (`bridge`). The worst compound one was 5.07 s (`relay-slow-link`) |
-| Under load: a system range within 3 s | 54 faults; worst 1.32 s (`region-then-region`) |
-| 99% of leases are home within 60 s of the heal | 77 heals; worst 10.90 s, after a power cut to all on two CPUs. Otherwise 8.95 s |
-| The cluster is whole again within 3 minutes | 77 heals; worst 15.35 s, after that power cut. Otherwise 9.22 s |
-| While majorities live, a retried request is answered within 15 s | 199,595 requests in the runs with faults; worst 7.64 s |
-| Racing overwrites and deletes of small keys each apply once, in one order | 114,580 writes |
-| A get or scan of those keys shows a state that was current | 183,956 reads |
-| A command's exit code says truly whether its write happened | 2,749 commands, of which 89 exited 1 and 30 exited 4 |
-| While majorities live, a new client is served within 15 s | 1,618 clients; worst 1.96 s |
-| A backup through a failover restores each group at one instant, with all that was acknowledged | 1 backup, 3 groups |
-| Overload: the excess is refused, and every refusal is retryable | Of 89,400 a second, 50,200 to 57,200 were served within 1 s. With 80% writes, 17,900 to 20,200 of 36,600 |
-| Overload: no answer is stale, no write lost, and no refused write happens | 6.6 million answers and final sums |
-| Overload: no lease is lost | 2 floods; 17 new leases, and 17 planned moves |
-| Overload: service is normal within 10 s of the load falling to half of capacity | 4 floods; worst 4 s |
-| Overload and a crash: a user range regains a lease within 10 s | 2 faults; worst 1.96 s |
-| Overload and a crash: a system range within 3 s | 2 faults; worst 1.48 s |
-| The HTTP paths answer while the disk is stalled | 12 calls |
-| Commands print and exit as documented | 77 cases, `node safe-to-stop` among them |
-| No node panics, or exits without cause | 490 checks |
+| No two nodes serve a range at once | 27,206 leases |
+| A read reflects all that was acknowledged or read before it began | 108,133 reads |
+| A failed or deposed node refuses, or answers freshly | 35,515 reads sent straight to one |
+| Writes take effect in real-time order, with no gap | 219,297 appends |
+| An acknowledged write survives the faults and a last power cut | 218,667 appends |
+| No write is acknowledged before a majority has synced it | 189 writes with disks stalled or slow |
+| One request ID applies once | 353,217 appends |
+| A repeat returns the first result, at once or after splits, moves and restarts | 123,007 repeats |
+| A refused write never happens | 100,014 refusals |
+| Revisions rise with each write, and never go back | 327,430 revisions |
+| A batch is atomic, and keeps its bounds | 86,617 scans of a bank |
+| Conditions, operations and their errors are as batch.proto says | 33,323 random batches |
+| Scans and range deletes are exact across splitting ranges | 12,320 spans |
+| Large values come back whole | 755 reads of up to 2 MB |
+| An etcd write applies once if acknowledged, and not if refused | 36,559 puts |
+| etcd's API answers and refuses as documented | 34 cases in each run |
+| Limits hold to the byte, and a refusal changes nothing | 33 cases in each run |
+| No traffic: a user range regains a lease within 10 s | 12 faults; worst 1.24 s (`deaf`) |
+| No traffic: a system range within 3 s | 12 faults; worst 1.27 s (`deaf`) |
+| Under load: a user range within 10 s | 90 faults; worst 4.96 s (`retire-region`) |
+| Under load: a system range within 3 s | 90 faults; worst 1.69 s (`grow-lose-region`) |
+| 99% of leases are home within 60 s of the heal | 136 heals; worst 11.76 s (`retire-region`) |
+| The cluster is whole again within 3 minutes | 136 heals; worst 12.78 s (`retire-region`) |
+| While majorities live, a retried request is answered within 15 s | 470,761 requests; worst 9.34 s |
+| Racing overwrites and deletes of small keys each apply once, in one order | 294,700 writes |
+| A get or scan of those keys shows a state that was current | 467,909 reads |
+| A command's exit code says truly whether its write happened | 9,695 commands, of which 417 exited 1 and 155 exited 4 |
+| While majorities live, a new client is served within 15 s | 4,185 clients; worst 1.76 s |
+| A backup through a failover restores each group at one instant, with all that was acknowledged | 2 backups, 3 groups each |
+| A backup with a changed, short or missing file is refused | 24 harms |
+| Ledger: each entry is one post that was not refused, and each receipt is an entry | 55,504 entries and receipts |
+| Ledger: a repeat, however late, returns the first receipt | 49,235 repeats; the latest after 994 s, well past a request ID's 10 minutes |
+| Ledger: a conflict means that the ID has other content | 41,166 conflicts |
+| Ledger: a post is declined only if its ID is unused and it would break its floor | 16,423 declines; 2,151 of their IDs were used later |
+| Ledger: no entry breaks its floor | 18,092 entries with a floor |
+| Ledger: balances, lists, lookups and statements are current, archived or not | 52,409 reads |
+| A node with a damaged, old or once full disk returns with no operator | **Broken** for 2 of 48 disks |
+| A node that lost acknowledged writes gives up its ID, and one that lost none keeps it | 32 disks |
+| A returned or new replica has every entry | 262 groups read from it |
+| A new node takes its share while nodes fail | 3 joins |
+| A decommissioned node is in no range, and five live nodes always stay | 8 checks |
+| Once whole, a range has two replicas at home, two in the nearest region and one in the third | 136 heals |
+| No replica is rebuilt before `--dead-after`, or for a lost region | Once each |
+| A dead node's replicas are rebuilt, though their new node fails | 1 node |
+| A busy range splits between groups, though its holder fails | 1 range, 32 s after its load began |
+| A nearly full node gives its leases away, and if all are, only reads and deletes work | 8 checks |
+| No write gets `DISK_FULL` while other nodes have room | **Broken** for 74 of 17,043 writes |
+| The HTTP paths answer while the disk is stalled | 24 calls |
+| Commands print and exit as documented | 134 cases |
+| Under TLS, each certificate may do what its role allows and no more | 70 cases in each run |
+| No node panics, or exits without cause | 873 checks |
 
-In `bridge` one node is dead, and the holder is cut off from some peers and not others. Its gap is the documented wait for
-expiry. A request's wait is partly this client's doing: it picks nodes at random, and gives a paused one 1.5 s each time.
+A request's wait is partly this client's doing: it picks nodes at random, and gives a paused one 1.5 s each time.
 
-**A nearly full disk** was checked by hand at the same commit, with each node on a 2 GiB memory file system, filled to
-leave 400 MiB. One full node gave away its 12 leases in 1.6 s. With all seven full, a put was refused, and a get and a
-delete worked. Once there was room, writes resumed in 0.2 s, and `status --check` passed after 1.2 s.
+Seeds 701 to 705 and 707 ran every family at 8b77881, one with round trips of up to 150 ms, and broke nothing else in the
+store. Seed 703 broke the row for TLS by the checker's mistake. It expected a node's certificate to reach system data and
+`AdminLocal` through the clients' API, which the manual does not promise. Those two cases are gone, and every other
+certificate must still be refused there. Ten earlier runs with faults, from b9aac84 to 869bd03, broke no promise.
 
-Seven earlier runs with faults, at b9aac84 and cc008ff, broke no promise (seeds 101, 201, 202 and 204 to 207). They had up
-to 3,000 ranges, round trips of up to 150 ms, and 11 more backups.
+## Overload
 
-## Overload misses
+Seven nodes shared two CPUs. In every run each refusal was retryable, and no answer was stale, no write lost and no refused
+write applied: 8.5 million answers in the first three. *Normal* means five seconds in a row that each serve 99% within 1 s.
 
-No answer was wrong in any of these. The first row is at b9aac84, and the rest at cc008ff. *Normal* means five seconds in a
-row that each serve 99% within 1 s. The limit of 10 s is this checker's, and not the manual's.
+| Seed and flags | Commit | Flood, then rate, a second | Served within 1 s | Leases lost | Normal after | Gap in the crash: user, system |
+|---|---|---|---|---|---|---|
+| 712, `--ranges 300` | 76fa8c1 | 71,500, then 11,900 | 47,100 and 58,700 | 0 | 6 s | 2.19 s, 1.56 s |
+| 711, `--ranges 300 --writes 80 --capacity 10000 --times 9` | 76fa8c1 | 90,000, then 5,000 | 12,500 and 14,300 | 0 | 4 s | 3.04 s, 1.56 s |
+| 716, `--ranges 1200 --writes 50 --capacity 30000 --times 6` | 76fa8c1 | 180,000, then 15,000 | 23,100 and 26,500 | **64** | **Not in 25 s** | 6.38 s, 2.73 s |
+| The same with `--times 0.5` | 76fa8c1 | No flood: 15,000 throughout | 14,600 and 13,600 | 0 | **Not in 25 s** | 1.52 s, 1.29 s |
+| 716, as the first time | 8b77881 | 180,000, then 15,000 | 21,900 and 22,600 | 0 | **Not in 25 s** | 8.53 s, 1.83 s |
+| 709, as 711 | 8b77881 | 90,000, then 5,000 | 15,300 and 12,800 | 0 | 7 s | 2.12 s, 1.71 s |
+| 708, `--ranges 300 --writes 80` | 8b77881 | 29,300, then 4,900 | 13,300 and 14,300 | 0 | 6 s | 1.51 s, 1.33 s |
 
-| Seed | Writes | Flood, then rate, a second | Leases lost | Normal after, in the worse flood |
-|---|---|---|---|---|
-| 301 | 20% | 175,000, then 29,000 | 0 | 2 s |
-| 305 | 20% | 175,000, then 29,000 | 0 | 9 s. One then served only 92% from the 10th second on |
-| 302, 1,200 ranges | 80% | 29,000, then 4,900 | 0 | 8 s |
-| 303, 1,200 ranges, `--times 6`, twice | 50% | 179,000, then 14,900 | 0 | **16 s** and **12 s** |
-| 304 | 80% | 46,000, then 7,600 | 0 | 7 s |
-| 304, twice | 80% | 89,000, then 14,900 | 0 | **Not in 25 s** |
-| 304, `--capacity 29797 --times 0.5`, twice | 80% | No flood: 14,900 throughout | 0 | **Not in 25 s** |
-| 304, `--capacity 10000 --times 9` | 80% | 90,000, then 5,000 | **26** | **13 s** |
-| 304, `--capacity 10000 --times 0.5` | 80% | No flood: 5,000 throughout | 0 | At once |
-
-- **The search overrates capacity.** Its steps are short and the store is nearly empty. With 80% writes, 14,900 a second was
-  not sustained even with no flood, so those rows do not show a failure to recover. The same flags also found anything from
-  12,200 to 29,800, so the final runs' floods were milder than the worst here.
-- **A heavy flood of writes has an aftermath.** After 90,000 a second, about five times what was served, up to 28% of 5,000
-  a second were still refused for 13 s. With no flood that rate was served. The cause is not known.
-- **That flood also lost leases:** 51 new ones against 25 planned moves, and a gap of 2.3 s. Twenty seconds in, five peers
-  logged that one node had fallen silent, and heard it again within 0.3 s. The logs do not say why. The machine's load
-  average was 45.
-
-The check passes a cluster that is normal for five seconds and then relapses, as one flood with seed 304 did. So the row
-also gives the share served from the 10th second on.
+- **Whether 76fa8c1 loses leases more readily than 8b77881 is not known.** There is one run of each, and the machine's load
+  average was about 70 in the one that lost them and 40 in the other. At cc008ff, a flood like that of 711 lost 26.
+- From the 10th second after the floods of seed 716, 76fa8c1 served 96% and 87%, and 8b77881 served 76% and 66%.
+- The search overrates capacity, since its steps are short and the store is nearly empty. It also varies twofold between runs,
+  so comparisons give `--capacity`.
+- The check passes a cluster that is normal for five seconds and then relapses. So the row also gives the share served from
+  the 10th second on, which was 99.6% or more with seeds 711 and 712.
 
 ## Each check can fail
 
+`go test -C outside .` plants one flaw at a time in the records of appends, leases, gaps, etcd's puts, hot keys, exit codes,
+floods, the ledger, returning disks, full disks, replicas' places, splits, harmed backups and roles.
+
 `--lie` puts a liar between the client and an honest store. It replays old answers and polls, changes request IDs, refuses
 writes that happened, acknowledges half a batch, doubles etcd's puts and falsifies exit codes. In a flood it turns some
-answers into final refusals, and pauses a node.
+answers into final refusals, and pauses a node. `--botch` leaves out a step that a fault relies on.
 
-| With `--lie` | Broke |
+| Run | Broke |
 |---|---|
-| `--seed 3 --duration 15s --faults isolate,sigkill,no-majority`, in the first check | Each of the first 17 rows |
-| `--seed 203 --duration 25s --faults backup,hot-kill` | Among others, the five rows for hot keys, exit codes, new clients and backups |
-| `--seed 304 --ranges 300 --writes 80 --overload` two CPUs | The first four rows for overload, though honest runs at that rate also broke the fourth |
+| `--lie --seed 3 --duration 15s --faults isolate,sigkill,no-majority` | Each of the first 17 rows |
+| `--lie --seed 203 --duration 25s --faults backup,hot-kill` | Among others, the five rows for hot keys, exit codes, new clients and backups |
+| `--lie --seed 304 --ranges 300 --writes 80 --overload` two CPUs | The first four rows for overload, though honest runs at that rate also broke the fourth |
+| `--botch --seed 706 --faults trap-rollback,load-split,retire-dead --once`, stopped before its audits | The rows for decommissioning and splits by load. The trap had no witness of the later state, and lost acknowledged writes as the manual says it can: scans, repeats and lease sequences all showed it |
 
-The lies come together, so `go test -C outside .` also plants one flaw at a time in the records of appends, leases, gaps,
-etcd's puts, hot keys, exit codes and floods. The rows for going home, repair, HTTP and panics have not been seen to fail.
-Nor have the two for a crash under overload, which measure gaps with the same code as the other time limits.
-
-## The manual, followed by hand
-
-These worked as written in the first check, around efd5506, and have not been repeated since. They were run
-with loopback addresses in place of the examples': the lab, the demo, `verify`, the workload with
-`--save`, `check` and `merge`; `txn`'s example, placement, drain and decommission; `etcdctl` 3.4, `grpcurl` and `curl`,
-the same under TLS; the Go examples for the client and `ledger.Post`, from a new module; certificates, their roles and
-replacing the authority; backup and restore, with identical scans; a restart, a new port, an empty disk, a copied
-directory, an old copy, and `--moved` on every node. Every listed metric exists, though the two for certificates were not
-looked for under TLS.
-
-One disagreement: `backup --help` and `restore --help` say that a client's certificate will do, and the manual says that
-only an admin's will.
+The runs with `--lie` were made at earlier commits. The rows for the time to go home, repair, HTTP and panics have not been
+seen to fail. Nor have the two for a crash under overload, which measure gaps with the same code as the other time limits.
 
 ## Promises that it does not check
 
 | Promise | Why not |
 |---|---|
-| The brief's scale, renewal cost, system ranges first in a storm, transfers behind 50 queued snapshots | The lab has seven nodes and small ranges. `relay-slow-link` and `relay-wiped` do have a preferred node that lags |
+| The brief's scale, renewal cost, system ranges first in a storm, transfers behind 50 queued snapshots | The lab has seven nodes and small ranges. `lagging-transferee` does press every lease on a node that lags |
 | No request starts an acquisition | It cannot be seen from outside. Recovery with no traffic is checked instead |
+| The time limits after a fault that takes a majority, the traps among them | None is promised until it returns. After a flood and a power cut to all on two CPUs, leases were home 11.5 s after the restart began |
 | The latency budgets, and the figures in `docs/performance.md` | The machine was shared |
 | The exact limits on requests in flight, connections and message size | The flood shows only that some limit refuses |
-| The Go client's credit for retries and its error types; the ledger | It meets that client only through commands |
-| A block-level rollback; a damaged file; a split by load | Not written |
-| TLS and roles; growth and decommissioning; old copies of a directory | Only by hand, as above |
-| The systemd unit, alerts, the console in a browser, and the manual's `go test`, `.ci/run` and `versus` commands | Not run |
+| The Go client's credit for retries, and a flood of clients that retry | The flood retries nothing |
+| A new node's count of replicas comes within 4% | Counts are small and ranges keep splitting, so it allows two and a tenth |
+| A real rollback of a block device; damage under a running node; `--moved`; a new address | Files are rolled back and harmed in place, while the node is stopped |
+| Faults under TLS; renewing certificates and replacing the authority | Only the roles are checked |
+| An interrupted restore; stored formats; metrics, alerts, the console and the systemd unit | Not written |
 
-## Repeated at 869bd03
-
-After two changes to the router, `--duration 8m --seed 501` and `--overload` with `--seed 502` were run once each, and all 38 checks
-held between them. With no traffic a lease came back within 1.23 s, and under load within 2.50 s. A flood of 89,000 a second, three
-times capacity, lost no lease.
+The manual's examples were last followed step by step around efd5506, on loopback addresses, and worked as written.
