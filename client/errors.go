@@ -22,7 +22,7 @@ var (
 	ErrUnavailable = errors.New("range unavailable")
 	// ErrOverloaded means that there was too much to do. Try again later.
 	ErrOverloaded = errors.New("overloaded")
-	// ErrDiskFull means that the holder takes only reads and deletes.
+	// ErrDiskFull means that no replica of the range has room, so it takes only reads and deletes.
 	ErrDiskFull = errors.New("disk full")
 	// ErrOutOfBounds means that an Add broke a Bound.
 	ErrOutOfBounds = errors.New("sum out of bounds")

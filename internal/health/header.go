@@ -20,6 +20,8 @@ const (
 	Willing
 	// Behind means that the receiver lags in some range that the sender leads.
 	Behind
+	// Full means that the sender's disk is nearly full.
+	Full
 )
 
 // Strain says how far a node is from keeping up with its work.

@@ -141,6 +141,9 @@ func (s *Store) sendFrame(l *link) {
 	if s.self.willing {
 		h.Flags |= health.Willing
 	}
+	if s.self.diskFull {
+		h.Flags |= health.Full
+	}
 	if l.behind(s.now.Mono) {
 		h.Flags |= health.Behind
 	}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -55,10 +56,16 @@ func (r *localReplica) admit(q *request) *api.Response {
 		l := s.links.find(member.Node)
 		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
 	}
+	hasRoom := func(member ranges.Replica) bool {
+		l := s.links.find(member.Node)
+		return member.Votes() && l != nil && l.Latest.Flags&health.Full == 0 && l.Condition() != health.Silent
+	}
 	var why string
 	switch {
 	case q.system():
 		return nil
+	case s.self.diskFull && q.shape.Grows && slices.ContainsFunc(desc.Replicas, hasRoom):
+		why = fmt.Sprintf("the disk of node %d is nearly full, and the lease has yet to move to a node with room", s.cfg.Node)
 	case s.self.diskFull && q.shape.Grows:
 		return refusal(api.Code_CODE_DISK_FULL, desc, fmt.Sprintf("the disk of node %d is nearly full", s.cfg.Node))
 	case s.admission.proposedBytes > maxProposedBytes:

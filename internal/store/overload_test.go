@@ -1,9 +1,33 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/clock"
+	"tallybrook.example/leasekeeper/internal/health"
+)
 
 func TestNodeWithAFullDiskGivesItsLeaseAway(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	holder.SetDiskFull(true)
 	c.await("another holder", func() bool { return c.other(holder).serving() || c.other(c.other(holder)).serving() })
+}
+
+func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
+	for fullPeers, want := range []api.Code{api.Code_CODE_OVERLOADED, api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL} {
+		c, holder := newCluster(t, voters(3)...)
+		for n := holder; fullPeers > 0; fullPeers-- {
+			n = c.other(n)
+			n.SetDiskFull(true)
+		}
+		c.advance(2 * health.Beat)
+		holder.SetDiskFull(true)
+		id := &api.RequestID{UnixMilli: clock.Wall(1e18).UnixMilli(), Nonce: make([]byte, 16)}
+		answer := holder.submit(id, &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte("k")}}})
+		c.await("an answer", func() bool { return *answer != nil })
+		if got := (*answer).Error; got.GetCode() != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
 }
