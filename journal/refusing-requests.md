@@ -57,7 +57,23 @@ reached the timeout, against 1.0 to 1.5 s. It also refuses when round trips grow
 - With a region cut off for 10 s at 40,000 a second, the two-core machines failed 6,000 requests, against over 37,000. At 60,000 a second
   both versions failed tens of thousands.
 
+## In the fault suite
+
+`TestOverload` floods five nodes that share two cores. Before 155e6de it lost 402 of 1,203 leases. Since, it has lost none, at 14,600 to
+22,900 requests a second, with 99% of refusals within 570 ms.
+
+A test of a node that returns far behind, on a capped disk, was first written for the same two cores, at 3,800 requests a second. Five of
+six runs missed its p99 of 400 ms, and both of two ten-minute outages failed, one with 8,164 failed requests. The cores were saturated, and
+snapshots flowed while their senders refused requests. On shared cores one node's catching up starves its peers, as it cannot on a machine
+of its own, so the test now runs unconfined, at 2,500 a second and with the same limits. That changed CPU and load together, so the
+explanation is unproven.
+
 ## What is left
+
+A client's new requests go ahead of those that are backing off. So under 1,024 calls at once, a node on a capped disk refused one of them
+for 15 s, as far as the log shows. Holding new ones back would end that, but in a flood would leave only old requests to serve.
+
+At eight times what they could serve, seven nodes on two cores [lost 64 leases](independent-check.md#overload) in one run.
 
 The gate does not tell one client from another. A steady client is refused as often as a flooding one, and is favoured only by its
 [credit for retries](client-routing.md). The slowest machine fails most of the requests that fail.
