@@ -24,12 +24,12 @@ func (t *trial) befall(h harm) {
 	hot := t.aimAtHot()
 	id, old := t.clusterID(t.victim), t.photographLive()
 	t.burst(hot, 2*time.Second, func() { t.sigkill(t.victim) })
-	t.harm(h, old)
+	judge := t.harm(h, old)
 	t.startHarmed()
 	t.waitUpTo(1500 * time.Millisecond)
 	t.kill("power-loss", t.neighbour())
 	t.wait(3 * time.Second)
-	t.checkReturn(h, id)
+	judge(h, id)
 }
 
 // trap makes the victim's memory all that stands between acknowledged writes and their loss.
@@ -53,12 +53,12 @@ func (t *trial) trap(h harm) {
 		rest = slices.DeleteFunc(rest, func(n labNode) bool { return n == witness })
 	}
 	t.kill("kill", rest...)
-	t.harm(h, old)
+	judge := t.harm(h, old)
 	t.mend()
 	t.wait(time.Second)
 	t.startHarmed()
 	t.wait(6 * time.Second)
-	t.checkReturn(h, id)
+	judge(h, id)
 }
 
 // photographLive pauses the victim, so that the image is one that a crash could have left.
@@ -71,7 +71,8 @@ func (t *trial) photographLive() image {
 	return files
 }
 
-func (t *trial) harm(h harm, old image) {
+// harm returns the check to make once the victim has been started.
+func (t *trial) harm(h harm, old image) (judge func(h harm, was uint32)) {
 	dir := t.run.lab.dataDir(t.victim)
 	current, err := photograph(dir)
 	if err == nil {
@@ -79,6 +80,10 @@ func (t *trial) harm(h harm, old image) {
 		err = h.do(scene{dir, old, current, t.random})
 	}
 	t.err = errors.Join(t.err, err)
+	if h.fate == disowned {
+		return t.watchRefusal()
+	}
+	return t.checkReturn
 }
 
 // startHarmed takes no offence if the victim exits at once: checkReturn judges that.
@@ -88,12 +93,26 @@ func (t *trial) startHarmed() {
 	}
 }
 
-// checkReturn starts every dead node, and holds the victim to its fate. Like
-// systemd, it starts the victim again if it exits.
+// checkReturn starts every dead node, and holds the victim to its fate.
 func (t *trial) checkReturn(h harm, was uint32) {
+	t.reviveOthers()
+	c := t.awaitReturn(h, was)
+	c.check(t.run.promises)
+	// Hidden damage must not add up, over the rounds, to a lost majority.
+	if !c.whole || c.is == was && h.fate != kept {
+		t.wipe(t.victim)
+	}
+}
+
+func (t *trial) reviveOthers() {
 	t.dead = slices.DeleteFunc(t.dead, func(n labNode) bool { return n == t.victim })
 	t.revive()
-	const mostExits = 3
+}
+
+const mostExits = 3
+
+// awaitReturn, like systemd, starts the victim again if it exits.
+func (t *trial) awaitReturn(h harm, was uint32) comeback {
 	exits := 0
 	awaitWhole := func() (whole bool) {
 		await(t.ctx, time.Minute, func() bool {
@@ -116,11 +135,7 @@ func (t *trial) checkReturn(h harm, was uint32) {
 	is := t.clusterID(t.victim)
 	c := comeback{harm: h.name, fate: h.fate, node: t.victim, was: was, is: is, exits: exits, whole: back}
 	log.Print("    ", c)
-	c.check(t.run.promises)
-	// Hidden damage must not add up, over the rounds, to a lost majority.
-	if !back || is == was && h.fate != kept {
-		t.wipe(t.victim)
-	}
+	return c
 }
 
 // comeback is what became of a node that was started on a harmed directory.

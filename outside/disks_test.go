@@ -30,6 +30,40 @@ func TestEachWrongComebackBreaksItsPromise(t *testing.T) {
 	}
 }
 
+func TestEachFlawInARefusalBreaksItsPromise(t *testing.T) {
+	for name, spoil := range map[string]func(*refusal){
+		"honest":              nil,
+		"keeps running":       func(r *refusal) { r.lingered = true },
+		"exits 0":             func(r *refusal) { r.starts[0].code = 0 },
+		"gives no cause":      func(r *refusal) { r.starts[0].said = "use an empty directory" },
+		"gives no remedy":     func(r *refusal) { r.starts[0].said = "no identity file" },
+		"changes a file":      func(r *refusal) { r.after["plan"] = "b" },
+		"adds a file":         func(r *refusal) { r.after["identity"] = "a" },
+		"removes a file":      func(r *refusal) { clear(r.after) },
+		"answers a read":      func(r *refusal) { r.answers = 1 },
+		"keeps its ID":        func(r *refusal) { r.emptied.is = 1 },
+		"never joins":         func(r *refusal) { r.emptied.is = 0 },
+		"exits once emptied":  func(r *refusal) { r.emptied.exits = 1 },
+		"is never made whole": func(r *refusal) { r.emptied.whole = false },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newPromises()
+			r := refusal{
+				starts: []exit{{1, "no identity file: use an empty directory"}},
+				before: survey{"plan": "a"}, after: survey{"plan": "a"},
+				emptied: comeback{was: 1, is: 8, whole: true},
+			}
+			var want *promise
+			if spoil != nil {
+				spoil(&r)
+				want = p.disowned
+			}
+			r.check(p)
+			wantBroken(t, p, want)
+		})
+	}
+}
+
 func TestAReplicaThatLacksAnEntryIsFound(t *testing.T) {
 	all := entriesOf("a", "b", "c")
 	for name, c := range map[string]struct {

@@ -54,6 +54,7 @@ const (
 	either   fate = iota // The harm may be to something that the node can do without.
 	replaced             // It has lost writes that it acknowledged.
 	kept
+	disowned // It exits, and leaves the directory for an operator to empty.
 )
 
 const (
@@ -86,7 +87,7 @@ var harms = []harm{
 	{"table-deleted", false, either, func(s scene) error { return s.remove(s.any(tables)) }},
 	{"state-manifest", false, either, func(s scene) error { return s.spoil(s.last("state/MANIFEST-*")) }},
 	{"state-gone", false, either, func(s scene) error { return s.remove("state") }},
-	{"identity", false, either, func(s scene) error { return s.spoil("identity") }},
+	{"identity", false, disowned, func(s scene) error { return s.spoil("identity") }},
 }
 
 func (s scene) matching(pattern string) (names []string) {

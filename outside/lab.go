@@ -106,11 +106,15 @@ func (l *lab) do(args ...string) error {
 
 // operate runs a command that talks to the cluster.
 func (l *lab) operate(args ...string) (string, int) {
+	return l.command(append(args, "--addr", l.addrs())...)
+}
+
+func (l *lab) addrs() string {
 	var addrs []string
 	for _, n := range l.nodes {
 		addrs = append(addrs, n.Addr)
 	}
-	return l.command(append(args, "--addr", strings.Join(addrs, ","))...)
+	return strings.Join(addrs, ",")
 }
 
 func (l *lab) signal(n labNode, s syscall.Signal) error {

@@ -68,7 +68,7 @@ type promises struct {
 	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
 	posted, reposted, conflicts, declined, floorKept, ledgerReads                     *promise
 	returns, identity, complete, grown, retired, splitByLoad, cramped, spared         *promise
-	placed, stayed, rebuilt, spoiledBackup, roles                                     *promise
+	placed, stayed, rebuilt, spoiledBackup, roles, disowned                           *promise
 	shed, floodExact, kept, recovered, floodUser, floodSystem                         *promise
 }
 
@@ -116,6 +116,7 @@ func newPromises() *promises {
 	p.ledgerReads = row("Ledger: balances, lists, lookups and statements are current, archived or not", "reads")
 	p.returns = row("A node with a damaged, old or once full disk returns with no operator", "disks")
 	p.identity = row("A node that lost acknowledged writes gives up its ID, and one that lost none keeps it", "disks")
+	p.disowned = row("Without a sound identity file a node exits, says why, changes and answers nothing, and joins anew once emptied", "checks")
 	p.complete = row("A returned or new replica has every entry", "groups read from it")
 	p.grown = row("A new node takes its share while nodes fail", "checks")
 	p.retired = row("A decommissioned node is in no range, and five live nodes always stay", "checks")
