@@ -5,7 +5,9 @@ requirements, `docs/`, the `.proto` files and `--help`, without sight of the cod
 generated `api` package and etcd's API types. Only the ledger's workload calls the public `client` and `ledger` packages, as
 an application would.
 
-At 76fa8c1 it found no wrong answer and no lost write. [Four of its 57 rows broke](#what-broke).
+It found no wrong answer and no lost write, at 76fa8c1 or in [the repeat at 14155e0](#the-repeat). [Four rows broke](#what-broke)
+at 76fa8c1. One is fixed, one now has a narrower promise, and two, for a flood at eight times capacity, stand. The repeat
+tried 52 of the 58 rows, and one more broke: a `range split` failed with no fault in progress.
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
@@ -55,6 +57,8 @@ There is no search for a linearization. Each workload is built so that only one 
 
 ## What broke
 
+At 76fa8c1:
+
 | Promise | Seen | To repeat |
 |---|---|---|
 | `docs/operations.md`: a node whose files are damaged joins as a new node by itself | With its `identity` file changed, cut short or missing, it exits at every start, and says to use an empty directory. 7 of 7 trials, with seeds 701, 707 and 714. It never voted, and the other 15 harms needed no operator | `--faults identity --once` |
@@ -64,9 +68,61 @@ There is no search for a linearization. Each workload is built so that only one 
 
 Seeds 701, 704 and 707 ran at 8b77881, and the others at 76fa8c1.
 
-## Results
+| Row | What was done |
+|---|---|
+| `DISK_FULL` | Fixed in 9ebeb8a: a nearly full holder answers `OVERLOADED` while another replica has room. The check is unchanged |
+| The `identity` file | The store is unchanged. Since 14155e0 the manual says that such a node exits, changes nothing, and is to be started on an empty directory. That is sound: without the file, the directory may be another program's. It does cost an operator's visit. The case has a row of its own, and no longer counts as a return with no operator |
+| The two for the flood | Nothing. They were not run again |
 
-Commit 76fa8c1, round trips of 30, 75 and 45 ms. Up to two runs at a time shared six cores of a 32-core machine, and kept
+The new row starts the harmed node four times. It must exit each time, and the three starts made without the lab must give
+code 1, name the identity file and ask for an empty directory. Every name and byte in the directory must be as before, and it
+must answer no read. Once emptied, it must join under a new ID and the cluster become whole. The trap shows whether it votes.
+Timestamps are not compared, and that of the empty `leasekeeper.lock` does change.
+
+## The repeat
+
+Commit 14155e0, round trips of 30, 75 and 45 ms. Up to four runs at a time shared 12 cores of a 32-core machine, and kept
+them up to 93% busy. Its load average was 5 to 52. The figures add up these 94 rounds:
+
+| Seed | Flags | Rounds |
+|---|---|---|
+| 801 | `--faults simple,compound --once` | 46 |
+| 802 | `--faults space --once` | 5 |
+| 803 | `--faults low-space --duration 1m --ranges 300` | 5 |
+| 805 | `--faults damage,reshape --duration 6m`, which reached 16 of their 40 kinds | 17 |
+| 806 | `--faults identity --once` | 2 |
+| 807 | `--faults identity,trap-identity --duration 3m` | 10 |
+| 808 | `--faults grow-lose-region,load-split --once --idle sigkill,sigstop,isolate,stall-disk,deaf,region` | 9 |
+
+Seed 804, with the flags of 806, is not counted. Its identity round passed, but two ports were in use when the nodes restarted
+after the last power cut, so it ended before its audits. What held them is not known.
+
+**Of 52 rows, 51 held, and "Commands print and exit as documented" broke in 1 of 178 cases.** With seed 808,
+`range split west/load0/~` came straight after `range split west/load0/`, under traffic and with no fault in progress. Within
+1.3 s, of a `--timeout` of 10 s, it exited 1 with `range 226 has no holder that answers`. The cause is not known. It may be
+that the command does not wait for the lease of a range that has just been made. 38 such pairs on an idle lab all succeeded.
+Nothing has been done about it.
+
+| Promise | Measured |
+|---|---|
+| No write gets `DISK_FULL` while other nodes have room | 28,913 writes |
+| Without a sound `identity` file a node exits, says why, changes and answers nothing, and joins anew once emptied | 12 trials, 5 of them traps. The file was deleted in 5, cut short in 4 and changed in 3 |
+| A node with any other damage, or an old or once full disk, returns with no operator | 18 disks |
+| No two nodes serve a range at once | 10,147 leases |
+| Reads are fresh | 85,331 reads, and 20,162 sent straight to a failed or deposed node |
+| An acknowledged write survives the faults and a last power cut | 149,601 appends |
+| A repeat returns the first result, and a refused write never happens | 98,768 repeats and 64,531 refusals |
+| Hot keys | 242,155 writes and 398,804 reads |
+| The ledger | 39,980 entries and receipts |
+| No traffic: a range regains a lease | 6 faults; worst 1.13 s for a user range and 1.17 s for a system range (`deaf`) |
+| Under load | 63 faults; worst 5.57 s for a user range (`bridge`) and 1.87 s for a system range (`grow-lose-region`) |
+| Leases are home, and the cluster is whole | 94 heals; worst 8.94 s and 9.62 s |
+
+The six rows for [overload](#overload) were not repeated.
+
+## Results at 76fa8c1
+
+Round trips of 30, 75 and 45 ms. Up to two runs at a time shared six cores of a 32-core machine, and kept
 them up to 96% busy. Its load average was 28 to 114. The figures add up these four, each run once:
 
 | Seed | Flags | Rounds |
@@ -163,7 +219,7 @@ write applied: 8.5 million answers in the first three. *Normal* means five secon
 ## Each check can fail
 
 `go test -C outside .` plants one flaw at a time in the records of appends, leases, gaps, etcd's puts, hot keys, exit codes,
-floods, the ledger, returning disks, full disks, replicas' places, splits, harmed backups and roles.
+floods, the ledger, returning disks, a node without its identity, full disks, replicas' places, splits, harmed backups and roles.
 
 `--lie` puts a liar between the client and an honest store. It replays old answers and polls, changes request IDs, refuses
 writes that happened, acknowledges half a batch, doubles etcd's puts and falsifies exit codes. In a flood it turns some
