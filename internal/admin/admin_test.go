@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"google.golang.org/protobuf/testing/protocmp"
@@ -285,6 +287,20 @@ func TestChangesGoToTheHolder(t *testing.T) {
 	refused(t, err, store.ErrTargetUnready.Error())
 	_, err = c.Transfer(t.Context(), &api.TransferRequest{Range: &api.RangeRef{Id: 4}, To: 1})
 	refused(t, err, "node 1 has no replica of range 4")
+}
+
+// The right half of a split has no lease until it has held an election.
+func TestChangesWaitForALeaseAndForAnotherChange(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 9, 9)
+	c.stores[4].servesFrom, c.stores[4].outcomes = time.Now().Add(5*moveTime), []error{store.ErrBusy, nil}
+	equal(t, "split", must(c.Split(t.Context(), &api.SplitRequest{Key: append(key(2)[:7], "~"...)})), &api.SplitResponse{RangeId: 1000})
+
+	c.stores[5].servesFrom = time.Now().Add(time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*moveTime)
+	defer cancel()
+	_, err := c.Transfer(ctx, &api.TransferRequest{Range: &api.RangeRef{Id: 5}, To: 6})
+	refused(t, err, "range 5 has no holder that answers")
 }
 
 // BenchmarkFullSize runs all 90 nodes' shares of the work in this one process.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/test/bufconn"
@@ -131,6 +132,8 @@ type fakeStore struct {
 	// outcomes answers each Split or Transfer in turn.
 	outcomes []error
 	traffic  measure.Traffic
+	// servesFrom is when a report of one range first shows its lease.
+	servesFrom time.Time
 }
 
 func (s *fakeStore) Status() store.Status { return store.Status{CaughtUp: true, Draining: s.draining} }
@@ -174,7 +177,9 @@ func (s *fakeStore) ReportPage(p store.Page, done func([]store.Report)) {
 
 func (s *fakeStore) Report(id ranges.ID, done func(store.Report, bool)) {
 	if i := slices.IndexFunc(s.reports, func(r store.Report) bool { return r.Desc.ID == id }); i >= 0 && !s.stopped {
-		done(s.reports[i], true)
+		report := s.reports[i]
+		report.Serving = report.Serving && time.Now().After(s.servesFrom)
+		done(report, true)
 		return
 	}
 	done(store.Report{}, false)

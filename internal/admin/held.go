@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,38 +13,53 @@ import (
 	"tallybrook.example/leasekeeper/internal/ranges"
 )
 
-// maxHolderAttempts follows a lease that is on the move.
-const maxHolderAttempts = 3
+// holderPatience is for a caller with no deadline. A range regains its lease within it.
+const holderPatience = 10 * time.Second
 
-// atHolder calls act with the range's holder, and again if it answers
-// codes.Aborted, which means that it no longer is.
-func (s *Service) atHolder(ctx context.Context, ref *api.RangeRef, act func(context.Context, api.AdminLocalServer, *api.ReplicaView) error) error {
-	for attempt := 1; ; attempt++ {
-		found, err := s.Explain(ctx, ref)
-		if err != nil {
+type holderAction func(context.Context, api.AdminLocalServer, *api.ReplicaView) error
+
+// atHolder calls act with the range's holder. It waits for a range that is between
+// holders or in another change, and gives up in time for the caller to hear why.
+func (s *Service) atHolder(ctx context.Context, ref *api.RangeRef, act holderAction) error {
+	deadline, limited := ctx.Deadline()
+	if !limited {
+		deadline = time.Now().Add(holderPatience)
+	}
+	for {
+		began := time.Now()
+		err := s.tryHolder(ctx, ref, act)
+		if status.Code(err) != codes.Aborted {
 			return err
 		}
-		view := found.GetReplicas()[0]
-		if view.GetServing() {
-			holder, err := s.node(ranges.NodeID(view.GetNodeId()))
-			if err == nil {
-				ctx, cancel := context.WithTimeout(ctx, changeTimeout)
-				err = act(ctx, holder, view)
-				cancel()
-			}
-			switch status.Code(err) {
-			case codes.Aborted:
-			case codes.OK, codes.FailedPrecondition:
-				return err
-			default:
-				return refusef("node %d, which holds range %d, did not confirm the change, so it may have happened: %s\nIt is safe to repeat",
-					view.GetNodeId(), view.GetRange().GetId(), status.Convert(err).Message())
-			}
-		}
-		if attempt == maxHolderAttempts {
-			return refusef("range %d has no holder that answers: 'leasekeeper lease explain %[1]d' says why", view.GetRange().GetId())
+		if ctx.Err() != nil || time.Until(deadline) < time.Since(began)+2*moveTime {
+			return refusef("%s", status.Convert(err).Message())
 		}
 		pause(ctx, moveTime)
+	}
+}
+
+// tryHolder answers codes.Aborted if nothing was changed and a later try may work.
+func (s *Service) tryHolder(ctx context.Context, ref *api.RangeRef, act holderAction) error {
+	found, err := s.Explain(ctx, ref)
+	if err != nil {
+		return err
+	}
+	view := found.GetReplicas()[0]
+	if !view.GetServing() {
+		return status.Errorf(codes.Aborted, "range %d has no holder that answers: 'leasekeeper lease explain %[1]d' says why", view.GetRange().GetId())
+	}
+	holder, err := s.node(ranges.NodeID(view.GetNodeId()))
+	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		err = act(ctx, holder, view)
+	}
+	switch status.Code(err) {
+	case codes.OK, codes.Aborted, codes.FailedPrecondition:
+		return err
+	default:
+		return refusef("node %d, which holds range %d, did not confirm the change, so it may have happened: %s\nIt is safe to repeat",
+			view.GetNodeId(), view.GetRange().GetId(), status.Convert(err).Message())
 	}
 }
 

@@ -214,7 +214,7 @@ func change(ctx context.Context, start func(done func(error))) error {
 	switch refusal, err := await(ctx, start); {
 	case refusal == nil:
 		return err
-	case errors.Is(refusal, store.ErrNotHolder):
+	case errors.Is(refusal, store.ErrNotHolder), errors.Is(refusal, store.ErrBusy):
 		return status.Error(codes.Aborted, refusal.Error())
 	default:
 		return refusef("%v", refusal)
