@@ -35,7 +35,7 @@ type Range struct {
 	Promised clock.Mono
 	// Outdated means that the log lacks a committed entry.
 	Outdated bool
-	// Heir is the replica that a released lease names.
+	// Heir campaigns first. It is usually the replica that a released lease names.
 	Heir ranges.ReplicaID
 	// Restraint is the earliest time for this replica's next campaign.
 	Restraint clock.Mono

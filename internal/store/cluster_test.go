@@ -39,6 +39,8 @@ type node struct {
 	cluster *cluster
 	jobs    [ChoreLane + 1][]func()
 	stalled [ChoreLane + 1]bool
+	// muted loses all that the node sends.
+	muted bool
 	// onRead, if set, is called before the next read of a file.
 	onRead atomic.Pointer[func()]
 }
@@ -105,7 +107,7 @@ func (n *node) Send(to ranges.NodeID, frame []byte) {
 	if c.overhear != nil {
 		c.overhear(n.cfg.Node, to, frame)
 	}
-	if int(to) <= len(c.nodes) {
+	if int(to) <= len(c.nodes) && !n.muted {
 		c.nodes[to-1].Deliver(n.cfg.Node, frame)
 	}
 }

@@ -111,3 +111,9 @@ func (r *localReplica) campaign() {
 func (r *localReplica) holdBack() {
 	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.self.lag.patience()))
 }
+
+// reclaim follows the late campaign of a failed move's target. Its term has deposed the
+// holder, but its log lacks the acquisition that ended the move, so nobody need wait for it.
+func (r *localReplica) reclaim() {
+	r.keeping.restraint, r.keeping.reclaiming = 0, true
+}

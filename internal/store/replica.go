@@ -128,8 +128,12 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 			r.group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
+		fromFailedHeir := r.holding() && r.tenure.heir == m.From
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
+		}
+		if fromFailedHeir && r.group.Standing().Leader == 0 {
+			r.reclaim()
 		}
 		if r.group.WillBack(m) {
 			r.holdBack() // Or its own turn could come before its answer has left, and split the vote.
@@ -147,7 +151,7 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 	r.door.leader.Store(uint32(r.leader().Node))
 	switch standing := r.group.Standing(); {
 	case standing.Leader != 0:
-		r.keeping.campaigns = 0
+		r.keeping.campaigns, r.keeping.reclaiming = 0, false
 	case standing.Term > was.Term:
 		r.holdBack() // An election is under way.
 	}

@@ -41,6 +41,8 @@ type keeping struct {
 	// earliest time for the next.
 	campaigns int
 	restraint clock.Mono
+	// reclaiming puts it first in the order of candidates, until a leader is known.
+	reclaiming bool
 	// queued means that it is in elections.queue.
 	queued bool
 	load   meter
@@ -168,6 +170,9 @@ func (r *localReplica) facts() *keeper.Range {
 	*facts = keeper.Range{
 		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.keeping.load.rate,
 		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint,
+	}
+	if r.keeping.reclaiming {
+		facts.Heir = r.self
 	}
 	t := r.tenure
 	if t == nil {

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/keeper"
 )
 
 func TestNewHolderWaitsForItsEngine(t *testing.T) {
@@ -54,6 +56,25 @@ func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
 	c.advance(step)
 	if holder.counters.Moves != 1 || holder.serving() {
 		t.Errorf("after %d moves it serves %v", holder.counters.Moves, holder.Leases())
+	}
+}
+
+// The target has moved to a later term, and its return deposes the holder.
+func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
+	c, holder := newCluster(t, voters(5)...)
+	target, r := c.other(holder), holder.replicas[theRange]
+	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
+	target.muted = true
+	holder.Transfer(theRange, target.cfg.Node, func(error) {})
+	c.await("the lease to be taken back", func() bool { return holder.counters.FailedMoves == 1 && holder.serving() })
+	c.advance(2 * time.Second)
+
+	target.muted = false
+	c.await("the holder to be deposed", func() bool { return !r.holding() })
+	deposed := c.now
+	c.await("a holder", func() bool { return slices.ContainsFunc(c.nodes, (*node).serving) })
+	if gap := c.now.Mono.Sub(deposed.Mono); gap >= keeper.ElectionTime/2 || !holder.serving() {
+		t.Errorf("the range had no holder for %v, and the last one now serves %v", gap, holder.Leases())
 	}
 }
 
