@@ -24,6 +24,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		}
 		resp.Tag = c.req.Tag
 		r.finish(c, resp, nil)
+		r.recall(a.dest, now)
 		return
 	}
 

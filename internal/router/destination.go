@@ -25,6 +25,7 @@ type destination struct {
 
 	liveness
 	repeats     credit
+	sleepers    []sleeper  // in the order of their refusals
 	readdressed clock.Mono // when the directory was last asked for addr
 }
 
@@ -70,6 +71,7 @@ func (r *Router) heard(dest *destination, now clock.Mono) bool {
 // tend is a sweep's work for one destination.
 func (dest *destination) tend(now clock.Mono, paused bool) {
 	dest.checkSilence(now, paused)
+	dest.dropAwake()
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it
 	}

@@ -49,12 +49,6 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 	return min(max(80*time.Millisecond, now.Sub(c.started)/16), 500*time.Millisecond)
 }
 
-// backOff pauses c after an overload.
-func (c *call) backOff(at *destination, now clock.Mono) {
-	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
-	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), time.Second)))
-}
-
 func doubled(d time.Duration, times int) time.Duration { return d << min(times, 10) }
 
 func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }

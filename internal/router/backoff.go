@@ -1,0 +1,55 @@
+package router
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/clock"
+)
+
+// An overloaded node takes requests in spells. New ones follow each result, and so find
+// those spells, while one that sleeps for a second can miss every one. So each result
+// also recalls a long sleeper.
+const (
+	longestBackOff = time.Second
+	// longBackOffs is how many refusals in a row make a call a long sleeper.
+	longBackOffs = 4
+)
+
+// sleeper is one backing off of a call.
+type sleeper struct {
+	call      *call
+	overloads int
+}
+
+// asleep reports whether the call is still in that backoff, at dest.
+func (s sleeper) asleep(dest *destination) bool {
+	return !s.call.finished && s.call.overloads == s.overloads && s.call.debt.refuser == dest
+}
+
+// backOff pauses c after an overload.
+func (c *call) backOff(at *destination, now clock.Mono) {
+	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
+	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), longestBackOff)))
+	if c.overloads >= longBackOffs && !at.flooded() {
+		at.sleepers = append(at.sleepers, sleeper{c, c.overloads})
+	}
+}
+
+// recall follows a result from dest. In a flood it would spend the credit on the
+// calls that are nearest to their deadlines.
+func (r *Router) recall(dest *destination, now clock.Mono) {
+	dest.dropAwake()
+	if len(dest.sleepers) == 0 || dest.flooded() {
+		return
+	}
+	if c := dest.sleepers[0].call; c.ctx.Err() == nil && r.pay(c, now) {
+		r.dispatch(c, now)
+	}
+}
+
+// dropAwake leaves the first of the sleepers one that is asleep.
+func (dest *destination) dropAwake() {
+	for len(dest.sleepers) > 0 && !dest.sleepers[0].asleep(dest) {
+		dest.sleepers[0], dest.sleepers = sleeper{}, dest.sleepers[1:]
+	}
+}
