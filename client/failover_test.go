@@ -219,6 +219,30 @@ func TestOverloadStartsNoRetryStorm(t *testing.T) {
 	}
 }
 
+// The node takes only a request that arrives straight after another, as one does whose
+// spells of work are short. A backoff of 500 ms or more misses every one.
+func TestRequestThatHasLongBackedOffFollowsTheNextResult(t *testing.T) {
+	c, kv := start(t)
+	const refusals, spell = 7, 200 * time.Millisecond
+	var attempts atomic.Int32
+	var servedAt atomic.Int64
+	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		switch {
+		case req.Id == nil:
+			servedAt.Store(time.Now().UnixNano())
+			serve(done)
+		case time.Since(time.Unix(0, servedAt.Load())) < spell:
+			serve(done)
+		default:
+			refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
+			if attempts.Add(1) >= refusals {
+				kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get("n")}}, func(client.Result, error) {})
+			}
+		}
+	})
+	incrementVia(t, kv, 1, 1)
+}
+
 func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T) {
 	c, kv := start(t)
 	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))

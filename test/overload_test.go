@@ -99,7 +99,11 @@ func flood(t *testing.T, capacity float64, meanwhile func(cluster)) (leaseChange
 	if traffic.unretryable != nil {
 		t.Errorf("a request failed, and not as one to try again: %v", traffic.unretryable)
 	}
-	t.Logf("in the flood: %v", traffic.between(began, eased))
+	got := traffic.between(began, eased)
+	t.Logf("in the flood: %v", got)
+	if least := int(capacity / 4 * floodFor.Seconds()); got.answered < least {
+		t.Errorf("the nodes must go on answering: at least %d, a quarter of their capacity", least)
+	}
 	refused := refusals.taken()
 	t.Logf("%d refusals: p50 %v, p99 %v", len(refused), round(refused.percentile(50)), round(refused.percentile(99)))
 	if len(refused) == 0 {

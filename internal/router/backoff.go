@@ -13,6 +13,8 @@ const (
 	longestBackOff = time.Second
 	// longBackOffs is how many refusals in a row make a call a long sleeper.
 	longBackOffs = 4
+	// With more than maxSleepers, a flood's credit would go to calls about to time out.
+	maxSleepers = 4096
 )
 
 // sleeper is one backing off of a call.
@@ -30,16 +32,15 @@ func (s sleeper) asleep(dest *destination) bool {
 func (c *call) backOff(at *destination, now clock.Mono) {
 	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), longestBackOff)))
-	if c.overloads >= longBackOffs && !at.flooded() {
+	if c.overloads >= longBackOffs && len(at.sleepers) < maxSleepers {
 		at.sleepers = append(at.sleepers, sleeper{c, c.overloads})
 	}
 }
 
-// recall follows a result from dest. In a flood it would spend the credit on the
-// calls that are nearest to their deadlines.
+// recall follows a result from dest.
 func (r *Router) recall(dest *destination, now clock.Mono) {
 	dest.dropAwake()
-	if len(dest.sleepers) == 0 || dest.flooded() {
+	if len(dest.sleepers) == 0 {
 		return
 	}
 	if c := dest.sleepers[0].call; c.ctx.Err() == nil && r.pay(c, now) {
