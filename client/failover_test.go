@@ -219,11 +219,11 @@ func TestOverloadStartsNoRetryStorm(t *testing.T) {
 	}
 }
 
-// The node takes only a request that arrives straight after another, as one does whose
-// spells of work are short. A backoff of 500 ms or more misses every one.
+// The node takes a write only just after a read, as if it worked in
+// short spells. A backoff of 500 ms or more misses every one.
 func TestRequestThatHasLongBackedOffFollowsTheNextResult(t *testing.T) {
 	c, kv := start(t)
-	const refusals, spell = 7, 200 * time.Millisecond
+	const refusals, spell = 7, 150 * time.Millisecond
 	var attempts atomic.Int32
 	var servedAt atomic.Int64
 	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
@@ -236,11 +236,33 @@ func TestRequestThatHasLongBackedOffFollowsTheNextResult(t *testing.T) {
 		default:
 			refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
 			if attempts.Add(1) >= refusals {
-				kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get("n")}}, func(client.Result, error) {})
+				time.AfterFunc(spell, func() { _, _ = kv.Get(t.Context(), "n") })
 			}
 		}
 	})
 	incrementVia(t, kv, 1, 1)
+}
+
+func TestResultsDoNotEndTheBackoffOfRequestsThatAreAlwaysRefused(t *testing.T) {
+	c, kv := start(t)
+	var refused atomic.Int32
+	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		if req.Id == nil {
+			serve(done)
+			return
+		}
+		refused.Add(1)
+		refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	kv.Start(ctx, increment, func(client.Result, error) {})
+	for ctx.Err() == nil {
+		_, _ = kv.Get(ctx, "n")
+	}
+	if sent := refused.Load(); sent > 25 {
+		t.Errorf("one write was sent %d times in 2 s", sent)
+	}
 }
 
 func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	longestBackOff = time.Second
 	// longBackOffs is how many refusals in a row make a call a long sleeper.
 	longBackOffs = 4
+	// A node may serve some requests and refuse all of another kind, so each sleeps this long.
+	leastSleep = 100 * time.Millisecond
 	// With more than maxSleepers, a flood's credit would go to calls about to time out.
 	maxSleepers = 4096
 )
@@ -21,6 +23,7 @@ const (
 type sleeper struct {
 	call      *call
 	overloads int
+	since     clock.Mono
 }
 
 // asleep reports whether the call is still in that backoff, at dest.
@@ -33,14 +36,14 @@ func (c *call) backOff(at *destination, now clock.Mono) {
 	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery, c.overloads), longestBackOff)))
 	if c.overloads >= longBackOffs && len(at.sleepers) < maxSleepers {
-		at.sleepers = append(at.sleepers, sleeper{c, c.overloads})
+		at.sleepers = append(at.sleepers, sleeper{c, c.overloads, now})
 	}
 }
 
 // recall follows a result from dest.
 func (r *Router) recall(dest *destination, now clock.Mono) {
 	dest.dropAwake()
-	if len(dest.sleepers) == 0 {
+	if len(dest.sleepers) == 0 || now.Sub(dest.sleepers[0].since) < leastSleep {
 		return
 	}
 	if c := dest.sleepers[0].call; c.ctx.Err() == nil && r.pay(c, now) {

@@ -95,6 +95,10 @@ func (r *Router) sweep() {
 	s.due = 0
 	if len(r.calls) > 0 {
 		r.startSweeping(monotonic())
+		return
+	}
+	for _, dest := range r.destinations {
+		dest.sleepers = nil
 	}
 }
 

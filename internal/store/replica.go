@@ -128,11 +128,11 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 			r.group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
-		fromFailedHeir := r.holding() && r.tenure.heir == m.From
+		outbid := r.outbidByFailedHeir(m)
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
 		}
-		if fromFailedHeir && r.group.Standing().Leader == 0 {
+		if outbid && r.group.Standing().Leader == 0 {
 			r.reclaim()
 		}
 		if r.group.WillBack(m) {

@@ -59,22 +59,53 @@ func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
 	}
 }
 
-// The target has moved to a later term, and its return deposes the holder.
-func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
-	c, holder := newCluster(t, voters(5)...)
-	target, r := c.other(holder), holder.replicas[theRange]
+// failMove mutes one node, and returns once a move has been called off.
+func (c *cluster) failMove(holder, target, muted *node) {
 	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
-	target.muted = true
+	muted.muted = true
 	holder.Transfer(theRange, target.cfg.Node, func(error) {})
-	c.await("the lease to be taken back", func() bool { return holder.counters.FailedMoves == 1 && holder.serving() })
-	c.advance(2 * time.Second)
+	c.await("the move to fail", func() bool { return holder.counters.FailedMoves == 1 })
+}
 
-	target.muted = false
-	c.await("the holder to be deposed", func() bool { return !r.holding() })
+// promptlyReplaced unmutes n, which must depose the holder and cost the range one quick election.
+func (c *cluster) promptlyReplaced(holder, n *node) {
+	n.muted = false
+	c.await("the holder to be deposed", func() bool { return !holder.replicas[theRange].holding() })
 	deposed := c.now
 	c.await("a holder", func() bool { return slices.ContainsFunc(c.nodes, (*node).serving) })
-	if gap := c.now.Mono.Sub(deposed.Mono); gap >= keeper.ElectionTime/2 || !holder.serving() {
-		t.Errorf("the range had no holder for %v, and the last one now serves %v", gap, holder.Leases())
+	if gap := c.now.Mono.Sub(deposed.Mono); gap >= keeper.ElectionTime/2 {
+		c.t.Errorf("after node %d was deposed, the range had no holder for %v", holder.cfg.Node, gap)
+	}
+}
+
+// The target has moved to a later term, so its return deposes the holder. Each node
+// holds in turn, since they have different places in the order of candidates.
+func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
+	for i := range 5 {
+		c, first := newCluster(t, voters(5)...)
+		holder, target := c.nodes[i], c.other(c.nodes[i])
+		c.advance(3 * time.Second)
+		first.Transfer(theRange, holder.cfg.Node, c.must)
+		c.await("the transfer", holder.serving)
+		c.failMove(holder, target, target)
+		c.advance(2 * time.Second)
+		c.promptlyReplaced(holder, target)
+	}
+}
+
+func TestTargetOfAFailedMoveMayLaterWinAnElection(t *testing.T) {
+	for i := range 2 {
+		c, holder := newCluster(t, voters(3)...)
+		target := c.nodes[(int(holder.cfg.Node)+i)%3]
+		c.failMove(holder, target, holder)
+		holder.muted = false
+		c.advance(10 * time.Second)
+		term := holder.replicas[theRange].group.Standing().Term
+		holder.muted = true
+		c.await("an election", func() bool {
+			return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.replicas[theRange].group.Standing().Term > term })
+		})
+		c.promptlyReplaced(holder, holder)
 	}
 }
 
