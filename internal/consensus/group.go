@@ -212,6 +212,16 @@ func (g *Group) WillBack(m *Message) bool {
 	return m.logTerm > term || m.logTerm == term && m.index >= last
 }
 
+// CanWin reports whether m asks a leader for its vote, with every entry that it knows
+// to be committed.
+func (g *Group) CanWin(m *Message) bool {
+	if m.Kind != Vote {
+		return false
+	}
+	term, _ := g.storage.log.Term(g.storage.hard.Commit)
+	return m.logTerm > term || m.logTerm == term && m.index >= g.storage.hard.Commit
+}
+
 // Campaign starts an election, with a pre-vote.
 func (g *Group) Campaign() {
 	g.withdrawn = false

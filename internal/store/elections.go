@@ -1,11 +1,9 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
 	"tallybrook.example/leasekeeper/internal/health"
 	"tallybrook.example/leasekeeper/internal/keeper"
 )
@@ -114,14 +112,9 @@ func (r *localReplica) holdBack() {
 	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.self.lag.patience()))
 }
 
-// outbidByFailedHeir reports whether m brings a holder the later term of a failed move's
-// target. That replica cannot win it, since it lacks the acquisition that ended the move.
-func (r *localReplica) outbidByFailedHeir(m *consensus.Message) bool {
-	return r.holding() && m.From == r.tenure.heir && m.LeftTermsBelow() > r.group.Standing().Term &&
-		slices.ContainsFunc(r.followerStates(), func(f consensus.Follower) bool { return f.Replica == m.From && f.Match < r.tenure.acquired })
-}
-
-// reclaim has a deposed holder campaign at once, with no election to wait for.
+// reclaim has a leader campaign at once, when a later term has deposed it and brought no
+// rival. That term is usually of a campaign that was cut off. The followers may not have
+// heard of it, and would back nobody else until the lease had lapsed.
 func (r *localReplica) reclaim() {
 	r.keeping.restraint, r.keeping.reclaiming = 0, true
 }

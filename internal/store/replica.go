@@ -128,11 +128,11 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 			r.group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
-		outbid := r.outbidByFailedHeir(m)
+		unopposed := r.tenure != nil && r.tenure.phase != keeper.Moving && !r.group.CanWin(m)
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
 		}
-		if outbid && r.group.Standing().Leader == 0 {
+		if unopposed && r.group.Standing().Leader == 0 {
 			r.reclaim()
 		}
 		if r.group.WillBack(m) {

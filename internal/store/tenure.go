@@ -41,8 +41,6 @@ type tenure struct {
 	acquiredAt, moveDeadline clock.Mono
 	movesResumeAt            clock.Mono
 	changingRange            bool
-	// heir is the target of the latest move, which has failed if the tenure goes on.
-	heir ranges.ReplicaID
 	// kept is the left half, from when a split is proposed until it applies.
 	kept *ranges.Descriptor
 
@@ -163,7 +161,6 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 	r.setPhase(keeper.Moving)
 	r.propose(&replica.Command{Kind: replica.Release, Target: target.ID}, consensus.Announced, proposal{})
 	r.group.Transfer(target.ID)
-	r.tenure.heir = target.ID
 
 	var slowest time.Duration
 	for _, member := range r.state.Desc.Replicas {

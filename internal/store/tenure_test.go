@@ -93,6 +93,20 @@ func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
 	}
 }
 
+// Here the target's request for votes does arrive, once its disk lets it leave.
+func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveCampaignsLate(t *testing.T) {
+	c, holder := newCluster(t, voters(5)...)
+	target := c.other(holder)
+	term := target.replicas[theRange].group.Standing().Term
+	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
+	holder.Transfer(theRange, target.cfg.Node, func(error) {})
+	c.await("its campaign", func() bool { return target.replicas[theRange].group.Standing().Term > term })
+	target.stalled[LogLane] = true
+	c.await("the lease to be taken back", func() bool { return holder.counters.FailedMoves == 1 && holder.serving() })
+	target.stalled[LogLane] = false
+	c.promptlyReplaced(holder, target)
+}
+
 func TestTargetOfAFailedMoveMayLaterWinAnElection(t *testing.T) {
 	for i := range 2 {
 		c, holder := newCluster(t, voters(3)...)
