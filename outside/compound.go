@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -213,14 +214,19 @@ func (t *trial) burst(h *hotGroup, d time.Duration, then func()) {
 	then()
 }
 
+// nextSplit returns a new key, at which a split moves a hot group to a new range.
+func (t *trial) nextSplit(h *hotGroup) string {
+	h.splits++
+	return strings.TrimSuffix(merchant(slices.Index(t.run.hot, h), hotMerchant-74+h.splits), "/")
+}
+
 // splitBelow returns a call that moves a hot group to a new range, unless its holder dies first.
 func (t *trial) splitBelow(h *hotGroup) func() {
-	h.splits++
-	key := merchant(slices.Index(t.run.hot, h), hotMerchant-74+h.splits)
+	key := t.nextSplit(h)
 	return func() {
 		ctx, cancel := context.WithTimeout(t.ctx, 2*time.Second)
 		defer cancel()
-		_, _ = t.run.client.at(t.neighbour()).admin.Split(ctx, &api.SplitRequest{Key: []byte(key[:len(key)-1])})
+		_, _ = t.run.client.at(t.neighbour()).admin.Split(ctx, &api.SplitRequest{Key: []byte(key)})
 	}
 }
 

@@ -20,7 +20,7 @@ const idleFaults = 6
 
 var blackout = fault{"blackout", true, func(t *trial) { t.kill("power-loss", t.all()...) }}
 
-var faults = slices.Concat(simple, compound, damaging(), reshaping, cramping)
+var faults = slices.Concat(simple, compound, damaging(), reshaping, cramping, asking)
 
 // families may be named in place of their faults.
 var families = map[string][]fault{"simple": simple, "compound": compound, "damage": damaging(), "reshape": reshaping, "space": cramping}
@@ -168,7 +168,7 @@ func faultNames() (names []string) {
 
 func chooseFaults(names string) (chosen []fault, err error) {
 	if names == "" {
-		return slices.DeleteFunc(slices.Clone(faults), fault.needsSmallDisks), nil
+		return slices.Concat(simple, compound, damaging(), reshaping), nil
 	}
 	for name := range strings.SplitSeq(names, ",") {
 		if family, ok := families[name]; ok {

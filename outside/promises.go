@@ -64,7 +64,7 @@ type promises struct {
 	oneHolder, fresh, deposed, ordered, durable, majority, once, firstResult, refused *promise
 	revisions, atomic, semantics, spanned, large, etcdOnce, etcdAnswers, limits       *promise
 	idleUser, idleSystem, busyUser, busySystem, home, repaired, answered              *promise
-	passive, commands, noPanic                                                        *promise
+	passive, commands, waited, noPanic                                                *promise
 	hotWrites, hotReads, exitCodes, newcomerServed, backedUp                          *promise
 	posted, reposted, conflicts, declined, floorKept, ledgerReads                     *promise
 	returns, identity, complete, grown, retired, splitByLoad, cramped, spared         *promise
@@ -134,6 +134,7 @@ func newPromises() *promises {
 	p.floodSystem = row("Overload and a crash: a system range within 3 s", "faults")
 	p.passive = row("The HTTP paths answer while the disk is stalled", "calls")
 	p.commands = row("Commands print and exit as documented", "cases")
+	p.waited = row("range split and lease transfer wait for a range that is between holders", "commands")
 	p.roles = row("Under TLS, each certificate may do what its role allows and no more", "cases")
 	p.noPanic = row("No node panics, or exits without cause", "checks")
 	return p
