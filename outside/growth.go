@@ -198,7 +198,7 @@ func (t *trial) dismiss(ids map[labNode]uint32, meanwhile func()) {
 			t.operate("node", "decommission", fmt.Sprint(id), "--max-wait", "2m")
 		}
 	}
-	all := t.layout(2)
+	all := t.layoutNow()
 	for n, id := range ids {
 		all.checkWithout(t.run.retired, id)
 		t.fail(n)

@@ -27,6 +27,20 @@ func (t *trial) layout(at labNode) (all layout) {
 	return all
 }
 
+// layoutNow asks each node in turn, since one that has just restarted refuses while it
+// loads its replicas. It does not wait for that one: late moves could finish meanwhile.
+func (t *trial) layoutNow() layout {
+	for _, n := range t.all() {
+		if slices.Contains(t.failed, n) {
+			continue
+		}
+		if all := t.layout(n); len(all) > 0 {
+			return all
+		}
+	}
+	return nil
+}
+
 func (l layout) where(keep func(*api.Range) bool) layout {
 	return slices.DeleteFunc(slices.Clone(l), func(v *api.ReplicaView) bool { return !keep(v.Range) })
 }
