@@ -5,9 +5,10 @@ requirements, `docs/`, the `.proto` files and `--help`, without sight of the cod
 generated `api` package and etcd's API types. Only the ledger's workload calls the public `client` and `ledger` packages, as
 an application would.
 
-It found no wrong answer and no lost write, at 76fa8c1 or in [the repeat at 14155e0](#the-repeat). [Four rows broke](#what-broke)
-at 76fa8c1. One is fixed, one now has a narrower promise, and two, for a flood at eight times capacity, stand. The repeat
-tried 52 of the 58 rows, and one more broke: a `range split` failed with no fault in progress.
+It found no wrong answer and no lost write, at 76fa8c1, at 14155e0 or in [the repeat at 426cd37](#the-repeat). That repeat tried
+all 59 rows, in 155 rounds of faults and 8 floods, and 56 held. **Two broke under a flood:** one cost 49 leases, and after five,
+service took more than 10 s to be normal. The third broke by the checker's mistake. [Earlier runs](#what-broke) broke five rows:
+the same two, two that are fixed, and one that now has a narrower promise.
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
@@ -15,6 +16,7 @@ check="go run -C outside . --binary /tmp/leasekeeper"
 $check --duration 8m --seed 1                     # about 40 of the faults, by the seed
 $check --faults simple,compound --once            # 9 minutes
 $check --faults damage,reshape --once             # 17 minutes
+$check --idle ask-split,ask-transfer --faults ask-split --once
 $check --faults space --once                      # 3 minutes, as root, with 14 GiB of memory
 taskset -c 2-5 $check --ranges 300 --overload 0-1 # 3 minutes
 ```
@@ -31,6 +33,8 @@ node, after which the record is checked. Splits and lease transfers go on throug
 | `damage` | 32 | 16 harms to a stopped node's files: old copies, rollbacks, and changed, short or missing files. Each also comes as a *trap*, where the harmed node and two that lag are a majority. If it votes as its old self, acknowledged writes are lost |
 | `reshape` | 8 | Growth, decommissioning a node or a region, rebuilding a dead node and a split by load, each with a failure in the middle |
 | `space` | 4 | Fill a real 2 GiB file system under one node or all, to below the reserve or to the last byte. They run only if named |
+
+Two more run only if named. `ask-split` and `ask-transfer` kill a holder, and at once run `range split` or `lease transfer` on its range.
 
 `--overload` confines the nodes, with default settings, to the CPUs given. It raises the rate in steps of 3 s to find
 *capacity*, the highest at which 99% are served within 1 s. It then offers three times that for 30 s and half of it for
@@ -72,53 +76,66 @@ Seeds 701, 704 and 707 ran at 8b77881, and the others at 76fa8c1.
 |---|---|
 | `DISK_FULL` | Fixed in 9ebeb8a: a nearly full holder answers `OVERLOADED` while another replica has room. The check is unchanged |
 | The `identity` file | The store is unchanged. Since 14155e0 the manual says that such a node exits, changes nothing, and is to be started on an empty directory. That is sound: without the file, the directory may be another program's. It does cost an operator's visit. The case has a row of its own, and no longer counts as a return with no operator |
-| The two for the flood | Nothing. They were not run again |
+| The two for the flood | Both broke again [at 426cd37](#the-repeat) |
 
 The new row starts the harmed node four times. It must exit each time, and the three starts made without the lab must give
 code 1, name the identity file and ask for an empty directory. Every name and byte in the directory must be as before, and it
 must answer no read. Once emptied, it must join under a new ID and the cluster become whole. The trap shows whether it votes.
 Timestamps are not compared, and that of the empty `leasekeeper.lock` does change.
 
+At 14155e0, 52 of the 58 rows were tried in 94 rounds, with seeds 801 to 808 and no flood. The fix for `DISK_FULL` held for
+28,913 writes, and the new row in 12 trials. The worst gap was 5.57 s for a user range (`bridge`) and 1.87 s for a system range
+(`grow-lose-region`). Seed 804 is not counted: two ports were in use after its last power cut, so it ended before its audits.
+What held them is not known. One row broke, in 1 of 178 cases:
+
+| Promise | Seen | What was done |
+|---|---|---|
+| Commands print and exit as documented | With seed 808, `range split west/load0/~` came straight after `range split west/load0/`, under traffic and with no fault in progress. Within 1.3 s, of a `--timeout` of 10 s, it exited 1 with `range 226 has no holder that answers` | Fixed in 9d0c180. The command had tried only three times in 0.8 s, and now waits up to `--timeout`. That has a row of its own |
+
 ## The repeat
 
-Commit 14155e0, round trips of 30, 75 and 45 ms. Up to four runs at a time shared 12 cores of a 32-core machine, and kept
-them up to 93% busy. Its load average was 5 to 52. The figures add up these 94 rounds:
+Commit 426cd37, round trips of 30, 75 and 45 ms. Up to five runs at a time shared a 32-core machine and its one disk. Each had
+six cores to itself, which the runs with faults kept up to 56% busy. The load average was 3 to 68. The figures add up these 155
+rounds, each run once:
 
 | Seed | Flags | Rounds |
 |---|---|---|
-| 801 | `--faults simple,compound --once` | 46 |
-| 802 | `--faults space --once` | 5 |
-| 803 | `--faults low-space --duration 1m --ranges 300` | 5 |
-| 805 | `--faults damage,reshape --duration 6m`, which reached 16 of their 40 kinds | 17 |
-| 806 | `--faults identity --once` | 2 |
-| 807 | `--faults identity,trap-identity --duration 3m` | 10 |
-| 808 | `--faults grow-lose-region,load-split --once --idle sigkill,sigstop,isolate,stall-disk,deaf,region` | 9 |
-
-Seed 804, with the flags of 806, is not counted. Its identity round passed, but two ports were in use when the nodes restarted
-after the last power cut, so it ended before its audits. What held them is not known.
-
-**Of 52 rows, 51 held, and "Commands print and exit as documented" broke in 1 of 178 cases.** With seed 808,
-`range split west/load0/~` came straight after `range split west/load0/`, under traffic and with no fault in progress. Within
-1.3 s, of a `--timeout` of 10 s, it exited 1 with `range 226 has no holder that answers`. The cause is not known. It may be
-that the command does not wait for the lease of a range that has just been made. 38 such pairs on an idle lab all succeeded.
-Nothing has been done about it.
+| 901 | `--faults damage,reshape --once` | 41 |
+| 902 | `--faults simple,compound --once` | 46 |
+| 903 | `--faults space --once` | 5 |
+| 904 | `--duration 8m` | 41 |
+| 905 | As 808: `--faults grow-lose-region,load-split --once --idle sigkill,sigstop,isolate,stall-disk,deaf,region` | 9 |
+| 910 | `--faults ask-split --duration 30s`, and `--idle` with `ask-split,ask-transfer` three times over | 13 |
 
 | Promise | Measured |
 |---|---|
-| No write gets `DISK_FULL` while other nodes have room | 28,913 writes |
-| Without a sound `identity` file a node exits, says why, changes and answers nothing, and joins anew once emptied | 12 trials, 5 of them traps. The file was deleted in 5, cut short in 4 and changed in 3 |
-| A node with any other damage, or an old or once full disk, returns with no operator | 18 disks |
-| No two nodes serve a range at once | 10,147 leases |
-| Reads are fresh | 85,331 reads, and 20,162 sent straight to a failed or deposed node |
-| An acknowledged write survives the faults and a last power cut | 149,601 appends |
-| A repeat returns the first result, and a refused write never happens | 98,768 repeats and 64,531 refusals |
-| Hot keys | 242,155 writes and 398,804 reads |
-| The ledger | 39,980 entries and receipts |
-| No traffic: a range regains a lease | 6 faults; worst 1.13 s for a user range and 1.17 s for a system range (`deaf`) |
-| Under load | 63 faults; worst 5.57 s for a user range (`bridge`) and 1.87 s for a system range (`grow-lose-region`) |
-| Leases are home, and the cluster is whole | 94 heals; worst 8.94 s and 9.62 s |
+| No two nodes serve a range at once | 15,595 leases |
+| Reads are fresh | 155,968 reads, and 42,491 sent straight to a failed or deposed node |
+| An acknowledged write survives the faults and a last power cut | 238,952 appends |
+| No write is acknowledged before a majority has synced it | 189 writes with disks stalled or slow |
+| A repeat returns the first result, and a refused write never happens | 162,566 repeats and 101,141 refusals |
+| Hot keys | 414,031 writes and 675,436 reads |
+| The ledger | 67,598 entries and receipts |
+| No traffic: a range regains a lease | 18 faults; worst 1.17 s for a user range (`region`) and 1.18 s for a system range (`deaf`) |
+| Under load | 97 faults; worst 5.04 s for a user range (`relay-slow-link`) and 1.41 s for a system range (`beside-a-laggard`) |
+| Leases are home, and the cluster is whole | 155 heals; worst 9.02 s and 9.19 s (`two-lose-power`) |
+| While majorities live, a retried request is answered within 15 s | 638,772 requests; worst 6.21 s |
+| A node with a damaged, old or once full disk returns with no operator | 48 disks. Two more, with the `identity` file cut short, were refused as the manual says |
+| No write gets `DISK_FULL` while other nodes have room | 6,608 writes |
+| Commands print and exit as documented | 176 cases, with the two splits that failed at 14155e0 made three times |
+| `range split` and `lease transfer` wait for a range that is between holders | 9 splits and 3 transfers, in 1.03 to 1.54 s |
 
-The six rows for [overload](#overload) were not repeated.
+Three rows broke. The floods are seeds 906 to 909, under [overload](#overload), where the other four rows held.
+
+| Promise | Seen |
+|---|---|
+| **A flood costs no lease** | Seed 908 offered 90,000 requests a second, 80% of them writes, and 37,700 were served. There were 146 new leases against 97 planned moves. In the flood's last three seconds, service fell to 6,000 to 9,300 a second. Peers logged that four nodes fell silent, and round trips of up to 1.3 s. A user range had no lease for 2.91 s, and a system range for 0.88 s. Seeds 906, 907 and 909 lost none |
+| **Service is normal within 10 s of a flood.** This limit is the checker's own | Missed after 5 of 8 floods, two of them with no crash: 11, 12, 17 and 17 s, and once not within 25 s. That time 88% were served from the 10th second on, and nearly all the rest got `OVERLOADED`. The same rates held with no flood before them, so this time the flood is the cause |
+| A decommissioned node is in no range | The checker's mistake, in 1 of 11 checks. With seed 901 it asked for the ranges at a node that had restarted 0.4 s before, got `Unavailable: the node ... is loading replicas`, and counted no list as a failure. So that round shows nothing either way |
+
+Nothing has been done about the first two. For the third, the checker now asks the other live nodes in turn, without waiting.
+The row then held in 8 checks with seed 916 (`--faults grow-lose-region,grow-lose-guest,retire-dead,retire-region --duration 4m`),
+in which no node refused. That run broke no row, and is not in the figures above.
 
 ## Results at 76fa8c1
 
@@ -196,10 +213,19 @@ certificate must still be refused there. Ten earlier runs with faults, from b9aa
 ## Overload
 
 Seven nodes shared two CPUs. In every run each refusal was retryable, and no answer was stale, no write lost and no refused
-write applied: 8.5 million answers in the first three. *Normal* means five seconds in a row that each serve 99% within 1 s.
+write applied: 25.5 million answers with seeds 906 to 909, and 8.5 million with 711, 712 and 716. *Normal* means five seconds in a
+row that each serve 99% within 1 s. The table gives the slower of a run's two recoveries.
 
 | Seed and flags | Commit | Flood, then rate, a second | Served within 1 s | Leases lost | Normal after | Gap in the crash: user, system |
 |---|---|---|---|---|---|---|
+| 907, as 712 | 426cd37 | 341,000, then 56,800 | 146,700 and 135,500 | 0 | **Not in 25 s** | 3.25 s, 1.93 s |
+| 913, the same with `--capacity 113663 --times 0.5` | 426cd37 | No flood: 56,800 throughout | 57,000 and 56,200 | 0 | 8 s | 1.18 s, 1.09 s |
+| 908, as 711 | 426cd37 | 90,000, then 5,000 | 37,700 and 27,800 | **49** | 9 s | 3.13 s, 2.55 s |
+| 906, as 716 | 426cd37 | 180,000, then 15,000 | 56,600 and 54,600 | 0 | **17 s** | 2.12 s, 1.78 s |
+| 909, as 716 | 426cd37 | 180,000, then 15,000 | 54,300 and 42,100 | 0 | **17 s** | 3.44 s, 1.88 s |
+| 912, the same with `--times 0.5` | 426cd37 | No flood: 15,000 throughout | 15,000 and 15,000 | 0 | 0 s | 1.21 s, 1.12 s |
+| 914, as 711 | 76fa8c1 | 90,000, then 5,000 | 39,100 and 32,300 | 0 | 2 s | 1.86 s, 1.12 s |
+| 915, as 716 | 76fa8c1 | 180,000, then 15,000 | 56,000 and 40,200 | 0 | **13 s** | 2.84 s, 2.04 s |
 | 712, `--ranges 300` | 76fa8c1 | 71,500, then 11,900 | 47,100 and 58,700 | 0 | 6 s | 2.19 s, 1.56 s |
 | 711, `--ranges 300 --writes 80 --capacity 10000 --times 9` | 76fa8c1 | 90,000, then 5,000 | 12,500 and 14,300 | 0 | 4 s | 3.04 s, 1.56 s |
 | 716, `--ranges 1200 --writes 50 --capacity 30000 --times 6` | 76fa8c1 | 180,000, then 15,000 | 23,100 and 26,500 | **64** | **Not in 25 s** | 6.38 s, 2.73 s |
@@ -208,13 +234,20 @@ write applied: 8.5 million answers in the first three. *Normal* means five secon
 | 709, as 711 | 8b77881 | 90,000, then 5,000 | 15,300 and 12,800 | 0 | 7 s | 2.12 s, 1.71 s |
 | 708, `--ranges 300 --writes 80` | 8b77881 | 29,300, then 4,900 | 13,300 and 14,300 | 0 | 6 s | 1.51 s, 1.33 s |
 
-- **Whether 76fa8c1 loses leases more readily than 8b77881 is not known.** There is one run of each, and the machine's load
+- **Whether 426cd37 loses leases more readily than 76fa8c1 is not known.** Seeds 908 and 914 are one run of each. The slow
+  recovery is not new, since seed 915 shows it too.
+- The machine was less crowded for seeds 906 to 915, and 76fa8c1 served about twice as much with 915 as with 716.
+  So 180,000 a second was three to four times what was served, not eight. The load average was 21 to 37 for seeds 906 to 909, and
+  up to 68 for 912 to 915, which ran together.
+- A run with no flood has no excess to refuse, and the checker reports that row as broken. It is not counted.
+- **Whether 76fa8c1 loses leases more readily than 8b77881 is not known.** Seed 716 ran once at each, and the machine's load
   average was about 70 in the one that lost them and 40 in the other. At cc008ff, a flood like that of 711 lost 26.
 - From the 10th second after the floods of seed 716, 76fa8c1 served 96% and 87%, and 8b77881 served 76% and 66%.
 - The search overrates capacity, since its steps are short and the store is nearly empty. It also varies twofold between runs,
   so comparisons give `--capacity`.
 - The check passes a cluster that is normal for five seconds and then relapses. So the row also gives the share served from
-  the 10th second on, which was 99.6% or more with seeds 711 and 712.
+  the 10th second on, which was 99.6% or more with seeds 711 and 712. At 426cd37 it was 88.1% and 96.2% at worst, and
+  otherwise 98.1% or more.
 
 ## Each check can fail
 
@@ -231,6 +264,8 @@ answers into final refusals, and pauses a node. `--botch` leaves out a step that
 | `--lie --seed 203 --duration 25s --faults backup,hot-kill` | Among others, the five rows for hot keys, exit codes, new clients and backups |
 | `--lie --seed 304 --ranges 300 --writes 80 --overload` two CPUs | The first four rows for overload, though honest runs at that rate also broke the fourth |
 | `--botch --seed 706 --faults trap-rollback,load-split,retire-dead --once`, stopped before its audits | The rows for decommissioning and splits by load. The trap had no witness of the later state, and lost acknowledged writes as the manual says it can: scans, repeats and lease sequences all showed it |
+| `--botch --seed 917 --faults retire-dead --once` | The row for decommissioning, as it now asks, and three time limits |
+| The flags of seed 910 with seed 911, against 14155e0 | The row for commands that wait: 2 of 9 splits and 1 of 3 transfers gave up after about 1 s |
 
 The runs with `--lie` were made at earlier commits. The rows for the time to go home, repair, HTTP and panics have not been
 seen to fail. Nor have the two for a crash under overload, which measure gaps with the same code as the other time limits.
@@ -244,7 +279,8 @@ seen to fail. Nor have the two for a crash under overload, which measure gaps wi
 | The time limits after a fault that takes a majority, the traps among them | None is promised until it returns. After a flood and a power cut to all on two CPUs, leases were home 11.5 s after the restart began |
 | The latency budgets, and the figures in `docs/performance.md` | The machine was shared |
 | The exact limits on requests in flight, connections and message size | The flood shows only that some limit refuses |
-| The Go client's credit for retries, and a flood of clients that retry | The flood retries nothing |
+| The Go client's credit for retries, that its new requests do not starve old ones, and a flood of clients that retry | The flood retries nothing, and does not use that client |
+| `range split` and `lease transfer` wait for a range that is in another change | Only a range between holders is aimed at |
 | A new node's count of replicas comes within 4% | Counts are small and ranges keep splitting, so it allows two and a tenth |
 | A real rollback of a block device; damage under a running node; `--moved`; a new address | Files are rolled back and harmed in place, while the node is stopped |
 | Faults under TLS; renewing certificates and replacing the authority | Only the roles are checked |
