@@ -10,6 +10,7 @@ their day. [docs/](../docs) describes the present.
 | [lease-race](lease-race.md) | Three ways to end a dead holder's lease, and why long leases with vouching won |
 | [baseline](baseline.md) | The version with plain expiration leases, which later ones are measured against |
 | [late-leases](late-leases.md) | Why a dead node's last lease was sometimes late, and shortening the period to 1 s |
+| [deposed-leaders](deposed-leaders.md) | Why requests waited after a node's return, and when a deposed leader campaigns at once |
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |

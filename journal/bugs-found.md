@@ -61,3 +61,6 @@ The lab now chooses its ports below the kernel's range.
 |---|---|---|
 | A saturated loop never counted as short of CPU, and lost over half of the leases | A flood of nodes that had one core each | [refusing-requests](refusing-requests.md) |
 | Outgoing snapshots emptied the block cache | A decommission under load that missed 400 ms in half of its runs | [snapshots-install](snapshots-install.md#posts-that-wait-while-a-cluster-shrinks) |
+| A client's new requests starved those that were backing off | A reconciliation that timed out, and then a model | [refusing-requests](refusing-requests.md#old-requests-behind-new-ones) |
+| A later term with no rival left a range leaderless, for 600 ms or until its lease lapsed | Tracing slow requests, and one simulation seed | [deposed-leaders](deposed-leaders.md) |
+| `range split` gave up after 0.8 s on a range with no holder, and at once on one in another change | The independent check. Six loops of splits under traffic then failed 4 times in 584, and with the fix never in 580 | [independent-check](independent-check.md) |

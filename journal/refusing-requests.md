@@ -68,12 +68,46 @@ snapshots flowed while their senders refused requests. On shared cores one node'
 of its own, so the test now runs unconfined, at 2,500 a second and with the same limits. That changed CPU and load together, so the
 explanation is unproven.
 
+## Old requests behind new ones
+
+With a ten-minute outage on a busy machine, that test failed once more: one call of the final reconciliation, among 1,024 at once, was refused for 15 s.
+On a quiet machine the same code refused nothing and passed, so the cause was sought in a model. A gate opens in spells. A caller's
+next request follows a result, and so finds the gate open, while one that backs off for a second can miss every spell.
+
+The model was a fake node that opened for a random share of 50 ms spells, and callers that each sent one request after another for 20 s. These are the worst
+waits, as the range of three runs, in seconds. At 20, a call waited until the end.
+
+| | 64 callers, open 25% | 64, 10% | 1,024, 25% | 1,024, 10% | Real flood: answered, of 585,000 |
+|---|---|---|---|---|---|
+| Backoff alone | 13 to 19 | 21 | 17 to 20 | 21 | 288,000 to 314,000 |
+| Each result recalls a long sleeper, unless half the credit is spent (795b690) | 1.2 to 1.5 | 1.6 to 2.9 | 4.8 to 16 | 21 | 279,000 to 302,000 |
+| It always does, from a queue of 4,096 (426cd37) | 1.2 to 1.6 | 2.1 to 2.7 | 1.7 to 3.3 | 6.5 to 17 | 285,000 to 304,000 |
+| The same, after a sleep of 100 ms (aa12c88) | 1.5 to 2.0 | 2.8 to 4.6 | 1.6 to 5.8 | 5.7 to 17 | Not run |
+
+The guess behind the second row was that a flood would spend its credit on calls about to time out. `TestOverload` showed no such cost.
+The third had a fault that a review found: a node that refuses writes and serves reads was sent ten writes 54,715 times in 3 s, in place of 80.
+Hence the least sleep.
+
+Not built: holding new requests back, which in a flood would leave only old ones to serve, and a shorter backoff, which a fleet of small
+clients would each have the credit for.
+
 ## What is left
 
-A client's new requests go ahead of those that are backing off. So under 1,024 calls at once, a node on a capped disk refused one of them
-for 15 s, as far as the log shows. Holding new ones back would end that, but in a flood would leave only old requests to serve.
+**Seven nodes that share two cores [lose leases in some floods](independent-check.md#overload).** A scratch build logged slow turns, syncs and
+collections through four floods of 90,000 requests a second, 80% of them writes. For part of that time other nodes ran on the same cores, so the figures overstate it.
 
-At eight times what they could serve, seven nodes on two cores [lost 64 leases](independent-check.md#overload) in one run.
+- The nodes that fell silent were the two in the central region, which have a replica of every range. They had three to six times as many slow turns and syncs as the least affected.
+- They had shut their gates, and took about 64 requests a turn. But each range still had a majority that was not strained, so other leaders' writes kept coming.
+- Their backlog reached 30 MB, just short of where a follower drops entries. A turn with 37 frames took 544 ms, nearly all of it in Raft and applying, and came straight after one of 222 ms.
+  That is more than the 750 ms after which a node is silent. The kernel shares the cores among threads, and a loop is one of about twenty busy ones.
+
+| Not tried | Risk |
+|---|---|
+| A follower drops entries once it is short of CPU | They include renewals, so a starved majority would lose every lease |
+| Leaders hold back for any strained replica | One slow disk would set the pace of every range on it |
+| A turn takes only so many frames | The rest hold up heartbeats, and the node then takes its peers for silent |
+
+Those nodes also take over 10 s to serve normally after a flood. That has not been profiled.
 
 The gate does not tell one client from another. A steady client is refused as often as a flooding one, and is favoured only by its
 [credit for retries](client-routing.md). The slowest machine fails most of the requests that fail.

@@ -60,7 +60,7 @@ cut-off holder. So the key-value callers, which stay with a deposed node or give
 
 ## Runs
 
-On a 32-core machine shared with other work, with 300 ranges. No run broke a promise.
+On a 32-core machine shared with other work, with 300 ranges. None of these runs broke a promise.
 
 | Commit | Run | Load average | Rounds | Longest with no lease, system / user | Home |
 |---|---|---|---|---|---|
@@ -68,6 +68,10 @@ On a 32-core machine shared with other work, with 300 ranges. No run broke a pro
 | 8a09852 | All kinds, 6 nodes, `--rtt 75,150,85`, 378 s | 49 to 110 | 31 | 1.68 s / 2.73 s | 4.4 s |
 | f154410 | `slow-link,delay`, 9 nodes, 111 s | 46 to 76 | 10 | 1.86 s / 3.32 s | 4.5 s |
 | 7ed308c | All kinds, 9 nodes, `--rate 4000`, 240 s | 69 to 126 | 20 | 1.55 s / 1.84 s | 8.2 s |
+
+The hour at cc008ff, of 306 rounds, broke one promise: a system range twice had no lease for over 3 s, at worst 5.2 s, when its holder
+lost power beside a node on a slow link. After a fix, 28 rounds of those faults took at most 2.1 s, and
+[the hour at 9097789](../docs/guarantees.md#longest-runs) broke none.
 
 ## Bugs found
 
