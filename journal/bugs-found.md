@@ -55,7 +55,7 @@ have done the same, so a stopping node now waits for those.
 **A run stopped after 76 rounds** because a killed node could not listen again: the kernel had given its port to an outgoing connection.
 The lab now chooses its ports below the kernel's range.
 
-## By floods and planned work
+## By floods, planned work and other runs
 
 | Bug | Shown by | Told in |
 |---|---|---|

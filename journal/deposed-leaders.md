@@ -8,7 +8,7 @@ The standing guess was that leases went home too early.
 ## Finding it
 
 A scratch client printed the attempts of each slow request. Every one had gone to the node that took over, 35 to 210 ms after the heal, and that same
-node answered it. So nothing had gone home. A scratch store showed that in those trials, leases had been on their way to the victim when it failed.
+node answered it. So nothing had gone home. A scratch store showed that those trials had over a hundred long gaps at the failure itself, as failed moves would leave.
 
 The target of a move campaigns with no pre-vote, so it was a term ahead. The holder called the move off, and went on in the old term. On its return, the
 target's first reply deposed the holder. Every replica then held back for 400 ms, to let an election finish that nobody could win.

@@ -96,10 +96,10 @@ clients would each have the credit for.
 **Seven nodes that share two cores [lose leases in some floods](independent-check.md#overload).** A scratch build logged slow turns, syncs and
 collections through four floods of 90,000 requests a second, 80% of them writes. For part of that time other nodes ran on the same cores, so the figures overstate it.
 
-- The nodes that fell silent were the two in the central region, which have a replica of every range. They had three to six times as many slow turns and syncs as the least affected.
+- The nodes that fell silent were the two in the central region, which have a replica of every range. They had three to eight times as many slow turns and syncs as the least affected.
 - They had shut their gates, and took about 64 requests a turn. But each range still had a majority that was not strained, so other leaders' writes kept coming.
 - Their backlog reached 30 MB, just short of where a follower drops entries. A turn with 37 frames took 544 ms, nearly all of it in Raft and applying, and came straight after one of 222 ms.
-  That is more than the 750 ms after which a node is silent. The kernel shares the cores among threads, and a loop is one of about twenty busy ones.
+  That is more than the 750 ms after which a node is silent. The kernel shares the cores among all the nodes' threads, and gives a loop no preference.
 
 | Not tried | Risk |
 |---|---|
