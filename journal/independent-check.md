@@ -5,10 +5,13 @@ requirements, `docs/`, the `.proto` files and `--help`, without sight of the cod
 generated `api` package and etcd's API types. Only the ledger's workload calls the public `client` and `ledger` packages, as
 an application would.
 
-It found no wrong answer and no lost write, at 76fa8c1, at 14155e0 or in [the repeat at 426cd37](#the-repeat). That repeat tried
-all 59 rows, in 155 rounds of faults and 8 floods, and 56 held. **Two broke under a flood:** one cost 49 leases, and after five,
-service took more than 10 s to be normal. The third broke by the checker's mistake. [Earlier runs](#what-broke) broke five rows:
-the same two, two that are fixed, and one that now has a narrower promise.
+It found no wrong answer and no lost write, at 76fa8c1, 14155e0 or 426cd37, or in [the repeat at 9097789](#the-repeat). That repeat
+tried all 59 rows, in 194 rounds of faults and 6 floods, and 58 held. **One broke:** after two floods, service took 12 and 13 s to be
+normal, against the checker's limit of 10 s. In the second of those, the checker itself had fallen behind.
+
+Two rows held in that repeat but are not settled. [Floods still cost leases in some runs](#overload). And at 426cd37
+[a user range once had no lease for 17 s](#a-dead-node-and-a-partial-cut), for a reason that is not known; 182 rounds of that fault
+at 9097789 did not show it. [Earlier runs](#what-broke) also broke two rows that are fixed, and one that now has a narrower promise.
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
@@ -76,7 +79,7 @@ Seeds 701, 704 and 707 ran at 8b77881, and the others at 76fa8c1.
 |---|---|
 | `DISK_FULL` | Fixed in 9ebeb8a: a nearly full holder answers `OVERLOADED` while another replica has room. The check is unchanged |
 | The `identity` file | The store is unchanged. Since 14155e0 the manual says that such a node exits, changes nothing, and is to be started on an empty directory. That is sound: without the file, the directory may be another program's. It does cost an operator's visit. The case has a row of its own, and no longer counts as a return with no operator |
-| The two for the flood | Both broke again [at 426cd37](#the-repeat) |
+| The two for the flood | Neither is fixed. Both broke again at 426cd37, and the second [at 9097789](#the-repeat) |
 
 The new row starts the harmed node four times. It must exit each time, and the three starts made without the lab must give
 code 1, name the identity file and ask for an empty directory. Every name and byte in the directory must be as before, and it
@@ -92,50 +95,76 @@ What held them is not known. One row broke, in 1 of 178 cases:
 |---|---|---|
 | Commands print and exit as documented | With seed 808, `range split west/load0/~` came straight after `range split west/load0/`, under traffic and with no fault in progress. Within 1.3 s, of a `--timeout` of 10 s, it exited 1 with `range 226 has no holder that answers` | Fixed in 9d0c180. The command had tried only three times in 0.8 s, and now waits up to `--timeout`. That has a row of its own |
 
+At 426cd37, all 59 rows were tried in 155 rounds and 8 floods, with seeds 901 to 910, and 56 held. The worst gap was 5.04 s for a user range
+(`relay-slow-link`) and 1.41 s for a system range (`beside-a-laggard`). Later runs of that commit broke [one more](#a-dead-node-and-a-partial-cut).
+
+| Promise | Seen |
+|---|---|
+| A flood costs no lease | Seed 908 had 146 new leases against 97 planned moves. Peers logged that four nodes fell silent, and round trips of up to 1.3 s. A user range had no lease for 2.91 s, and a system range for 0.88 s. Seeds 906, 907 and 909 lost none |
+| Service is normal within 10 s of a flood | Missed after 5 of 8 floods, two of them with no crash: 11, 12, 17 and 17 s, and once not within 25 s. The same rates held with no flood before them, so the flood is the cause |
+| A decommissioned node is in no range | The checker's mistake, in 1 of 11 checks: it asked a node that was still loading replicas, and counted no list as a failure. It now asks the other live nodes in turn |
+
 ## The repeat
 
-Commit 426cd37, round trips of 30, 75 and 45 ms. Up to five runs at a time shared a 32-core machine and its one disk. Each had
-six cores to itself, which the runs with faults kept up to 56% busy. The load average was 3 to 68. The figures add up these 155
+The store as of 9097789, built at f758c89, with round trips of 30, 75 and 45 ms. Up to five runs at a time shared a 32-core machine and its one disk.
+Each had six cores to itself, and kept them up to 76% busy. The load average was 3 to 59. The figures add up these 194
 rounds, each run once:
 
 | Seed | Flags | Rounds |
 |---|---|---|
-| 901 | `--faults damage,reshape --once` | 41 |
-| 902 | `--faults simple,compound --once` | 46 |
-| 903 | `--faults space --once` | 5 |
-| 904 | `--duration 8m` | 41 |
-| 905 | As 808: `--faults grow-lose-region,load-split --once --idle sigkill,sigstop,isolate,stall-disk,deaf,region` | 9 |
-| 910 | `--faults ask-split --duration 30s`, and `--idle` with `ask-split,ask-transfer` three times over | 13 |
+| 1001, 1002 | `--faults simple,compound --once` | 46 each |
+| 1003 | `--faults damage --once` | 33 |
+| 1004 | `--duration 8m` | 42 |
+| 1005 | `--faults reshape --once` | 9 |
+| 1006 | `--faults space --once` | 5 |
+| 1007 | `--faults ask-split --duration 30s`, and `--idle` with `ask-split,ask-transfer` three times over | 13 |
+
+All 53 rows that need no flood held. The main ones:
 
 | Promise | Measured |
 |---|---|
-| No two nodes serve a range at once | 15,595 leases |
-| Reads are fresh | 155,968 reads, and 42,491 sent straight to a failed or deposed node |
-| An acknowledged write survives the faults and a last power cut | 238,952 appends |
-| No write is acknowledged before a majority has synced it | 189 writes with disks stalled or slow |
-| A repeat returns the first result, and a refused write never happens | 162,566 repeats and 101,141 refusals |
-| Hot keys | 414,031 writes and 675,436 reads |
-| The ledger | 67,598 entries and receipts |
-| No traffic: a range regains a lease | 18 faults; worst 1.17 s for a user range (`region`) and 1.18 s for a system range (`deaf`) |
-| Under load | 97 faults; worst 5.04 s for a user range (`relay-slow-link`) and 1.41 s for a system range (`beside-a-laggard`) |
-| Leases are home, and the cluster is whole | 155 heals; worst 9.02 s and 9.19 s (`two-lose-power`) |
-| While majorities live, a retried request is answered within 15 s | 638,772 requests; worst 6.21 s |
-| A node with a damaged, old or once full disk returns with no operator | 48 disks. Two more, with the `identity` file cut short, were refused as the manual says |
-| No write gets `DISK_FULL` while other nodes have room | 6,608 writes |
-| Commands print and exit as documented | 176 cases, with the two splits that failed at 14155e0 made three times |
-| `range split` and `lease transfer` wait for a range that is between holders | 9 splits and 3 transfers, in 1.03 to 1.54 s |
+| No two nodes serve a range at once | 18,940 leases |
+| Reads are fresh | 172,567 reads, and 47,272 sent straight to a failed or deposed node |
+| An acknowledged write survives the faults and a last power cut | 292,780 appends |
+| No write is acknowledged before a majority has synced it | 210 writes with disks stalled or slow |
+| A repeat returns the first result, and a refused write never happens | 200,066 repeats and 125,259 refusals |
+| Hot keys | 506,487 writes and 817,914 reads |
+| The ledger | 81,619 entries and receipts |
+| No traffic: a range regains a lease | 12 faults; worst 1.13 s for a user range and 1.18 s for a system range (`deaf`) |
+| Under load | 141 faults; worst 7.65 s for a user range (`bridge`) and 1.50 s for a system range (`delay`) |
+| Leases are home, and the cluster is whole | 194 heals; worst 8.76 s (`unsafe-to-stop`) and 9.57 s (`no-majority`) |
+| While majorities live, a retried request is answered within 15 s | 809,726 requests; worst 8.40 s |
+| A node with a damaged, old or once full disk returns with no operator | 47 disks. Those with a harmed `identity` file were refused as the manual says |
+| No write gets `DISK_FULL` while other nodes have room | 6,520 writes |
+| Commands print and exit as documented | 259 cases |
+| `range split` and `lease transfer` wait for a range that is between holders | 9 splits and 3 transfers, in 0.97 to 1.53 s |
 
-Three rows broke. The floods are seeds 906 to 909, under [overload](#overload), where the other four rows held.
+The floods are seeds 1011 to 1013, under [overload](#overload). Five of their six rows held. **The row for normal service within 10 s broke
+after 2 of the 6 floods**, both with a crash in them:
 
-| Promise | Seen |
-|---|---|
-| **A flood costs no lease** | Seed 908 offered 90,000 requests a second, 80% of them writes, and 37,700 were served. There were 146 new leases against 97 planned moves. In the flood's last three seconds, service fell to 6,000 to 9,300 a second. Peers logged that four nodes fell silent, and round trips of up to 1.3 s. A user range had no lease for 2.91 s, and a system range for 0.88 s. Seeds 906, 907 and 909 lost none |
-| **Service is normal within 10 s of a flood.** This limit is the checker's own | Missed after 5 of 8 floods, two of them with no crash: 11, 12, 17 and 17 s, and once not within 25 s. That time 88% were served from the 10th second on, and nearly all the rest got `OVERLOADED`. The same rates held with no flood before them, so this time the flood is the cause |
-| A decommissioned node is in no range | The checker's mistake, in 1 of 11 checks. With seed 901 it asked for the ranges at a node that had restarted 0.4 s before, got `Unavailable: the node ... is loading replicas`, and counted no list as a failure. So that round shows nothing either way |
+| Seed | Normal after | Seen |
+|---|---|---|
+| 1012 | 12 s | The rate fell from 90,000 to 5,000 a second. Seconds 1 to 11 after that each served 34% to 95% within 1 s, and most of the rest got `OVERLOADED`. Its flood with no crash took 7 s |
+| 1013 | 13 s | The checker could not send 218,000 a second. It was still at work on the flood 8 s after its end, and then sent 315,000 overdue requests at once. So this does not show how fast the store recovers. Its flood with no crash took 7 s |
 
-Nothing has been done about the first two. For the third, the checker now asks the other live nodes in turn, without waiting.
-The row then held in 8 checks with seed 916 (`--faults grow-lose-region,grow-lose-guest,retire-dead,retire-region --duration 4m`),
-in which no node refused. That run broke no row, and is not in the figures above.
+### A dead node and a partial cut
+
+`bridge` kills one node, and cuts another off from two to four of the rest. Some voters still hear that holder, so
+[only expiry ends its leases](../docs/leases.md#when-a-majority-cannot-answer), in up to 8 s. It gave the repeat's two longest gaps under load,
+so it was then run alone at both commits, with `--faults bridge`. These rounds are not in the figures above.
+
+| Commit | Seeds and `--duration` | Rounds | User gaps over 6 s | Over 8 s | Worst: user, system |
+|---|---|---|---|---|---|
+| 426cd37 | 1021 and 1022, `3m` | 39 | 10 | 2 | **17.01 s**, 2.10 s |
+| 9097789 | 1021 and 1022, `3m`, at the same time | 41 | 11 | 0 | 7.66 s, 2.10 s |
+| 9097789 | 1023 to 1027, `4m` | 141 | 38 | 0 | 7.73 s, 2.21 s |
+
+So gaps of 6 to 8 s are not new. No run at 9097789 broke a row. **Seed 1021 at 426cd37 broke the limit of 10 s**, and had another gap of 9.67 s.
+
+In the round that broke it, n2 was dead and n5 was cut off from all but n6. n5 logged that range 34 had lost its leader or majority with a split or move
+in its log. The other nodes logged that their ranges had leases again 7 s after the cut. Yet the checker saw no lease for some user range until about the heal.
+No request in that run waited over 5.11 s. The checker does not record which range has a gap, and the cause was not found.
+**Whether 9097789 fixed it is not known.**
 
 ## Results at 76fa8c1
 
@@ -212,12 +241,15 @@ certificate must still be refused there. Ten earlier runs with faults, from b9aa
 
 ## Overload
 
-Seven nodes shared two CPUs. In every run each refusal was retryable, and no answer was stale, no write lost and no refused
-write applied: 25.5 million answers with seeds 906 to 909, and 8.5 million with 711, 712 and 716. *Normal* means five seconds in a
+Seven nodes shared two CPUs, or seven with seed 1013. In every run each refusal was retryable, and no answer was stale, no write lost and no refused
+write applied: 8.7 million answers with seeds 1011 to 1013, 25.5 million with 906 to 909, and 8.5 million with 711, 712 and 716. *Normal* means five seconds in a
 row that each serve 99% within 1 s. The table gives the slower of a run's two recoveries.
 
 | Seed and flags | Commit | Flood, then rate, a second | Served within 1 s | Leases lost | Normal after | Gap in the crash: user, system |
 |---|---|---|---|---|---|---|
+| 1011, as 712 | 9097789 | 45,800, then 7,600 | 38,400 and 35,500 | 0 | 1 s | 1.70 s, 1.31 s |
+| 1012, as 711 | 9097789 | 90,000, then 5,000 | 11,600 and 14,400 | 0 | **12 s** | 3.25 s, 1.99 s |
+| 1013, as 708, on seven CPUs | 9097789 | 218,000, not sustained, then 36,400 | 9,600 and 5,200 | 0 | **13 s** | 1.06 s, 1.11 s |
 | 907, as 712 | 426cd37 | 341,000, then 56,800 | 146,700 and 135,500 | 0 | **Not in 25 s** | 3.25 s, 1.93 s |
 | 913, the same with `--capacity 113663 --times 0.5` | 426cd37 | No flood: 56,800 throughout | 57,000 and 56,200 | 0 | 8 s | 1.18 s, 1.09 s |
 | 908, as 711 | 426cd37 | 90,000, then 5,000 | 37,700 and 27,800 | **49** | 9 s | 3.13 s, 2.55 s |
@@ -234,6 +266,14 @@ row that each serve 99% within 1 s. The table gives the slower of a run's two re
 | 709, as 711 | 8b77881 | 90,000, then 5,000 | 15,300 and 12,800 | 0 | 7 s | 2.12 s, 1.71 s |
 | 708, `--ranges 300 --writes 80` | 8b77881 | 29,300, then 4,900 | 13,300 and 14,300 | 0 | 6 s | 1.51 s, 1.33 s |
 
+- **A flood can still cost leases at 9097789**, though seed 1012 had 3 new leases against 3 moves. The store's authors ran its flags four times at once
+  on one disk, with seeds 908, 1008, 1108 and 1208, and stopped the runs before their end. In the first flood one of the four lost 44 leases (90 new,
+  46 moves), and a user range had none for 2.15 s. [Their diagnosis](refusing-requests.md#what-is-left) says why.
+- Seed 1011 was a mild flood. Its search stopped at 15,257 a second, against 113,663 with seed 907, and about four requests in five were served.
+- Seed 1012 served a third to a half of what 908 did, and about as much as 711. Why is not known. It ran beside 1011 on other CPUs, at a load average of 12 to 36.
+- **Seed 1013 overloaded the checker**, which ran alone on the other 25 CPUs. One goroutine builds all its requests. It fell behind within seconds, and sent ever larger bursts:
+  up to 1.5 million requests, up to 9 s apart. Most got no answer, probably because [so large a frame ends its stream](../docs/client.md).
+  So the nodes had no steady flood, and that row says little about them. Before it, they served 99.5% of 72,745 a second within 1 s.
 - **Whether 426cd37 loses leases more readily than 76fa8c1 is not known.** Seeds 908 and 914 are one run of each. The slow
   recovery is not new, since seed 915 shows it too.
 - The machine was less crowded for seeds 906 to 915, and 76fa8c1 served about twice as much with 915 as with 716.
@@ -247,7 +287,7 @@ row that each serve 99% within 1 s. The table gives the slower of a run's two re
   so comparisons give `--capacity`.
 - The check passes a cluster that is normal for five seconds and then relapses. So the row also gives the share served from
   the 10th second on, which was 99.6% or more with seeds 711 and 712. At 426cd37 it was 88.1% and 96.2% at worst, and
-  otherwise 98.1% or more.
+  otherwise 98.1% or more. At 9097789 it was 99.2% or more, but for 80.0% with seed 1013.
 
 ## Each check can fail
 
@@ -276,7 +316,7 @@ seen to fail. Nor have the two for a crash under overload, which measure gaps wi
 |---|---|
 | The brief's scale, renewal cost, system ranges first in a storm, transfers behind 50 queued snapshots | The lab has seven nodes and small ranges. `lagging-transferee` does press every lease on a node that lags |
 | No request starts an acquisition | It cannot be seen from outside. Recovery with no traffic is checked instead |
-| The time limits after a fault that takes a majority, the traps among them | None is promised until it returns. After a flood and a power cut to all on two CPUs, leases were home 11.5 s after the restart began |
+| The time limits after a fault that takes a majority, the traps among them | None is promised until it returns. After a flood and a power cut to all on two CPUs, leases were home 11.5 s after the restart began, and at 9097789 in 9.0 and 11.1 s |
 | The latency budgets, and the figures in `docs/performance.md` | The machine was shared |
 | The exact limits on requests in flight, connections and message size | The flood shows only that some limit refuses |
 | The Go client's credit for retries, that its new requests do not starve old ones, and a flood of clients that retry | The flood retries nothing, and does not use that client |
