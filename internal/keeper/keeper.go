@@ -122,10 +122,15 @@ type Decision struct {
 
 // Decide says what the replica should do at now.
 func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
-	if r.Leader.ID == r.Self.ID {
-		return lead(r, nodes, now)
+	if r.Leader.ID != r.Self.ID {
+		return follow(r, nodes, now)
 	}
-	return follow(r, nodes, now)
+	d := lead(r, nodes, now)
+	if r.Desc.System() && !hearsMajority(r, nodes, health.Silence) {
+		// It must resign on time, since a follower that still hears it backs nobody else.
+		d.Next = min(d.Next, onBeat(now+1))
+	}
+	return d
 }
 
 func lead(r *Range, nodes Nodes, now clock.Mono) Decision {

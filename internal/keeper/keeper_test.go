@@ -102,8 +102,20 @@ func TestLeader(t *testing.T) {
 	})
 }
 
+func TestLeaderOfASystemRangeResignsOnTime(t *testing.T) {
+	for _, tenure := range []Tenure{Acquiring, Holding} {
+		s := newScene(1, 1)
+		s.Desc.Space, s.Tenure = api.Space_SPACE_SYSTEM, tenure
+		s.quiet(resignAfter-1, 3, 4, 5)
+		if next := s.decide(now).Next.Sub(now); next > health.Beat {
+			t.Errorf("in tenure %d it looks again after %v", tenure, next)
+		}
+	}
+}
+
 func TestHolderAtHome(t *testing.T) {
 	checkDecisions(t, 1, 1, []decisionCase{
+		{"draining serves a new lease first", func(s *scene) { s.nodes[1].Leaving, s.AcquiredAt = true, now }, Wait, Leaving, 0},
 		{"draining prefers home", func(s *scene) { s.nodes[1].Leaving, s.nodes[2].Work.Leases = true, 99 }, Move, Leaving, 2},
 		{"and then the second choice", func(s *scene) { s.nodes[1].Leaving, s.lagging = true, []ranges.ReplicaID{2, 3} }, Move, Leaving, 4},
 		{"and then stays", func(s *scene) {

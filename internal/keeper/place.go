@@ -17,7 +17,7 @@ const (
 	// minLoadGap is the least difference in requests a second that is worth a move.
 	minLoadGap = 500
 	// dwell lets the requests that waited for a new lease be served before it goes
-	// home. Otherwise they would wait for a split or a failover, and then for the move.
+	// home or leaves. Otherwise they would wait for a split or a failover, and then for the move.
 	dwell = 200 * time.Millisecond
 	// settle is how long a lease stays put before it may move for balance alone.
 	settle = 5 * time.Second
@@ -39,6 +39,9 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 	leaving := self.Leaving || r.Self.Role == api.Role_ROLE_OUTGOING
 	if leaving {
 		stay.Reason = LastResort
+		if served := r.AcquiredAt.Add(dwell); now < served {
+			return wait(Leaving, served)
+		}
 	}
 
 	var best Decision

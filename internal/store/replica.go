@@ -122,6 +122,8 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		r.receiveLookups(m)
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
+	case m.Kind == consensus.TakeOver && !r.hearsMajority():
+		// Its campaign would depose the holder and then fail. The holder will call the move off.
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
 		// A ping ends the campaign, so a leader that cannot serve must not send one.
 		if r.door.grant.Load().valid(s.now) {
