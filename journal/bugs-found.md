@@ -64,3 +64,4 @@ The lab now chooses its ports below the kernel's range.
 | A client's new requests starved those that were backing off | A reconciliation that timed out, and then a model | [refusing-requests](refusing-requests.md#old-requests-behind-new-ones) |
 | A later term with no rival left a range leaderless, for 600 ms or until its lease lapsed | Tracing slow requests, and one simulation seed | [deposed-leaders](deposed-leaders.md) |
 | `range split` gave up after 0.8 s on a range with no holder, and at once on one in another change | The independent check. Six loops of splits under traffic then failed 4 times in 584, and with the fix never in 580 | [independent-check](independent-check.md) |
+| A lease sent again and again to a node that heard no majority was never served | A gap of 17 s in the independent check, and then scripts | [deposed-leaders](deposed-leaders.md#a-move-across-a-bridge) |

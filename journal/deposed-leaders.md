@@ -44,3 +44,20 @@ entry arrives. That costs one more election.
 | Worst wait when one node failed | 1.43 s | 1.37 s |
 
 Seeds 1 to 20,004 then passed. The slowest system range among them took 2.96 s of its 3 s, so rarer schedules may well miss the limit.
+
+## A move across a bridge
+
+The independent check once saw [a range with no lease for 17 s](independent-check.md#a-dead-node-and-a-partial-cut), with one node dead, another
+cut off from most peers, and a move under way. No node logged a lasting gap. The first guess, that a split's right half waits out its parent's
+lease a second time, was wrong: it starts released. Random seeds had not shown it, since they apply the time limits only after faults ease.
+
+Twelve scripts of that scene, with leases, replicas and splits being moved as it began, failed in seven within 100 seeds.
+
+| Cause | Fix (8f115e8) | Failures left, in 12 scripts of 300 seeds |
+|---|---|---|
+| A target that the holder could hear, and most voters could not, deposed the holder and lost. An outgoing holder won again, forgot the failed move with its term, and repeated it. Each lease ended in the turn that began it, so the gaps closed and **the range was never served** | A target that hears no majority ignores the handover | At least 14, all of system ranges |
+| A leader with no majority looked again only after 0.5 or 1.5 s, and so resigned late. Until then the one follower that heard it backed nobody else | A system range's leader looks on each beat | 2 |
+| An outgoing replica that had just recovered a lease gave it away unserved, to such a target | It serves for 200 ms first, as before going home | 0 |
+
+Putting the old holder first among the candidates after a handover changed nothing, and was dropped. `bug_move_across_a_bridge` is one of the
+twelve. It failed with its twelfth seed, so it needs `-script-seeds` well above the default to show much.

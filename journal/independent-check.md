@@ -163,8 +163,8 @@ So gaps of 6 to 8 s are not new. No run at 9097789 broke a row. **Seed 1021 at 4
 
 In the round that broke it, n2 was dead and n5 was cut off from all but n6. n5 logged that range 34 had lost its leader or majority with a split or move
 in its log. The other nodes logged that their ranges had leases again 7 s after the cut. Yet the checker saw no lease for some user range until about the heal.
-No request in that run waited over 5.11 s. The checker does not record which range has a gap, and the cause was not found.
-**Whether 9097789 fixed it is not known.**
+No request in that run waited over 5.11 s. The checker does not record which range has a gap, so the cause is not proved.
+The simulation then showed [a failure that fits](deposed-leaders.md#a-move-across-a-bridge), which 8f115e8 fixed.
 
 ## Results at 76fa8c1
 
