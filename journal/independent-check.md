@@ -10,8 +10,8 @@ tried all 59 rows, in 194 rounds of faults and 6 floods, and 58 held. **One brok
 normal, against the checker's limit of 10 s. In the second of those, the checker itself had fallen behind.
 
 Two rows held in that repeat but are not settled. [Floods still cost leases in some runs](#overload). And at 426cd37
-[a user range once had no lease for 17 s](#a-dead-node-and-a-partial-cut), for a reason that is not known; 182 rounds of that fault
-at 9097789 did not show it. [Earlier runs](#what-broke) also broke two rows that are fixed, and one that now has a narrower promise.
+[a user range once had no lease for 17 s](#a-dead-node-and-a-partial-cut), which 182 rounds of that fault
+at 9097789 did not show, and whose likely cause is now fixed. [Earlier runs](#what-broke) also broke two rows that are fixed, and one that now has a narrower promise.
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
@@ -165,6 +165,16 @@ In the round that broke it, n2 was dead and n5 was cut off from all but n6. n5 l
 in its log. The other nodes logged that their ranges had leases again 7 s after the cut. Yet the checker saw no lease for some user range until about the heal.
 No request in that run waited over 5.11 s. The checker does not record which range has a gap, so the cause is not proved.
 The simulation then showed [a failure that fits](deposed-leaders.md#a-move-across-a-bridge), which 8f115e8 fixed.
+
+The store's authors then ran the unchanged checker at 8f115e8, each run on its own eight-core machine. No row broke in these 163 rounds. The
+floods, `space` and the faults with no traffic were not repeated.
+
+| Seed and flags | Rounds | Acknowledged appends | Worst gap: user, system |
+|---|---|---|---|
+| 1107, `--faults simple,compound --once` | 46 | 52,028 | 2.07 s, 1.21 s |
+| 1108, `--faults bridge --duration 11m` | 76 | 87,234 | 7.67 s, 1.75 s |
+| 1109, `--faults damage --duration 10m` | 32 | 70,153 | 3.06 s, 1.19 s |
+| 1110, `--faults reshape --once` | 9 | 31,587 | 4.34 s, 1.38 s |
 
 ## Results at 76fa8c1
 
