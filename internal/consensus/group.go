@@ -207,19 +207,19 @@ func (g *Group) WillBack(m *Message) bool {
 	if m.Kind != PreVote || m.Term <= g.standing.Term || g.node == nil {
 		return false
 	}
-	last := g.storage.log.Last()
-	term, _ := g.storage.log.Term(last)
-	return m.logTerm > term || m.logTerm == term && m.index >= last
+	return g.candidateReaches(m, g.storage.log.Last())
 }
 
 // CanWin reports whether m asks a leader for its vote, with every entry that it knows
 // to be committed.
 func (g *Group) CanWin(m *Message) bool {
-	if m.Kind != Vote {
-		return false
-	}
-	term, _ := g.storage.log.Term(g.storage.hard.Commit)
-	return m.logTerm > term || m.logTerm == term && m.index >= g.storage.hard.Commit
+	return m.Kind == Vote && g.candidateReaches(m, g.storage.hard.Commit)
+}
+
+// candidateReaches reports whether the log of m's sender is as recent as ours up to index.
+func (g *Group) candidateReaches(m *Message, index uint64) bool {
+	term, _ := g.storage.log.Term(index)
+	return m.logTerm > term || m.logTerm == term && m.index >= index
 }
 
 // Campaign starts an election, with a pre-vote.

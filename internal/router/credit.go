@@ -55,13 +55,10 @@ func (r *Router) earnForSweep() {
 	r.reroutes.earn(reroutesPerSweep)
 }
 
-// flooded reports whether the node has lately refused much more than it answered.
-func (dest *destination) flooded() bool { return dest.repeats.spent > maxRepeats/2 }
-
-// throttled holds c back if dest is flooded, and out of credit.
+// throttled holds c back if dest's node has lately refused much more than it answered.
 func (c *call) throttled(dest *destination, now clock.Mono) bool {
 	exempt := c.overloads > 0 || c.oneHop || c.req.Space != api.Space_SPACE_USER
-	if exempt || !dest.flooded() || dest.repeats.spend(1, maxRepeats) {
+	if exempt || dest.repeats.spent <= maxRepeats/2 || dest.repeats.spend(1, maxRepeats) {
 		return false
 	}
 	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: dest.node}
