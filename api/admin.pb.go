@@ -87,6 +87,7 @@ const (
 	RangeFilter_RANGE_FILTER_AWAY             RangeFilter = 2
 	RangeFilter_RANGE_FILTER_UNDER_REPLICATED RangeFilter = 3
 	RangeFilter_RANGE_FILTER_AT_RISK          RangeFilter = 4
+	RangeFilter_RANGE_FILTER_REGION_BOUND     RangeFilter = 5
 )
 
 // Enum value maps for RangeFilter.
@@ -97,6 +98,7 @@ var (
 		2: "RANGE_FILTER_AWAY",
 		3: "RANGE_FILTER_UNDER_REPLICATED",
 		4: "RANGE_FILTER_AT_RISK",
+		5: "RANGE_FILTER_REGION_BOUND",
 	}
 	RangeFilter_value = map[string]int32{
 		"RANGE_FILTER_ALL":              0,
@@ -104,6 +106,7 @@ var (
 		"RANGE_FILTER_AWAY":             2,
 		"RANGE_FILTER_UNDER_REPLICATED": 3,
 		"RANGE_FILTER_AT_RISK":          4,
+		"RANGE_FILTER_REGION_BOUND":     5,
 	}
 )
 
@@ -145,6 +148,8 @@ const (
 	SurveyQuestion_SURVEY_QUESTION_LEAVE SurveyQuestion = 2
 	// Are its replicas and lease where the policy says?
 	SurveyQuestion_SURVEY_QUESTION_PLACEMENT SurveyQuestion = 3
+	// What must an operator be told of it?
+	SurveyQuestion_SURVEY_QUESTION_STATUS SurveyQuestion = 4
 )
 
 // Enum value maps for SurveyQuestion.
@@ -154,12 +159,14 @@ var (
 		1: "SURVEY_QUESTION_STOP",
 		2: "SURVEY_QUESTION_LEAVE",
 		3: "SURVEY_QUESTION_PLACEMENT",
+		4: "SURVEY_QUESTION_STATUS",
 	}
 	SurveyQuestion_value = map[string]int32{
 		"SURVEY_QUESTION_NONE":      0,
 		"SURVEY_QUESTION_STOP":      1,
 		"SURVEY_QUESTION_LEAVE":     2,
 		"SURVEY_QUESTION_PLACEMENT": 3,
+		"SURVEY_QUESTION_STATUS":    4,
 	}
 )
 
@@ -200,7 +207,9 @@ type InitRequest struct {
 	// Wait until this many nodes are present. 0 takes the nodes named by --join.
 	Nodes uint32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	// If set, the cluster refuses clients until Backup.FinishRestore.
-	Restore       *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *RestoreSource `protobuf:"bytes,5,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Gather the nodes and check the request, and create nothing.
+	DryRun        bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +277,13 @@ func (x *InitRequest) GetRestore() *RestoreSource {
 		return x.Restore
 	}
 	return nil
+}
+
+func (x *InitRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
 }
 
 // RestoreSource is the backup that a new cluster is to hold.
@@ -445,8 +461,10 @@ type InitResponse struct {
 	Existed   bool   `protobuf:"varint,1,opt,name=existed,proto3" json:"existed,omitempty"`
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// What was created. Zero if the cluster existed.
-	Nodes         uint32 `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	UserRanges    uint64 `protobuf:"varint,4,opt,name=user_ranges,json=userRanges,proto3" json:"user_ranges,omitempty"`
+	Nodes      uint32 `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	UserRanges uint64 `protobuf:"varint,4,opt,name=user_ranges,json=userRanges,proto3" json:"user_ranges,omitempty"`
+	// With dry_run, what the cluster would not survive, if anything.
+	Warning       string `protobuf:"bytes,5,opt,name=warning,proto3" json:"warning,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -509,6 +527,13 @@ func (x *InitResponse) GetUserRanges() uint64 {
 	return 0
 }
 
+func (x *InitResponse) GetWarning() string {
+	if x != nil {
+		return x.Warning
+	}
+	return ""
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -546,10 +571,16 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type StatusResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []*NodeSummary         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	User          *RangeCounts           `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
-	System        *RangeCounts           `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Nodes  []*NodeSummary         `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	User   *RangeCounts           `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	System *RangeCounts           `protobuf:"bytes,3,opt,name=system,proto3" json:"system,omitempty"`
+	// The first few spans of keys of which no node that answered has a replica.
+	Missing []*MissingKeys `protobuf:"bytes,4,rep,name=missing,proto3" json:"missing,omitempty"`
+	// How many such spans there are.
+	MissingCount uint64 `protobuf:"varint,5,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	// What is wrong with ranges, where the counts do not say enough to act on.
+	Findings      []*RangeGroup `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +636,88 @@ func (x *StatusResponse) GetSystem() *RangeCounts {
 	return nil
 }
 
+func (x *StatusResponse) GetMissing() []*MissingKeys {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetMissingCount() uint64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+func (x *StatusResponse) GetFindings() []*RangeGroup {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+// MissingKeys is the span [start, end). An empty end means the end of the space.
+type MissingKeys struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Space         Space                  `protobuf:"varint,1,opt,name=space,proto3,enum=leasekeeper.v1.Space" json:"space,omitempty"`
+	Start         []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MissingKeys) Reset() {
+	*x = MissingKeys{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MissingKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MissingKeys) ProtoMessage() {}
+
+func (x *MissingKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MissingKeys.ProtoReflect.Descriptor instead.
+func (*MissingKeys) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MissingKeys) GetSpace() Space {
+	if x != nil {
+		return x.Space
+	}
+	return Space_SPACE_USER
+}
+
+func (x *MissingKeys) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *MissingKeys) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type NodeSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *NodeAddress           `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -618,7 +731,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +743,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +756,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeSummary) GetNode() *NodeAddress {
@@ -690,7 +803,7 @@ type NodeVitals struct {
 
 func (x *NodeVitals) Reset() {
 	*x = NodeVitals{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +815,7 @@ func (x *NodeVitals) String() string {
 func (*NodeVitals) ProtoMessage() {}
 
 func (x *NodeVitals) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +828,7 @@ func (x *NodeVitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVitals.ProtoReflect.Descriptor instead.
 func (*NodeVitals) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *NodeVitals) GetNotReady() string {
@@ -766,18 +879,22 @@ type RangeCounts struct {
 	Total uint64                 `protobuf:"varint,1,opt,name=total,proto3" json:"total,omitempty"`
 	// The rest of total have no lease on any node that answered.
 	Leased uint64 `protobuf:"varint,2,opt,name=leased,proto3" json:"leased,omitempty"`
-	// These three count leased ranges, as their holders see them.
-	AtHome          uint64 `protobuf:"varint,3,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
+	AtHome uint64 `protobuf:"varint,3,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
+	// A holder judges these two. A range that has none is judged by how many of
+	// its replicas answered.
 	UnderReplicated uint64 `protobuf:"varint,4,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
-	// One more failure would leave no caught-up majority.
-	AtRisk        uint64 `protobuf:"varint,5,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	// One more failure would leave no caught-up majority, or there is none now.
+	AtRisk uint64 `protobuf:"varint,5,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	// Leased ranges that would have no majority without one region, in a cluster
+	// of three regions or more.
+	RegionBound   uint64 `protobuf:"varint,6,opt,name=region_bound,json=regionBound,proto3" json:"region_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeCounts) Reset() {
 	*x = RangeCounts{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +906,7 @@ func (x *RangeCounts) String() string {
 func (*RangeCounts) ProtoMessage() {}
 
 func (x *RangeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +919,7 @@ func (x *RangeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCounts.ProtoReflect.Descriptor instead.
 func (*RangeCounts) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeCounts) GetTotal() uint64 {
@@ -840,6 +957,13 @@ func (x *RangeCounts) GetAtRisk() uint64 {
 	return 0
 }
 
+func (x *RangeCounts) GetRegionBound() uint64 {
+	if x != nil {
+		return x.RegionBound
+	}
+	return 0
+}
+
 // RangesRequest selects the ranges that overlap [start, end).
 type RangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -862,7 +986,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +998,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1011,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RangesRequest) GetSpace() Space {
@@ -960,7 +1084,7 @@ type RangesResponse struct {
 
 func (x *RangesResponse) Reset() {
 	*x = RangesResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1096,7 @@ func (x *RangesResponse) String() string {
 func (*RangesResponse) ProtoMessage() {}
 
 func (x *RangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1109,7 @@ func (x *RangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesResponse.ProtoReflect.Descriptor instead.
 func (*RangesResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RangesResponse) GetRanges() []*ReplicaView {
@@ -1020,7 +1144,7 @@ type SilentNode struct {
 
 func (x *SilentNode) Reset() {
 	*x = SilentNode{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1032,7 +1156,7 @@ func (x *SilentNode) String() string {
 func (*SilentNode) ProtoMessage() {}
 
 func (x *SilentNode) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1045,7 +1169,7 @@ func (x *SilentNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentNode.ProtoReflect.Descriptor instead.
 func (*SilentNode) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SilentNode) GetNodeId() uint32 {
@@ -1078,10 +1202,12 @@ type ReplicaView struct {
 	Reason string `protobuf:"bytes,8,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Empty if the range has no preference.
 	PreferredRegions []string `protobuf:"bytes,9,rep,name=preferred_regions,json=preferredRegions,proto3" json:"preferred_regions,omitempty"`
-	// These three are set only by a replica that is serving.
+	// These four are as in RangeCounts, and set only in the view that stands for
+	// the range.
 	AtHome          bool `protobuf:"varint,10,opt,name=at_home,json=atHome,proto3" json:"at_home,omitempty"`
 	UnderReplicated bool `protobuf:"varint,11,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	AtRisk          bool `protobuf:"varint,12,opt,name=at_risk,json=atRisk,proto3" json:"at_risk,omitempty"`
+	RegionBound     bool `protobuf:"varint,18,opt,name=region_bound,json=regionBound,proto3" json:"region_bound,omitempty"`
 	// Requests a second.
 	Load    float64 `protobuf:"fixed64,13,opt,name=load,proto3" json:"load,omitempty"`
 	Applied uint64  `protobuf:"varint,14,opt,name=applied,proto3" json:"applied,omitempty"`
@@ -1095,7 +1221,7 @@ type ReplicaView struct {
 
 func (x *ReplicaView) Reset() {
 	*x = ReplicaView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1233,7 @@ func (x *ReplicaView) String() string {
 func (*ReplicaView) ProtoMessage() {}
 
 func (x *ReplicaView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1246,7 @@ func (x *ReplicaView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaView.ProtoReflect.Descriptor instead.
 func (*ReplicaView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaView) GetNodeId() uint32 {
@@ -1207,6 +1333,13 @@ func (x *ReplicaView) GetAtRisk() bool {
 	return false
 }
 
+func (x *ReplicaView) GetRegionBound() bool {
+	if x != nil {
+		return x.RegionBound
+	}
+	return false
+}
+
 func (x *ReplicaView) GetLoad() float64 {
 	if x != nil {
 		return x.Load
@@ -1254,7 +1387,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1399,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1412,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Traffic) GetGroups() []*GroupTraffic {
@@ -1307,7 +1440,7 @@ type GroupTraffic struct {
 
 func (x *GroupTraffic) Reset() {
 	*x = GroupTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1319,7 +1452,7 @@ func (x *GroupTraffic) String() string {
 func (*GroupTraffic) ProtoMessage() {}
 
 func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1332,7 +1465,7 @@ func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupTraffic.ProtoReflect.Descriptor instead.
 func (*GroupTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GroupTraffic) GetGroup() []byte {
@@ -1363,7 +1496,7 @@ type StageTraffic struct {
 
 func (x *StageTraffic) Reset() {
 	*x = StageTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1508,7 @@ func (x *StageTraffic) String() string {
 func (*StageTraffic) ProtoMessage() {}
 
 func (x *StageTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1521,7 @@ func (x *StageTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTraffic.ProtoReflect.Descriptor instead.
 func (*StageTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StageTraffic) GetStage() string {
@@ -1433,7 +1566,7 @@ type FollowerView struct {
 
 func (x *FollowerView) Reset() {
 	*x = FollowerView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1578,7 @@ func (x *FollowerView) String() string {
 func (*FollowerView) ProtoMessage() {}
 
 func (x *FollowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1591,7 @@ func (x *FollowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerView.ProtoReflect.Descriptor instead.
 func (*FollowerView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FollowerView) GetNodeId() uint32 {
@@ -1512,7 +1645,7 @@ type LeaseChange struct {
 
 func (x *LeaseChange) Reset() {
 	*x = LeaseChange{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1657,7 @@ func (x *LeaseChange) String() string {
 func (*LeaseChange) ProtoMessage() {}
 
 func (x *LeaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1670,7 @@ func (x *LeaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseChange.ProtoReflect.Descriptor instead.
 func (*LeaseChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LeaseChange) GetUnixMilli() int64 {
@@ -1593,7 +1726,7 @@ type RangeRef struct {
 
 func (x *RangeRef) Reset() {
 	*x = RangeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1738,7 @@ func (x *RangeRef) String() string {
 func (*RangeRef) ProtoMessage() {}
 
 func (x *RangeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1751,7 @@ func (x *RangeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRef.ProtoReflect.Descriptor instead.
 func (*RangeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RangeRef) GetId() uint64 {
@@ -1647,7 +1780,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1659,7 +1792,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1672,7 +1805,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExplainResponse) GetReplicas() []*ReplicaView {
@@ -1699,7 +1832,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1844,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1857,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -1746,7 +1879,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1891,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1904,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1798,7 +1931,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1810,7 +1943,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1823,7 +1956,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferRequest) GetRange() *RangeRef {
@@ -1850,7 +1983,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1995,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +2008,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferResponse) GetRangeId() uint64 {
@@ -1901,7 +2034,7 @@ type NodeRef struct {
 
 func (x *NodeRef) Reset() {
 	*x = NodeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2046,7 @@ func (x *NodeRef) String() string {
 func (*NodeRef) ProtoMessage() {}
 
 func (x *NodeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2059,7 @@ func (x *NodeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRef.ProtoReflect.Descriptor instead.
 func (*NodeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeRef) GetNodeId() uint32 {
@@ -1941,14 +2074,16 @@ type MarkNodeRequest struct {
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Mark   NodeMark               `protobuf:"varint,2,opt,name=mark,proto3,enum=leasekeeper.v1.NodeMark" json:"mark,omitempty"`
 	// Take the mark off instead.
-	Undo          bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,3,opt,name=undo,proto3" json:"undo,omitempty"`
+	// Give the refusal or the warning, and change nothing.
+	DryRun        bool `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MarkNodeRequest) Reset() {
 	*x = MarkNodeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2095,7 @@ func (x *MarkNodeRequest) String() string {
 func (*MarkNodeRequest) ProtoMessage() {}
 
 func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2108,7 @@ func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *MarkNodeRequest) GetNodeId() uint32 {
@@ -1997,6 +2132,13 @@ func (x *MarkNodeRequest) GetUndo() bool {
 	return false
 }
 
+func (x *MarkNodeRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
 type MarkNodeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The mark that the node now has.
@@ -2009,7 +2151,7 @@ type MarkNodeResponse struct {
 
 func (x *MarkNodeResponse) Reset() {
 	*x = MarkNodeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2163,7 @@ func (x *MarkNodeResponse) String() string {
 func (*MarkNodeResponse) ProtoMessage() {}
 
 func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2176,7 @@ func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *MarkNodeResponse) GetMark() NodeMark {
@@ -2064,7 +2206,7 @@ type RangeGroup struct {
 
 func (x *RangeGroup) Reset() {
 	*x = RangeGroup{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2218,7 @@ func (x *RangeGroup) String() string {
 func (*RangeGroup) ProtoMessage() {}
 
 func (x *RangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2231,7 @@ func (x *RangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeGroup.ProtoReflect.Descriptor instead.
 func (*RangeGroup) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RangeGroup) GetReason() string {
@@ -2131,7 +2273,7 @@ type RemainingResponse struct {
 
 func (x *RemainingResponse) Reset() {
 	*x = RemainingResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2143,7 +2285,7 @@ func (x *RemainingResponse) String() string {
 func (*RemainingResponse) ProtoMessage() {}
 
 func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2156,7 +2298,7 @@ func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingResponse.ProtoReflect.Descriptor instead.
 func (*RemainingResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemainingResponse) GetMark() NodeMark {
@@ -2221,7 +2363,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2375,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2388,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SafeToStopResponse) GetSafe() bool {
@@ -2280,7 +2422,7 @@ type SetPlacementRequest struct {
 
 func (x *SetPlacementRequest) Reset() {
 	*x = SetPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2434,7 @@ func (x *SetPlacementRequest) String() string {
 func (*SetPlacementRequest) ProtoMessage() {}
 
 func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2447,7 @@ func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SetPlacementRequest) GetPolicy() *PlacementPolicy {
@@ -2323,7 +2465,7 @@ type SetPlacementResponse struct {
 
 func (x *SetPlacementResponse) Reset() {
 	*x = SetPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2335,7 +2477,7 @@ func (x *SetPlacementResponse) String() string {
 func (*SetPlacementResponse) ProtoMessage() {}
 
 func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2348,7 +2490,7 @@ func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 type ListPlacementRequest struct {
@@ -2359,7 +2501,7 @@ type ListPlacementRequest struct {
 
 func (x *ListPlacementRequest) Reset() {
 	*x = ListPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2513,7 @@ func (x *ListPlacementRequest) String() string {
 func (*ListPlacementRequest) ProtoMessage() {}
 
 func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2526,7 @@ func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementRequest.ProtoReflect.Descriptor instead.
 func (*ListPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 type ListPlacementResponse struct {
@@ -2396,7 +2538,7 @@ type ListPlacementResponse struct {
 
 func (x *ListPlacementResponse) Reset() {
 	*x = ListPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2550,7 @@ func (x *ListPlacementResponse) String() string {
 func (*ListPlacementResponse) ProtoMessage() {}
 
 func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2563,7 @@ func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementResponse.ProtoReflect.Descriptor instead.
 func (*ListPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListPlacementResponse) GetPolicies() []*PlacementPolicy {
@@ -2440,7 +2582,7 @@ type PlacementProgressRequest struct {
 
 func (x *PlacementProgressRequest) Reset() {
 	*x = PlacementProgressRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2594,7 @@ func (x *PlacementProgressRequest) String() string {
 func (*PlacementProgressRequest) ProtoMessage() {}
 
 func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2607,7 @@ func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressRequest.ProtoReflect.Descriptor instead.
 func (*PlacementProgressRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PlacementProgressRequest) GetPrefix() []byte {
@@ -2487,7 +2629,7 @@ type PlacementProgressResponse struct {
 
 func (x *PlacementProgressResponse) Reset() {
 	*x = PlacementProgressResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2499,7 +2641,7 @@ func (x *PlacementProgressResponse) String() string {
 func (*PlacementProgressResponse) ProtoMessage() {}
 
 func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2512,7 +2654,7 @@ func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressResponse.ProtoReflect.Descriptor instead.
 func (*PlacementProgressResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *PlacementProgressResponse) GetRanges() uint64 {
@@ -2544,7 +2686,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2556,7 +2698,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2569,7 +2711,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type PulseResponse struct {
@@ -2584,7 +2726,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +2738,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +2751,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PulseResponse) GetVitals() *NodeVitals {
@@ -2651,7 +2793,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2805,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2818,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SurveyRequest) GetAbout() uint32 {
@@ -2731,7 +2873,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2743,7 +2885,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2756,7 +2898,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -2806,20 +2948,22 @@ type SpaceSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Three lists of one length, for every range that the node serves.
 	Served []uint64 `protobuf:"varint,1,rep,packed,name=served,proto3" json:"served,omitempty"`
-	// Bits: 1 selected, 2 away, 4 under-replicated, 8 at risk.
+	// Bits: 1 selected, 2 away, 4 under-replicated, 8 at risk, 16 region-bound.
 	Flags []byte `protobuf:"bytes,2,opt,name=flags,proto3" json:"flags,omitempty"`
 	// A hash of the start key XOR one of the end key. Those of ranges that cover
 	// a whole space cancel out.
 	Edges []uint64 `protobuf:"fixed64,3,rep,packed,name=edges,proto3" json:"edges,omitempty"`
 	// The selected ranges that it keeps and does not serve.
-	Kept          []uint64 `protobuf:"varint,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	Kept []uint64 `protobuf:"varint,4,rep,packed,name=kept,proto3" json:"kept,omitempty"`
+	// With SURVEY_QUESTION_STATUS, the edges of each of those.
+	KeptEdges     []uint64 `protobuf:"fixed64,5,rep,packed,name=kept_edges,json=keptEdges,proto3" json:"kept_edges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2831,7 +2975,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2844,7 +2988,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -2875,6 +3019,13 @@ func (x *SpaceSurvey) GetKept() []uint64 {
 	return nil
 }
 
+func (x *SpaceSurvey) GetKeptEdges() []uint64 {
+	if x != nil {
+		return x.KeptEdges
+	}
+	return nil
+}
+
 type ReplicasRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of page and one is set. Of page, only the space, keys and limit
@@ -2889,7 +3040,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3052,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3065,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -2950,7 +3101,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2962,7 +3113,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2975,7 +3126,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -3003,7 +3154,7 @@ type SplitHeldRequest struct {
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3015,7 +3166,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3028,7 +3179,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -3062,7 +3213,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3074,7 +3225,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3087,7 +3238,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -3108,7 +3259,7 @@ var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x17leasekeeper/v1/kv.proto\"\xfa\x01\n" +
+	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x17leasekeeper/v1/kv.proto\"\x93\x02\n" +
 	"\vInitRequest\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x01 \x03(\fR\tsplitKeys\x12;\n" +
@@ -3116,7 +3267,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\vround_trips\x18\x03 \x03(\v2\x1f.leasekeeper.v1.RegionRoundTripR\n" +
 	"roundTrips\x12\x14\n" +
 	"\x05nodes\x18\x04 \x01(\rR\x05nodes\x127\n" +
-	"\arestore\x18\x05 \x01(\v2\x1d.leasekeeper.v1.RestoreSourceR\arestore\"H\n" +
+	"\arestore\x18\x05 \x01(\v2\x1d.leasekeeper.v1.RestoreSourceR\arestore\x12\x17\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\"H\n" +
 	"\rRestoreSource\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\"C\n" +
@@ -3126,19 +3278,27 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x0fRegionRoundTrip\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\x12\x14\n" +
-	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"~\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"\x98\x01\n" +
 	"\fInitResponse\x12\x18\n" +
 	"\aexisted\x18\x01 \x01(\bR\aexisted\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\rR\x05nodes\x12\x1f\n" +
 	"\vuser_ranges\x18\x04 \x01(\x04R\n" +
-	"userRanges\"\x0f\n" +
-	"\rStatusRequest\"\xa9\x01\n" +
+	"userRanges\x12\x18\n" +
+	"\awarning\x18\x05 \x01(\tR\awarning\"\x0f\n" +
+	"\rStatusRequest\"\xbd\x02\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1b.leasekeeper.v1.NodeSummaryR\x05nodes\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x04user\x123\n" +
-	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x06system\"\xb6\x01\n" +
+	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x06system\x125\n" +
+	"\amissing\x18\x04 \x03(\v2\x1b.leasekeeper.v1.MissingKeysR\amissing\x12#\n" +
+	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\x126\n" +
+	"\bfindings\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\"b\n" +
+	"\vMissingKeys\x12+\n" +
+	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xb6\x01\n" +
 	"\vNodeSummary\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04node\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x122\n" +
@@ -3151,13 +3311,14 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\x04R\breplicas\x12\x16\n" +
 	"\x06leases\x18\x04 \x01(\x04R\x06leases\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x01R\x04load\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\x98\x01\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\"\xbb\x01\n" +
 	"\vRangeCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x04R\x06leased\x12\x17\n" +
 	"\aat_home\x18\x03 \x01(\x04R\x06atHome\x12)\n" +
 	"\x10under_replicated\x18\x04 \x01(\x04R\x0funderReplicated\x12\x17\n" +
-	"\aat_risk\x18\x05 \x01(\x04R\x06atRisk\"\xff\x01\n" +
+	"\aat_risk\x18\x05 \x01(\x04R\x06atRisk\x12!\n" +
+	"\fregion_bound\x18\x06 \x01(\x04R\vregionBound\"\xff\x01\n" +
 	"\rRangesRequest\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3175,7 +3336,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SilentNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xf3\x04\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\x96\x05\n" +
 	"\vReplicaView\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x18\n" +
@@ -3189,7 +3350,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aat_home\x18\n" +
 	" \x01(\bR\x06atHome\x12)\n" +
 	"\x10under_replicated\x18\v \x01(\bR\x0funderReplicated\x12\x17\n" +
-	"\aat_risk\x18\f \x01(\bR\x06atRisk\x12\x12\n" +
+	"\aat_risk\x18\f \x01(\bR\x06atRisk\x12!\n" +
+	"\fregion_bound\x18\x12 \x01(\bR\vregionBound\x12\x12\n" +
 	"\x04load\x18\r \x01(\x01R\x04load\x12\x18\n" +
 	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12:\n" +
 	"\tfollowers\x18\x0f \x03(\v2\x1c.leasekeeper.v1.FollowerViewR\tfollowers\x125\n" +
@@ -3239,11 +3401,12 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\rR\x04from\"\"\n" +
 	"\aNodeRef\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"l\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\"\x85\x01\n" +
 	"\x0fMarkNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x12\n" +
-	"\x04undo\x18\x03 \x01(\bR\x04undo\"Z\n" +
+	"\x04undo\x18\x03 \x01(\bR\x04undo\x12\x17\n" +
+	"\adry_run\x18\x04 \x01(\bR\x06dryRun\"Z\n" +
 	"\x10MarkNodeResponse\x12,\n" +
 	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x18\n" +
 	"\awarning\x18\x02 \x01(\tR\awarning\"V\n" +
@@ -3294,12 +3457,14 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x06system\x126\n" +
 	"\bfindings\x18\x04 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\x12?\n" +
 	"\rlease_reasons\x18\x05 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\rR\amembers\"e\n" +
+	"\amembers\x18\x06 \x03(\rR\amembers\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +
 	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
 	"\x05edges\x18\x03 \x03(\x06R\x05edges\x12\x12\n" +
-	"\x04kept\x18\x04 \x03(\x04R\x04kept\"\x84\x01\n" +
+	"\x04kept\x18\x04 \x03(\x04R\x04kept\x12\x1d\n" +
+	"\n" +
+	"kept_edges\x18\x05 \x03(\x06R\tkeptEdges\"\x84\x01\n" +
 	"\x0fReplicasRequest\x121\n" +
 	"\x04page\x18\x01 \x01(\v2\x1d.leasekeeper.v1.RangesRequestR\x04page\x12*\n" +
 	"\x03one\x18\x02 \x01(\v2\x18.leasekeeper.v1.RangeRefR\x03one\x12\x12\n" +
@@ -3319,18 +3484,20 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x12NODE_MARK_DRAINING\x10\x01\x12\x1d\n" +
 	"\x19NODE_MARK_DECOMMISSIONING\x10\x02\x12\x1c\n" +
 	"\x18NODE_MARK_DECOMMISSIONED\x10\x03\x12\x16\n" +
-	"\x12NODE_MARK_REPLACED\x10\x04*\x92\x01\n" +
+	"\x12NODE_MARK_REPLACED\x10\x04*\xb1\x01\n" +
 	"\vRangeFilter\x12\x14\n" +
 	"\x10RANGE_FILTER_ALL\x10\x00\x12\x19\n" +
 	"\x15RANGE_FILTER_NO_LEASE\x10\x01\x12\x15\n" +
 	"\x11RANGE_FILTER_AWAY\x10\x02\x12!\n" +
 	"\x1dRANGE_FILTER_UNDER_REPLICATED\x10\x03\x12\x18\n" +
-	"\x14RANGE_FILTER_AT_RISK\x10\x04*~\n" +
+	"\x14RANGE_FILTER_AT_RISK\x10\x04\x12\x1d\n" +
+	"\x19RANGE_FILTER_REGION_BOUND\x10\x05*\x9a\x01\n" +
 	"\x0eSurveyQuestion\x12\x18\n" +
 	"\x14SURVEY_QUESTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SURVEY_QUESTION_STOP\x10\x01\x12\x19\n" +
 	"\x15SURVEY_QUESTION_LEAVE\x10\x02\x12\x1d\n" +
-	"\x19SURVEY_QUESTION_PLACEMENT\x10\x032\xbf\a\n" +
+	"\x19SURVEY_QUESTION_PLACEMENT\x10\x03\x12\x1a\n" +
+	"\x16SURVEY_QUESTION_STATUS\x10\x042\xbf\a\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1b.leasekeeper.v1.InitRequest\x1a\x1c.leasekeeper.v1.InitResponse(\x01\x12G\n" +
 	"\x06Status\x12\x1d.leasekeeper.v1.StatusRequest\x1a\x1e.leasekeeper.v1.StatusResponse\x12G\n" +
@@ -3366,7 +3533,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -3378,130 +3545,134 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*InitResponse)(nil),              // 7: leasekeeper.v1.InitResponse
 	(*StatusRequest)(nil),             // 8: leasekeeper.v1.StatusRequest
 	(*StatusResponse)(nil),            // 9: leasekeeper.v1.StatusResponse
-	(*NodeSummary)(nil),               // 10: leasekeeper.v1.NodeSummary
-	(*NodeVitals)(nil),                // 11: leasekeeper.v1.NodeVitals
-	(*RangeCounts)(nil),               // 12: leasekeeper.v1.RangeCounts
-	(*RangesRequest)(nil),             // 13: leasekeeper.v1.RangesRequest
-	(*RangesResponse)(nil),            // 14: leasekeeper.v1.RangesResponse
-	(*SilentNode)(nil),                // 15: leasekeeper.v1.SilentNode
-	(*ReplicaView)(nil),               // 16: leasekeeper.v1.ReplicaView
-	(*Traffic)(nil),                   // 17: leasekeeper.v1.Traffic
-	(*GroupTraffic)(nil),              // 18: leasekeeper.v1.GroupTraffic
-	(*StageTraffic)(nil),              // 19: leasekeeper.v1.StageTraffic
-	(*FollowerView)(nil),              // 20: leasekeeper.v1.FollowerView
-	(*LeaseChange)(nil),               // 21: leasekeeper.v1.LeaseChange
-	(*RangeRef)(nil),                  // 22: leasekeeper.v1.RangeRef
-	(*ExplainResponse)(nil),           // 23: leasekeeper.v1.ExplainResponse
-	(*SplitRequest)(nil),              // 24: leasekeeper.v1.SplitRequest
-	(*SplitResponse)(nil),             // 25: leasekeeper.v1.SplitResponse
-	(*TransferRequest)(nil),           // 26: leasekeeper.v1.TransferRequest
-	(*TransferResponse)(nil),          // 27: leasekeeper.v1.TransferResponse
-	(*NodeRef)(nil),                   // 28: leasekeeper.v1.NodeRef
-	(*MarkNodeRequest)(nil),           // 29: leasekeeper.v1.MarkNodeRequest
-	(*MarkNodeResponse)(nil),          // 30: leasekeeper.v1.MarkNodeResponse
-	(*RangeGroup)(nil),                // 31: leasekeeper.v1.RangeGroup
-	(*RemainingResponse)(nil),         // 32: leasekeeper.v1.RemainingResponse
-	(*SafeToStopResponse)(nil),        // 33: leasekeeper.v1.SafeToStopResponse
-	(*SetPlacementRequest)(nil),       // 34: leasekeeper.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil),      // 35: leasekeeper.v1.SetPlacementResponse
-	(*ListPlacementRequest)(nil),      // 36: leasekeeper.v1.ListPlacementRequest
-	(*ListPlacementResponse)(nil),     // 37: leasekeeper.v1.ListPlacementResponse
-	(*PlacementProgressRequest)(nil),  // 38: leasekeeper.v1.PlacementProgressRequest
-	(*PlacementProgressResponse)(nil), // 39: leasekeeper.v1.PlacementProgressResponse
-	(*PulseRequest)(nil),              // 40: leasekeeper.v1.PulseRequest
-	(*PulseResponse)(nil),             // 41: leasekeeper.v1.PulseResponse
-	(*SurveyRequest)(nil),             // 42: leasekeeper.v1.SurveyRequest
-	(*SurveyResponse)(nil),            // 43: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 44: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 45: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 46: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 47: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 48: leasekeeper.v1.TransferHeldRequest
-	(*NodeAddress)(nil),               // 49: leasekeeper.v1.NodeAddress
+	(*MissingKeys)(nil),               // 10: leasekeeper.v1.MissingKeys
+	(*NodeSummary)(nil),               // 11: leasekeeper.v1.NodeSummary
+	(*NodeVitals)(nil),                // 12: leasekeeper.v1.NodeVitals
+	(*RangeCounts)(nil),               // 13: leasekeeper.v1.RangeCounts
+	(*RangesRequest)(nil),             // 14: leasekeeper.v1.RangesRequest
+	(*RangesResponse)(nil),            // 15: leasekeeper.v1.RangesResponse
+	(*SilentNode)(nil),                // 16: leasekeeper.v1.SilentNode
+	(*ReplicaView)(nil),               // 17: leasekeeper.v1.ReplicaView
+	(*Traffic)(nil),                   // 18: leasekeeper.v1.Traffic
+	(*GroupTraffic)(nil),              // 19: leasekeeper.v1.GroupTraffic
+	(*StageTraffic)(nil),              // 20: leasekeeper.v1.StageTraffic
+	(*FollowerView)(nil),              // 21: leasekeeper.v1.FollowerView
+	(*LeaseChange)(nil),               // 22: leasekeeper.v1.LeaseChange
+	(*RangeRef)(nil),                  // 23: leasekeeper.v1.RangeRef
+	(*ExplainResponse)(nil),           // 24: leasekeeper.v1.ExplainResponse
+	(*SplitRequest)(nil),              // 25: leasekeeper.v1.SplitRequest
+	(*SplitResponse)(nil),             // 26: leasekeeper.v1.SplitResponse
+	(*TransferRequest)(nil),           // 27: leasekeeper.v1.TransferRequest
+	(*TransferResponse)(nil),          // 28: leasekeeper.v1.TransferResponse
+	(*NodeRef)(nil),                   // 29: leasekeeper.v1.NodeRef
+	(*MarkNodeRequest)(nil),           // 30: leasekeeper.v1.MarkNodeRequest
+	(*MarkNodeResponse)(nil),          // 31: leasekeeper.v1.MarkNodeResponse
+	(*RangeGroup)(nil),                // 32: leasekeeper.v1.RangeGroup
+	(*RemainingResponse)(nil),         // 33: leasekeeper.v1.RemainingResponse
+	(*SafeToStopResponse)(nil),        // 34: leasekeeper.v1.SafeToStopResponse
+	(*SetPlacementRequest)(nil),       // 35: leasekeeper.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),      // 36: leasekeeper.v1.SetPlacementResponse
+	(*ListPlacementRequest)(nil),      // 37: leasekeeper.v1.ListPlacementRequest
+	(*ListPlacementResponse)(nil),     // 38: leasekeeper.v1.ListPlacementResponse
+	(*PlacementProgressRequest)(nil),  // 39: leasekeeper.v1.PlacementProgressRequest
+	(*PlacementProgressResponse)(nil), // 40: leasekeeper.v1.PlacementProgressResponse
+	(*PulseRequest)(nil),              // 41: leasekeeper.v1.PulseRequest
+	(*PulseResponse)(nil),             // 42: leasekeeper.v1.PulseResponse
+	(*SurveyRequest)(nil),             // 43: leasekeeper.v1.SurveyRequest
+	(*SurveyResponse)(nil),            // 44: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 45: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 46: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 47: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 48: leasekeeper.v1.SplitHeldRequest
+	(*TransferHeldRequest)(nil),       // 49: leasekeeper.v1.TransferHeldRequest
 	(Space)(0),                        // 50: leasekeeper.v1.Space
-	(*Range)(nil),                     // 51: leasekeeper.v1.Range
+	(*NodeAddress)(nil),               // 51: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 52: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
 	6,  // 1: leasekeeper.v1.InitRequest.round_trips:type_name -> leasekeeper.v1.RegionRoundTrip
 	4,  // 2: leasekeeper.v1.InitRequest.restore:type_name -> leasekeeper.v1.RestoreSource
-	10, // 3: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
-	12, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
-	12, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
-	49, // 6: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
-	0,  // 7: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
-	11, // 8: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	50, // 9: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
-	1,  // 10: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
-	16, // 11: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
-	15, // 12: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	51, // 13: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	20, // 14: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
-	21, // 15: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
-	17, // 16: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
-	18, // 17: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
-	19, // 18: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
-	16, // 19: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	15, // 20: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	22, // 21: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
-	0,  // 22: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 23: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 24: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	31, // 25: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	31, // 26: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	31, // 27: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
-	5,  // 28: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
-	5,  // 29: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	31, // 30: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
-	11, // 31: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	2,  // 32: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	11, // 33: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	44, // 34: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	44, // 35: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	31, // 36: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	31, // 37: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	13, // 38: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	22, // 39: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	16, // 40: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	3,  // 41: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 42: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	13, // 43: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	22, // 44: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	24, // 45: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	26, // 46: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	29, // 47: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	28, // 48: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	28, // 49: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	34, // 50: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	36, // 51: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	38, // 52: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	40, // 53: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	42, // 54: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	45, // 55: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	47, // 56: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	48, // 57: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	7,  // 58: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 59: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	14, // 60: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	23, // 61: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	25, // 62: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	27, // 63: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	30, // 64: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	32, // 65: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	33, // 66: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	35, // 67: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	37, // 68: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	39, // 69: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	41, // 70: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	43, // 71: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	46, // 72: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	25, // 73: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	27, // 74: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	58, // [58:75] is the sub-list for method output_type
-	41, // [41:58] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	11, // 3: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
+	13, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
+	13, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
+	10, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
+	32, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	50, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	51, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	0,  // 10: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
+	12, // 11: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
+	50, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	1,  // 13: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
+	17, // 14: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
+	16, // 15: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	52, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	21, // 17: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
+	22, // 18: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
+	18, // 19: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
+	19, // 20: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
+	20, // 21: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
+	17, // 22: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	16, // 23: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	23, // 24: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
+	0,  // 25: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 26: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 27: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	32, // 28: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	32, // 29: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	32, // 30: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	5,  // 31: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
+	5,  // 32: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	32, // 33: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	12, // 34: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	2,  // 35: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
+	12, // 36: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	45, // 37: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	45, // 38: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	32, // 39: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	32, // 40: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	14, // 41: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	23, // 42: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	17, // 43: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	3,  // 44: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 45: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	14, // 46: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	23, // 47: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	25, // 48: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	27, // 49: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	30, // 50: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	29, // 51: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	29, // 52: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	35, // 53: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	37, // 54: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	39, // 55: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	41, // 56: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	43, // 57: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	46, // 58: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	48, // 59: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	49, // 60: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	7,  // 61: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 62: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	15, // 63: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	24, // 64: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	26, // 65: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	28, // 66: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	31, // 67: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	33, // 68: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	34, // 69: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	36, // 70: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	38, // 71: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	40, // 72: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	42, // 73: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	44, // 74: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	47, // 75: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	26, // 76: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	28, // 77: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	61, // [61:78] is the sub-list for method output_type
+	44, // [44:61] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -3510,14 +3681,14 @@ func file_leasekeeper_v1_admin_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_kv_proto_init()
-	file_leasekeeper_v1_admin_proto_msgTypes[39].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -22,7 +22,9 @@ const (
 )
 
 type DescribeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If the placement range does not answer, the node's last copy will do.
+	AllowCached   bool `protobuf:"varint,1,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +59,13 @@ func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *DescribeRequest) GetAllowCached() bool {
+	if x != nil {
+		return x.AllowCached
+	}
+	return false
+}
+
 type DescribeResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -65,7 +74,11 @@ type DescribeResponse struct {
 	// The ID of the backup that the cluster was made from, if any.
 	RestoredFrom string `protobuf:"bytes,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// That restore has not finished, and clients are refused.
-	Restoring     bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
+	// The placement range did not answer, so this is the node's last copy.
+	Cached bool `protobuf:"varint,5,opt,name=cached,proto3" json:"cached,omitempty"`
+	// The address of every node that may be running.
+	Members       map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,17 +141,675 @@ func (x *DescribeResponse) GetRestoring() bool {
 	return false
 }
 
-type ExportRequest struct {
+func (x *DescribeResponse) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
+}
+
+func (x *DescribeResponse) GetMembers() map[uint32]string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type IdentifyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyRequest) Reset() {
+	*x = IdentifyRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyRequest) ProtoMessage() {}
+
+func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
+func (*IdentifyRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+type IdentifyResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Process uint64                 `protobuf:"varint,2,opt,name=process,proto3" json:"process,omitempty"`
+	// The latest epoch that the process or any of its replicas has seen.
+	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// As in DescribeResponse.
+	Members       map[uint32]string `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IdentifyResponse) Reset() {
+	*x = IdentifyResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentifyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentifyResponse) ProtoMessage() {}
+
+func (x *IdentifyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentifyResponse.ProtoReflect.Descriptor instead.
+func (*IdentifyResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IdentifyResponse) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *IdentifyResponse) GetMembers() map[uint32]string {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+type HoldRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The export runs from here to the end of the range.
-	Start         []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Any other process refuses.
+	NodeId  uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Process uint64 `protobuf:"varint,3,opt,name=process,proto3" json:"process,omitempty"`
+	// The most that the node should read for this cut's exports. Zero is no limit.
+	BytesPerSecond int64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HoldRequest) Reset() {
+	*x = HoldRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldRequest) ProtoMessage() {}
+
+func (x *HoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldRequest.ProtoReflect.Descriptor instead.
+func (*HoldRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HoldRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *HoldRequest) GetBytesPerSecond() int64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+type HoldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HoldResponse) Reset() {
+	*x = HoldResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HoldResponse) ProtoMessage() {}
+
+func (x *HoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HoldResponse.ProtoReflect.Descriptor instead.
+func (*HoldResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+type ResumeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeRequest) Reset() {
+	*x = ResumeRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeRequest) ProtoMessage() {}
+
+func (x *ResumeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeRequest.ProtoReflect.Descriptor instead.
+func (*ResumeRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ResumeRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ResumeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResumeResponse) Reset() {
+	*x = ResumeResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResumeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResumeResponse) ProtoMessage() {}
+
+func (x *ResumeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResumeResponse.ProtoReflect.Descriptor instead.
+func (*ResumeResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+type ListPinsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// How many of the pins the caller has already. The list only grows.
+	Skip          uint32 `protobuf:"varint,2,opt,name=skip,proto3" json:"skip,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinsRequest) Reset() {
+	*x = ListPinsRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinsRequest) ProtoMessage() {}
+
+func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinsRequest.ProtoReflect.Descriptor instead.
+func (*ListPinsRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListPinsRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ListPinsRequest) GetSkip() uint32 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
+}
+
+type ListPinsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Pins          []*PinnedRange         `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinsResponse) Reset() {
+	*x = ListPinsResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinsResponse) ProtoMessage() {}
+
+func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinsResponse.ProtoReflect.Descriptor instead.
+func (*ListPinsResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ListPinsResponse) GetPins() []*PinnedRange {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+// PinnedRange is a range as it was just before its mark.
+type PinnedRange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Start   []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// The last entry before the mark.
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// Who had last acquired its lease. Both are zero if nobody had.
+	HolderNodeId  uint32 `protobuf:"varint,5,opt,name=holder_node_id,json=holderNodeId,proto3" json:"holder_node_id,omitempty"`
+	HolderProcess uint64 `protobuf:"varint,6,opt,name=holder_process,json=holderProcess,proto3" json:"holder_process,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedRange) Reset() {
+	*x = PinnedRange{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedRange) ProtoMessage() {}
+
+func (x *PinnedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedRange.ProtoReflect.Descriptor instead.
+func (*PinnedRange) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PinnedRange) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *PinnedRange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *PinnedRange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *PinnedRange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PinnedRange) GetHolderNodeId() uint32 {
+	if x != nil {
+		return x.HolderNodeId
+	}
+	return 0
+}
+
+func (x *PinnedRange) GetHolderProcess() uint64 {
+	if x != nil {
+		return x.HolderProcess
+	}
+	return 0
+}
+
+type ListUnmarkedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmarkedRequest) Reset() {
+	*x = ListUnmarkedRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmarkedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmarkedRequest) ProtoMessage() {}
+
+func (x *ListUnmarkedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmarkedRequest.ProtoReflect.Descriptor instead.
+func (*ListUnmarkedRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ListUnmarkedRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ListUnmarkedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ranges        []*Range               `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListUnmarkedResponse) Reset() {
+	*x = ListUnmarkedResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListUnmarkedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListUnmarkedResponse) ProtoMessage() {}
+
+func (x *ListUnmarkedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListUnmarkedResponse.ProtoReflect.Descriptor instead.
+func (*ListUnmarkedResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ListUnmarkedResponse) GetRanges() []*Range {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+type ReleaseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseRequest) Reset() {
+	*x = ReleaseRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseRequest) ProtoMessage() {}
+
+func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReleaseRequest) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+type ReleaseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseResponse) Reset() {
+	*x = ReleaseResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseResponse) ProtoMessage() {}
+
+func (x *ReleaseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{14}
+}
+
+type ExportRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RangeId       uint64                 `protobuf:"varint,3,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +821,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,26 +834,34 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *ExportRequest) GetStart() []byte {
+func (x *ExportRequest) GetEpoch() uint64 {
 	if x != nil {
-		return x.Start
+		return x.Epoch
 	}
-	return nil
+	return 0
+}
+
+func (x *ExportRequest) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
 }
 
 type ExportResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The next part of one Zstandard stream.
+	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -194,7 +873,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -207,7 +886,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ExportResponse) GetData() []byte {
@@ -215,6 +894,68 @@ func (x *ExportResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+// Each message but the last only shows that the node is still reading.
+type ChecksumResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Done  bool                   `protobuf:"varint,1,opt,name=done,proto3" json:"done,omitempty"`
+	// The CRC-32C that ends the export's last chunk, and the export's size before compression.
+	Checksum      uint32 `protobuf:"varint,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Size          int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChecksumResponse) Reset() {
+	*x = ChecksumResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChecksumResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChecksumResponse) ProtoMessage() {}
+
+func (x *ChecksumResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChecksumResponse.ProtoReflect.Descriptor instead.
+func (*ChecksumResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChecksumResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *ChecksumResponse) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+func (x *ChecksumResponse) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 type LoadResponse struct {
@@ -225,7 +966,7 @@ type LoadResponse struct {
 
 func (x *LoadResponse) Reset() {
 	*x = LoadResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +978,7 @@ func (x *LoadResponse) String() string {
 func (*LoadResponse) ProtoMessage() {}
 
 func (x *LoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +991,7 @@ func (x *LoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadResponse.ProtoReflect.Descriptor instead.
 func (*LoadResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
 type LastLoadedRequest struct {
@@ -264,7 +1005,7 @@ type LastLoadedRequest struct {
 
 func (x *LastLoadedRequest) Reset() {
 	*x = LastLoadedRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +1017,7 @@ func (x *LastLoadedRequest) String() string {
 func (*LastLoadedRequest) ProtoMessage() {}
 
 func (x *LastLoadedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +1030,7 @@ func (x *LastLoadedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLoadedRequest.ProtoReflect.Descriptor instead.
 func (*LastLoadedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LastLoadedRequest) GetStart() []byte {
@@ -316,7 +1057,7 @@ type LastLoadedResponse struct {
 
 func (x *LastLoadedResponse) Reset() {
 	*x = LastLoadedResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -328,7 +1069,7 @@ func (x *LastLoadedResponse) String() string {
 func (*LastLoadedResponse) ProtoMessage() {}
 
 func (x *LastLoadedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -341,7 +1082,7 @@ func (x *LastLoadedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLoadedResponse.ProtoReflect.Descriptor instead.
 func (*LastLoadedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LastLoadedResponse) GetKey() []byte {
@@ -359,7 +1100,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -371,7 +1112,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -384,7 +1125,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{21}
 }
 
 type FinishRestoreResponse struct {
@@ -395,7 +1136,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +1148,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,25 +1161,73 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
 }
 
 var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\"\x11\n" +
-	"\x0fDescribeRequest\"\xaf\x01\n" +
+	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"4\n" +
+	"\x0fDescribeRequest\x12!\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\xcc\x02\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +
 	"\tplacement\x18\x02 \x01(\v2\x1b.leasekeeper.v1.InitRequestR\tplacement\x12#\n" +
 	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12\x1c\n" +
-	"\trestoring\x18\x04 \x01(\bR\trestoring\"%\n" +
+	"\trestoring\x18\x04 \x01(\bR\trestoring\x12\x16\n" +
+	"\x06cached\x18\x05 \x01(\bR\x06cached\x12G\n" +
+	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x1a:\n" +
+	"\fMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
+	"\x0fIdentifyRequest\"\xe0\x01\n" +
+	"\x10IdentifyResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aprocess\x18\x02 \x01(\x04R\aprocess\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12G\n" +
+	"\amembers\x18\x04 \x03(\v2-.leasekeeper.v1.IdentifyResponse.MembersEntryR\amembers\x1a:\n" +
+	"\fMembersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +
+	"\vHoldRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aprocess\x18\x03 \x01(\x04R\aprocess\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\"\x0e\n" +
+	"\fHoldResponse\"%\n" +
+	"\rResumeRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x10\n" +
+	"\x0eResumeResponse\";\n" +
+	"\x0fListPinsRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04skip\x18\x02 \x01(\rR\x04skip\"C\n" +
+	"\x10ListPinsResponse\x12/\n" +
+	"\x04pins\x18\x01 \x03(\v2\x1b.leasekeeper.v1.PinnedRangeR\x04pins\"\xb3\x01\n" +
+	"\vPinnedRange\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12$\n" +
+	"\x0eholder_node_id\x18\x05 \x01(\rR\fholderNodeId\x12%\n" +
+	"\x0eholder_process\x18\x06 \x01(\x04R\rholderProcess\"+\n" +
+	"\x13ListUnmarkedRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"E\n" +
+	"\x14ListUnmarkedResponse\x12-\n" +
+	"\x06ranges\x18\x01 \x03(\v2\x15.leasekeeper.v1.RangeR\x06ranges\"&\n" +
+	"\x0eReleaseRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\x11\n" +
+	"\x0fReleaseResponse\"F\n" +
 	"\rExportRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\"$\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
+	"\brange_id\x18\x03 \x01(\x04R\arangeIdJ\x04\b\x01\x10\x02\"$\n" +
 	"\x0eExportResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x0e\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"V\n" +
+	"\x10ChecksumResponse\x12\x12\n" +
+	"\x04done\x18\x01 \x01(\bR\x04done\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\rR\bchecksum\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x0e\n" +
 	"\fLoadResponse\";\n" +
 	"\x11LastLoadedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -446,10 +1235,17 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x12LastLoadedResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x16\n" +
 	"\x14FinishRestoreRequest\"\x17\n" +
-	"\x15FinishRestoreResponse2\x93\x03\n" +
+	"\x15FinishRestoreResponse2\xb3\a\n" +
 	"\x06Backup\x12M\n" +
-	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12I\n" +
-	"\x06Export\x12\x1d.leasekeeper.v1.ExportRequest\x1a\x1e.leasekeeper.v1.ExportResponse0\x01\x12<\n" +
+	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12M\n" +
+	"\bIdentify\x12\x1f.leasekeeper.v1.IdentifyRequest\x1a .leasekeeper.v1.IdentifyResponse\x12A\n" +
+	"\x04Hold\x12\x1b.leasekeeper.v1.HoldRequest\x1a\x1c.leasekeeper.v1.HoldResponse\x12G\n" +
+	"\x06Resume\x12\x1d.leasekeeper.v1.ResumeRequest\x1a\x1e.leasekeeper.v1.ResumeResponse\x12M\n" +
+	"\bListPins\x12\x1f.leasekeeper.v1.ListPinsRequest\x1a .leasekeeper.v1.ListPinsResponse\x12Y\n" +
+	"\fListUnmarked\x12#.leasekeeper.v1.ListUnmarkedRequest\x1a$.leasekeeper.v1.ListUnmarkedResponse\x12J\n" +
+	"\aRelease\x12\x1e.leasekeeper.v1.ReleaseRequest\x1a\x1f.leasekeeper.v1.ReleaseResponse\x12I\n" +
+	"\x06Export\x12\x1d.leasekeeper.v1.ExportRequest\x1a\x1e.leasekeeper.v1.ExportResponse0\x01\x12M\n" +
+	"\bChecksum\x12\x1d.leasekeeper.v1.ExportRequest\x1a .leasekeeper.v1.ChecksumResponse0\x01\x12<\n" +
 	"\x04Load\x12\x16.leasekeeper.v1.Import\x1a\x1c.leasekeeper.v1.LoadResponse\x12S\n" +
 	"\n" +
 	"LastLoaded\x12!.leasekeeper.v1.LastLoadedRequest\x1a\".leasekeeper.v1.LastLoadedResponse\x12\\\n" +
@@ -467,37 +1263,72 @@ func file_leasekeeper_v1_backup_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_backup_proto_rawDescData
 }
 
-var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*DescribeRequest)(nil),       // 0: leasekeeper.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 1: leasekeeper.v1.DescribeResponse
-	(*ExportRequest)(nil),         // 2: leasekeeper.v1.ExportRequest
-	(*ExportResponse)(nil),        // 3: leasekeeper.v1.ExportResponse
-	(*LoadResponse)(nil),          // 4: leasekeeper.v1.LoadResponse
-	(*LastLoadedRequest)(nil),     // 5: leasekeeper.v1.LastLoadedRequest
-	(*LastLoadedResponse)(nil),    // 6: leasekeeper.v1.LastLoadedResponse
-	(*FinishRestoreRequest)(nil),  // 7: leasekeeper.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil), // 8: leasekeeper.v1.FinishRestoreResponse
-	(*InitRequest)(nil),           // 9: leasekeeper.v1.InitRequest
-	(*Import)(nil),                // 10: leasekeeper.v1.Import
+	(*IdentifyRequest)(nil),       // 2: leasekeeper.v1.IdentifyRequest
+	(*IdentifyResponse)(nil),      // 3: leasekeeper.v1.IdentifyResponse
+	(*HoldRequest)(nil),           // 4: leasekeeper.v1.HoldRequest
+	(*HoldResponse)(nil),          // 5: leasekeeper.v1.HoldResponse
+	(*ResumeRequest)(nil),         // 6: leasekeeper.v1.ResumeRequest
+	(*ResumeResponse)(nil),        // 7: leasekeeper.v1.ResumeResponse
+	(*ListPinsRequest)(nil),       // 8: leasekeeper.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),      // 9: leasekeeper.v1.ListPinsResponse
+	(*PinnedRange)(nil),           // 10: leasekeeper.v1.PinnedRange
+	(*ListUnmarkedRequest)(nil),   // 11: leasekeeper.v1.ListUnmarkedRequest
+	(*ListUnmarkedResponse)(nil),  // 12: leasekeeper.v1.ListUnmarkedResponse
+	(*ReleaseRequest)(nil),        // 13: leasekeeper.v1.ReleaseRequest
+	(*ReleaseResponse)(nil),       // 14: leasekeeper.v1.ReleaseResponse
+	(*ExportRequest)(nil),         // 15: leasekeeper.v1.ExportRequest
+	(*ExportResponse)(nil),        // 16: leasekeeper.v1.ExportResponse
+	(*ChecksumResponse)(nil),      // 17: leasekeeper.v1.ChecksumResponse
+	(*LoadResponse)(nil),          // 18: leasekeeper.v1.LoadResponse
+	(*LastLoadedRequest)(nil),     // 19: leasekeeper.v1.LastLoadedRequest
+	(*LastLoadedResponse)(nil),    // 20: leasekeeper.v1.LastLoadedResponse
+	(*FinishRestoreRequest)(nil),  // 21: leasekeeper.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil), // 22: leasekeeper.v1.FinishRestoreResponse
+	nil,                           // 23: leasekeeper.v1.DescribeResponse.MembersEntry
+	nil,                           // 24: leasekeeper.v1.IdentifyResponse.MembersEntry
+	(*InitRequest)(nil),           // 25: leasekeeper.v1.InitRequest
+	(*Range)(nil),                 // 26: leasekeeper.v1.Range
+	(*Import)(nil),                // 27: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
-	9,  // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
-	0,  // 1: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
-	2,  // 2: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
-	10, // 3: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
-	5,  // 4: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	7,  // 5: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	1,  // 6: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 7: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	4,  // 8: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	6,  // 9: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	8,  // 10: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	6,  // [6:11] is the sub-list for method output_type
-	1,  // [1:6] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	25, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
+	23, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
+	24, // 2: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
+	10, // 3: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
+	26, // 4: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
+	0,  // 5: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
+	2,  // 6: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
+	4,  // 7: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
+	6,  // 8: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
+	8,  // 9: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
+	11, // 10: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
+	13, // 11: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
+	15, // 12: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
+	15, // 13: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
+	27, // 14: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	19, // 15: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
+	21, // 16: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
+	1,  // 17: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 18: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 19: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 20: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 21: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 22: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 23: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 24: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 25: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 26: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	20, // 27: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	22, // 28: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	17, // [17:29] is the sub-list for method output_type
+	5,  // [5:17] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_backup_proto_init() }
@@ -507,13 +1338,14 @@ func file_leasekeeper_v1_backup_proto_init() {
 	}
 	file_leasekeeper_v1_admin_proto_init()
 	file_leasekeeper_v1_batch_proto_init()
+	file_leasekeeper_v1_kv_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_backup_proto_rawDesc), len(file_leasekeeper_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

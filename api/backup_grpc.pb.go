@@ -20,7 +20,14 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Backup_Describe_FullMethodName      = "/leasekeeper.v1.Backup/Describe"
+	Backup_Identify_FullMethodName      = "/leasekeeper.v1.Backup/Identify"
+	Backup_Hold_FullMethodName          = "/leasekeeper.v1.Backup/Hold"
+	Backup_Resume_FullMethodName        = "/leasekeeper.v1.Backup/Resume"
+	Backup_ListPins_FullMethodName      = "/leasekeeper.v1.Backup/ListPins"
+	Backup_ListUnmarked_FullMethodName  = "/leasekeeper.v1.Backup/ListUnmarked"
+	Backup_Release_FullMethodName       = "/leasekeeper.v1.Backup/Release"
 	Backup_Export_FullMethodName        = "/leasekeeper.v1.Backup/Export"
+	Backup_Checksum_FullMethodName      = "/leasekeeper.v1.Backup/Checksum"
 	Backup_Load_FullMethodName          = "/leasekeeper.v1.Backup/Load"
 	Backup_LastLoaded_FullMethodName    = "/leasekeeper.v1.Backup/LastLoaded"
 	Backup_FinishRestore_FullMethodName = "/leasekeeper.v1.Backup/FinishRestore"
@@ -32,11 +39,27 @@ const (
 //
 // Backup is each node's part in backing a cluster up and restoring one. Under
 // TLS it takes an admin's certificate. As with KV, a call that names another
-// cluster is refused. Every call is safe to repeat.
+// cluster is refused. Every call but Hold and Resume is safe to repeat.
 type BackupClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*DescribeResponse, error)
-	// Export streams one range as it is at one instant. Only its holder answers.
+	// Identify names the node's process, for a cut.
+	Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error)
+	// Hold makes the node put off users' writes, for a quarter of a second at most,
+	// and pin each of its replicas when it reaches the cut's mark.
+	Hold(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*HoldResponse, error)
+	// Resume ends the hold. It fails if the hold has ended in any other way.
+	Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error)
+	// ListPins lists what the node has pinned. The pins are released unless it is
+	// called every few seconds, and it then answers NOT_FOUND.
+	ListPins(ctx context.Context, in *ListPinsRequest, opts ...grpc.CallOption) (*ListPinsResponse, error)
+	// ListUnmarked lists the node's replicas that have not reached the cut's mark.
+	ListUnmarked(ctx context.Context, in *ListUnmarkedRequest, opts ...grpc.CallOption) (*ListUnmarkedResponse, error)
+	// Release ends the hold, if it is still on, and releases the pins.
+	Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error)
+	// Export streams one pinned range. It answers NOT_FOUND if the pin is gone.
 	Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error)
+	// Checksum reads a pinned range as Export does, and sends only its checksum.
+	Checksum(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChecksumResponse], error)
 	// Load stores keys in a cluster that is being restored.
 	Load(ctx context.Context, in *Import, opts ...grpc.CallOption) (*LoadResponse, error)
 	// LastLoaded finds where an interrupted restore stopped in a span.
@@ -63,6 +86,66 @@ func (c *backupClient) Describe(ctx context.Context, in *DescribeRequest, opts .
 	return out, nil
 }
 
+func (c *backupClient) Identify(ctx context.Context, in *IdentifyRequest, opts ...grpc.CallOption) (*IdentifyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(IdentifyResponse)
+	err := c.cc.Invoke(ctx, Backup_Identify_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) Hold(ctx context.Context, in *HoldRequest, opts ...grpc.CallOption) (*HoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(HoldResponse)
+	err := c.cc.Invoke(ctx, Backup_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) Resume(ctx context.Context, in *ResumeRequest, opts ...grpc.CallOption) (*ResumeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ResumeResponse)
+	err := c.cc.Invoke(ctx, Backup_Resume_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ListPins(ctx context.Context, in *ListPinsRequest, opts ...grpc.CallOption) (*ListPinsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPinsResponse)
+	err := c.cc.Invoke(ctx, Backup_ListPins_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ListUnmarked(ctx context.Context, in *ListUnmarkedRequest, opts ...grpc.CallOption) (*ListUnmarkedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListUnmarkedResponse)
+	err := c.cc.Invoke(ctx, Backup_ListUnmarked_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) Release(ctx context.Context, in *ReleaseRequest, opts ...grpc.CallOption) (*ReleaseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseResponse)
+	err := c.cc.Invoke(ctx, Backup_Release_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) Export(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[0], Backup_Export_FullMethodName, cOpts...)
@@ -81,6 +164,25 @@ func (c *backupClient) Export(ctx context.Context, in *ExportRequest, opts ...gr
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ExportClient = grpc.ServerStreamingClient[ExportResponse]
+
+func (c *backupClient) Checksum(ctx context.Context, in *ExportRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChecksumResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_Checksum_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportRequest, ChecksumResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ChecksumClient = grpc.ServerStreamingClient[ChecksumResponse]
 
 func (c *backupClient) Load(ctx context.Context, in *Import, opts ...grpc.CallOption) (*LoadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -118,11 +220,27 @@ func (c *backupClient) FinishRestore(ctx context.Context, in *FinishRestoreReque
 //
 // Backup is each node's part in backing a cluster up and restoring one. Under
 // TLS it takes an admin's certificate. As with KV, a call that names another
-// cluster is refused. Every call is safe to repeat.
+// cluster is refused. Every call but Hold and Resume is safe to repeat.
 type BackupServer interface {
 	Describe(context.Context, *DescribeRequest) (*DescribeResponse, error)
-	// Export streams one range as it is at one instant. Only its holder answers.
+	// Identify names the node's process, for a cut.
+	Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error)
+	// Hold makes the node put off users' writes, for a quarter of a second at most,
+	// and pin each of its replicas when it reaches the cut's mark.
+	Hold(context.Context, *HoldRequest) (*HoldResponse, error)
+	// Resume ends the hold. It fails if the hold has ended in any other way.
+	Resume(context.Context, *ResumeRequest) (*ResumeResponse, error)
+	// ListPins lists what the node has pinned. The pins are released unless it is
+	// called every few seconds, and it then answers NOT_FOUND.
+	ListPins(context.Context, *ListPinsRequest) (*ListPinsResponse, error)
+	// ListUnmarked lists the node's replicas that have not reached the cut's mark.
+	ListUnmarked(context.Context, *ListUnmarkedRequest) (*ListUnmarkedResponse, error)
+	// Release ends the hold, if it is still on, and releases the pins.
+	Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error)
+	// Export streams one pinned range. It answers NOT_FOUND if the pin is gone.
 	Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error
+	// Checksum reads a pinned range as Export does, and sends only its checksum.
+	Checksum(*ExportRequest, grpc.ServerStreamingServer[ChecksumResponse]) error
 	// Load stores keys in a cluster that is being restored.
 	Load(context.Context, *Import) (*LoadResponse, error)
 	// LastLoaded finds where an interrupted restore stopped in a span.
@@ -142,8 +260,29 @@ type UnimplementedBackupServer struct{}
 func (UnimplementedBackupServer) Describe(context.Context, *DescribeRequest) (*DescribeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Describe not implemented")
 }
+func (UnimplementedBackupServer) Identify(context.Context, *IdentifyRequest) (*IdentifyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Identify not implemented")
+}
+func (UnimplementedBackupServer) Hold(context.Context, *HoldRequest) (*HoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
+}
+func (UnimplementedBackupServer) Resume(context.Context, *ResumeRequest) (*ResumeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Resume not implemented")
+}
+func (UnimplementedBackupServer) ListPins(context.Context, *ListPinsRequest) (*ListPinsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPins not implemented")
+}
+func (UnimplementedBackupServer) ListUnmarked(context.Context, *ListUnmarkedRequest) (*ListUnmarkedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListUnmarked not implemented")
+}
+func (UnimplementedBackupServer) Release(context.Context, *ReleaseRequest) (*ReleaseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Release not implemented")
+}
 func (UnimplementedBackupServer) Export(*ExportRequest, grpc.ServerStreamingServer[ExportResponse]) error {
 	return status.Error(codes.Unimplemented, "method Export not implemented")
+}
+func (UnimplementedBackupServer) Checksum(*ExportRequest, grpc.ServerStreamingServer[ChecksumResponse]) error {
+	return status.Error(codes.Unimplemented, "method Checksum not implemented")
 }
 func (UnimplementedBackupServer) Load(context.Context, *Import) (*LoadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Load not implemented")
@@ -193,6 +332,114 @@ func _Backup_Describe_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_Identify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(IdentifyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Identify(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Identify_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Identify(ctx, req.(*IdentifyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Hold(ctx, req.(*HoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_Resume_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ResumeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Resume(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Resume_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Resume(ctx, req.(*ResumeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ListPins_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPinsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ListPins(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ListPins_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ListPins(ctx, req.(*ListPinsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ListUnmarked_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListUnmarkedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ListUnmarked(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ListUnmarked_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ListUnmarked(ctx, req.(*ListUnmarkedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_Release_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).Release(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_Release_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).Release(ctx, req.(*ReleaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(ExportRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -203,6 +450,17 @@ func _Backup_Export_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_ExportServer = grpc.ServerStreamingServer[ExportResponse]
+
+func _Backup_Checksum_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(BackupServer).Checksum(m, &grpc.GenericServerStream[ExportRequest, ChecksumResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_ChecksumServer = grpc.ServerStreamingServer[ChecksumResponse]
 
 func _Backup_Load_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(Import)
@@ -270,6 +528,30 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Backup_Describe_Handler,
 		},
 		{
+			MethodName: "Identify",
+			Handler:    _Backup_Identify_Handler,
+		},
+		{
+			MethodName: "Hold",
+			Handler:    _Backup_Hold_Handler,
+		},
+		{
+			MethodName: "Resume",
+			Handler:    _Backup_Resume_Handler,
+		},
+		{
+			MethodName: "ListPins",
+			Handler:    _Backup_ListPins_Handler,
+		},
+		{
+			MethodName: "ListUnmarked",
+			Handler:    _Backup_ListUnmarked_Handler,
+		},
+		{
+			MethodName: "Release",
+			Handler:    _Backup_Release_Handler,
+		},
+		{
 			MethodName: "Load",
 			Handler:    _Backup_Load_Handler,
 		},
@@ -286,6 +568,11 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Export",
 			Handler:       _Backup_Export_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "Checksum",
+			Handler:       _Backup_Checksum_Handler,
 			ServerStreams: true,
 		},
 	},

@@ -24,10 +24,14 @@ const (
 type Target int32
 
 const (
-	Target_TARGET_VERSION         Target = 0
+	Target_TARGET_VERSION Target = 0
+	// The value, compared as bytes: "900" is greater than "1000".
 	Target_TARGET_VALUE           Target = 1
 	Target_TARGET_CREATE_REVISION Target = 2
 	Target_TARGET_MOD_REVISION    Target = 3
+	// The value, read as Add reads it. One that is not an integer undoes the batch
+	// with CODE_NOT_INTEGER.
+	Target_TARGET_INTEGER Target = 4
 )
 
 // Enum value maps for Target.
@@ -37,12 +41,14 @@ var (
 		1: "TARGET_VALUE",
 		2: "TARGET_CREATE_REVISION",
 		3: "TARGET_MOD_REVISION",
+		4: "TARGET_INTEGER",
 	}
 	Target_value = map[string]int32{
 		"TARGET_VERSION":         0,
 		"TARGET_VALUE":           1,
 		"TARGET_CREATE_REVISION": 2,
 		"TARGET_MOD_REVISION":    3,
+		"TARGET_INTEGER":         4,
 	}
 )
 
@@ -130,16 +136,20 @@ func (Comparison) EnumDescriptor() ([]byte, []int) {
 // All its keys share one key group: the prefix through the first '}', or the
 // whole key if it has none. The exception is a batch that is nothing but one
 // Scan or one DeleteRange. That may cross groups, and stops with a resume key
-// where its range ends.
+// where its range ends. A PutMany may cross groups too.
 //
 // A key is never empty. A span that ends at or before its start has no keys.
 type Batch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conditions    []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	ThenOps       []*Op                  `protobuf:"bytes,2,rep,name=then_ops,json=thenOps,proto3" json:"then_ops,omitempty"`
-	ElseOps       []*Op                  `protobuf:"bytes,3,rep,name=else_ops,json=elseOps,proto3" json:"else_ops,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	ThenOps    []*Op                  `protobuf:"bytes,2,rep,name=then_ops,json=thenOps,proto3" json:"then_ops,omitempty"`
+	ElseOps    []*Op                  `protobuf:"bytes,3,rep,name=else_ops,json=elseOps,proto3" json:"else_ops,omitempty"`
+	// Test the conditions of every batch inside this one before any of its
+	// operations run, as etcd does. Two such batches can then both find a key
+	// missing, and both act on that.
+	ConditionsFirst bool `protobuf:"varint,4,opt,name=conditions_first,json=conditionsFirst,proto3" json:"conditions_first,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -193,9 +203,16 @@ func (x *Batch) GetElseOps() []*Op {
 	return nil
 }
 
+func (x *Batch) GetConditionsFirst() bool {
+	if x != nil {
+		return x.ConditionsFirst
+	}
+	return false
+}
+
 // Condition compares a key, or every key of a span, with a constant. A missing
 // key, or an empty span, has version and revisions 0, and fails any comparison
-// of its value.
+// of its value. As an integer it is 0.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -206,7 +223,10 @@ type Condition struct {
 	// The constant for TARGET_VALUE.
 	Value []byte `protobuf:"bytes,5,opt,name=value,proto3" json:"value,omitempty"`
 	// The constant for the other targets.
-	Number        int64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	Number int64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
+	// For TARGET_INTEGER, as in Add.
+	Field         uint32 `protobuf:"varint,7,opt,name=field,proto3" json:"field,omitempty"`
+	Fields        uint32 `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +303,20 @@ func (x *Condition) GetNumber() int64 {
 	return 0
 }
 
+func (x *Condition) GetField() uint32 {
+	if x != nil {
+		return x.Field
+	}
+	return 0
+}
+
+func (x *Condition) GetFields() uint32 {
+	if x != nil {
+		return x.Fields
+	}
+	return 0
+}
+
 // Op sees the writes of the operations before it.
 type Op struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -296,6 +330,7 @@ type Op struct {
 	//	*Op_Add
 	//	*Op_Batch
 	//	*Op_Import
+	//	*Op_PutMany
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -410,6 +445,15 @@ func (x *Op) GetImport() *Import {
 	return nil
 }
 
+func (x *Op) GetPutMany() *PutMany {
+	if x != nil {
+		if x, ok := x.Op.(*Op_PutMany); ok {
+			return x.PutMany
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -439,13 +483,17 @@ type Op_Add struct {
 }
 
 type Op_Batch struct {
-	// Its conditions are tested on the data as it was before the outermost
-	// batch began.
+	// Its conditions see those writes too, unless a batch around it sets
+	// conditions_first.
 	Batch *Batch `protobuf:"bytes,7,opt,name=batch,proto3,oneof"`
 }
 
 type Op_Import struct {
 	Import *Import `protobuf:"bytes,8,opt,name=import,proto3,oneof"`
+}
+
+type Op_PutMany struct {
+	PutMany *PutMany `protobuf:"bytes,9,opt,name=put_many,json=putMany,proto3,oneof"`
 }
 
 func (*Op_Get) isOp_Op() {}
@@ -464,6 +512,108 @@ func (*Op_Batch) isOp_Op() {}
 
 func (*Op_Import) isOp_Op() {}
 
+func (*Op_PutMany) isOp_Op() {}
+
+// PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, may
+// cross groups, and stops where its range ends. Its result's number counts the keys
+// written.
+type PutMany struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order, with no key twice.
+	Pairs         []*Pair `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutMany) Reset() {
+	*x = PutMany{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutMany) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutMany) ProtoMessage() {}
+
+func (x *PutMany) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutMany.ProtoReflect.Descriptor instead.
+func (*PutMany) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PutMany) GetPairs() []*Pair {
+	if x != nil {
+		return x.Pairs
+	}
+	return nil
+}
+
+type Pair struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pair) Reset() {
+	*x = Pair{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pair) ProtoMessage() {}
+
+func (x *Pair) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pair.ProtoReflect.Descriptor instead.
+func (*Pair) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Pair) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *Pair) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // Import stores keys with the versions and revisions given. Only a restore sends
 // it, and clients may not. It is alone in its batch, may cross groups, and stops
 // where its range ends. Its result's number counts the keys stored.
@@ -477,7 +627,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +639,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +652,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Import) GetKvs() []*KeyValue {
@@ -522,7 +672,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +684,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +697,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Get) GetKey() []byte {
@@ -583,7 +733,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +745,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +758,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -675,7 +825,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +837,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +850,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Put) GetKey() []byte {
@@ -755,7 +905,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +917,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +930,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -811,7 +961,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +973,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +986,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -866,15 +1016,24 @@ type Add struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Delta int64                  `protobuf:"varint,2,opt,name=delta,proto3" json:"delta,omitempty"`
 	// Inclusive bounds on the result.
-	Min           *int64 `protobuf:"varint,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	Min *int64 `protobuf:"varint,3,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max *int64 `protobuf:"varint,4,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	// Which of the value's integers to change, counted from 0.
+	Field uint32 `protobuf:"varint,5,opt,name=field,proto3" json:"field,omitempty"`
+	// How many integers the value holds, with one space between each two: at most
+	// 16, and 0 means 1. A value with any other number of them undoes the batch
+	// with CODE_NOT_INTEGER. In a missing key they are all 0.
+	Fields uint32 `protobuf:"varint,6,opt,name=fields,proto3" json:"fields,omitempty"`
+	// A sum below this becomes this, before the bounds are tested. With a delta of
+	// 0 it keeps a running maximum.
+	RaiseTo       *int64 `protobuf:"varint,7,opt,name=raise_to,json=raiseTo,proto3,oneof" json:"raise_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1045,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1058,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Add) GetKey() []byte {
@@ -930,6 +1089,27 @@ func (x *Add) GetMax() int64 {
 	return 0
 }
 
+func (x *Add) GetField() uint32 {
+	if x != nil {
+		return x.Field
+	}
+	return 0
+}
+
+func (x *Add) GetFields() uint32 {
+	if x != nil {
+		return x.Fields
+	}
+	return 0
+}
+
+func (x *Add) GetRaiseTo() int64 {
+	if x != nil && x.RaiseTo != nil {
+		return *x.RaiseTo
+	}
+	return 0
+}
+
 // Splice inserts an earlier Add's result into a key or value, in decimal. In a
 // key it must come after the key group.
 type Splice struct {
@@ -946,7 +1126,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1138,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1151,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -1009,7 +1189,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1201,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1214,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -1078,7 +1258,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1270,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1283,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -1156,7 +1336,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1348,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1361,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1223,13 +1403,14 @@ var File_leasekeeper_v1_batch_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\xa0\x01\n" +
+	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\xcb\x01\n" +
 	"\x05Batch\x129\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x19.leasekeeper.v1.ConditionR\n" +
 	"conditions\x12-\n" +
 	"\bthen_ops\x18\x02 \x03(\v2\x12.leasekeeper.v1.OpR\athenOps\x12-\n" +
-	"\belse_ops\x18\x03 \x03(\v2\x12.leasekeeper.v1.OpR\aelseOps\"\xc9\x01\n" +
+	"\belse_ops\x18\x03 \x03(\v2\x12.leasekeeper.v1.OpR\aelseOps\x12)\n" +
+	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\"\xf7\x01\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12.\n" +
@@ -1238,7 +1419,9 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"comparison\x18\x04 \x01(\x0e2\x1a.leasekeeper.v1.ComparisonR\n" +
 	"comparison\x12\x14\n" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
-	"\x06number\x18\x06 \x01(\x03R\x06number\"\x86\x03\n" +
+	"\x06number\x18\x06 \x01(\x03R\x06number\x12\x14\n" +
+	"\x05field\x18\a \x01(\rR\x05field\x12\x16\n" +
+	"\x06fields\x18\b \x01(\rR\x06fields\"\xbc\x03\n" +
 	"\x02Op\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.leasekeeper.v1.GetH\x00R\x03get\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x14.leasekeeper.v1.ScanH\x00R\x04scan\x12'\n" +
@@ -1247,8 +1430,14 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\fdelete_range\x18\x05 \x01(\v2\x1b.leasekeeper.v1.DeleteRangeH\x00R\vdeleteRange\x12'\n" +
 	"\x03add\x18\x06 \x01(\v2\x13.leasekeeper.v1.AddH\x00R\x03add\x12-\n" +
 	"\x05batch\x18\a \x01(\v2\x15.leasekeeper.v1.BatchH\x00R\x05batch\x120\n" +
-	"\x06import\x18\b \x01(\v2\x16.leasekeeper.v1.ImportH\x00R\x06importB\x04\n" +
-	"\x02op\"4\n" +
+	"\x06import\x18\b \x01(\v2\x16.leasekeeper.v1.ImportH\x00R\x06import\x124\n" +
+	"\bput_many\x18\t \x01(\v2\x17.leasekeeper.v1.PutManyH\x00R\aputManyB\x04\n" +
+	"\x02op\"5\n" +
+	"\aPutMany\x12*\n" +
+	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\".\n" +
+	"\x04Pair\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"4\n" +
 	"\x06Import\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\"P\n" +
 	"\x03Get\x12\x10\n" +
@@ -1278,14 +1467,18 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vDeleteRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
-	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\"k\n" +
+	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\"\xc6\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x15\n" +
 	"\x03min\x18\x03 \x01(\x03H\x00R\x03min\x88\x01\x01\x12\x15\n" +
-	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01B\x06\n" +
+	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01\x12\x14\n" +
+	"\x05field\x18\x05 \x01(\rR\x05field\x12\x16\n" +
+	"\x06fields\x18\x06 \x01(\rR\x06fields\x12\x1e\n" +
+	"\braise_to\x18\a \x01(\x03H\x02R\araiseTo\x88\x01\x01B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"F\n" +
+	"\x04_maxB\v\n" +
+	"\t_raise_to\"F\n" +
 	"\x06Splice\x12\x0e\n" +
 	"\x02op\x18\x01 \x01(\rR\x02op\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x14\n" +
@@ -1305,12 +1498,13 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
 	"\x0fcreate_revision\x18\x03 \x01(\x03R\x0ecreateRevision\x12!\n" +
 	"\fmod_revision\x18\x04 \x01(\x03R\vmodRevision\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x03R\aversion*c\n" +
+	"\aversion\x18\x05 \x01(\x03R\aversion*w\n" +
 	"\x06Target\x12\x12\n" +
 	"\x0eTARGET_VERSION\x10\x00\x12\x10\n" +
 	"\fTARGET_VALUE\x10\x01\x12\x1a\n" +
 	"\x16TARGET_CREATE_REVISION\x10\x02\x12\x17\n" +
-	"\x13TARGET_MOD_REVISION\x10\x03*i\n" +
+	"\x13TARGET_MOD_REVISION\x10\x03\x12\x12\n" +
+	"\x0eTARGET_INTEGER\x10\x04*i\n" +
 	"\n" +
 	"Comparison\x12\x14\n" +
 	"\x10COMPARISON_EQUAL\x10\x00\x12\x18\n" +
@@ -1331,24 +1525,26 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),         // 0: leasekeeper.v1.Target
 	(Comparison)(0),     // 1: leasekeeper.v1.Comparison
 	(*Batch)(nil),       // 2: leasekeeper.v1.Batch
 	(*Condition)(nil),   // 3: leasekeeper.v1.Condition
 	(*Op)(nil),          // 4: leasekeeper.v1.Op
-	(*Import)(nil),      // 5: leasekeeper.v1.Import
-	(*Get)(nil),         // 6: leasekeeper.v1.Get
-	(*Scan)(nil),        // 7: leasekeeper.v1.Scan
-	(*Put)(nil),         // 8: leasekeeper.v1.Put
-	(*Delete)(nil),      // 9: leasekeeper.v1.Delete
-	(*DeleteRange)(nil), // 10: leasekeeper.v1.DeleteRange
-	(*Add)(nil),         // 11: leasekeeper.v1.Add
-	(*Splice)(nil),      // 12: leasekeeper.v1.Splice
-	(*BatchResult)(nil), // 13: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),    // 14: leasekeeper.v1.OpResult
-	(*KeyValue)(nil),    // 15: leasekeeper.v1.KeyValue
+	(*PutMany)(nil),     // 5: leasekeeper.v1.PutMany
+	(*Pair)(nil),        // 6: leasekeeper.v1.Pair
+	(*Import)(nil),      // 7: leasekeeper.v1.Import
+	(*Get)(nil),         // 8: leasekeeper.v1.Get
+	(*Scan)(nil),        // 9: leasekeeper.v1.Scan
+	(*Put)(nil),         // 10: leasekeeper.v1.Put
+	(*Delete)(nil),      // 11: leasekeeper.v1.Delete
+	(*DeleteRange)(nil), // 12: leasekeeper.v1.DeleteRange
+	(*Add)(nil),         // 13: leasekeeper.v1.Add
+	(*Splice)(nil),      // 14: leasekeeper.v1.Splice
+	(*BatchResult)(nil), // 15: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),    // 16: leasekeeper.v1.OpResult
+	(*KeyValue)(nil),    // 17: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -1356,26 +1552,28 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
 	0,  // 3: leasekeeper.v1.Condition.target:type_name -> leasekeeper.v1.Target
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
-	6,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
-	7,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	8,  // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	9,  // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	10, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	11, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	8,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
+	9,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
+	10, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	11, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	12, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	13, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
 	2,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
-	5,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
-	15, // 13: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	12, // 14: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	12, // 15: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	12, // 16: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	14, // 17: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	15, // 18: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	13, // 19: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	7,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
+	5,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
+	6,  // 14: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
+	17, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	14, // 16: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	14, // 17: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	14, // 18: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	16, // 19: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	17, // 20: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	15, // 21: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -1392,15 +1590,16 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_Add)(nil),
 		(*Op_Batch)(nil),
 		(*Op_Import)(nil),
+		(*Op_PutMany)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[9].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -220,7 +220,9 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 type Requests struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If empty, the node answers with a frame if it is working.
-	Requests      []*Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	Requests []*Request `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Asks for Responses.clock in some later frame. Ask again only once that has come.
+	SampleClock   bool `protobuf:"varint,2,opt,name=sample_clock,json=sampleClock,proto3" json:"sample_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +264,13 @@ func (x *Requests) GetRequests() []*Request {
 	return nil
 }
 
+func (x *Requests) GetSampleClock() bool {
+	if x != nil {
+		return x.SampleClock
+	}
+	return false
+}
+
 type Responses struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty when the node only shows that it is still working.
@@ -270,7 +279,9 @@ type Responses struct {
 	UnixMilli int64 `protobuf:"varint,2,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
 	// The node's disk is stalled or it is cut off from its peers. The responses
 	// stand, but the frame is no reason to go on waiting for the others.
-	Stalled       bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// A reading made after Requests.sample_clock arrived.
+	Clock         *ClockSample `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +337,131 @@ func (x *Responses) GetStalled() bool {
 	return false
 }
 
+func (x *Responses) GetClock() *ClockSample {
+	if x != nil {
+		return x.Clock
+	}
+	return nil
+}
+
+// ClockSample is one reading of the monotonic clock of one start of a node.
+type ClockSample struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Process       uint64                 `protobuf:"fixed64,2,opt,name=process,proto3" json:"process,omitempty"`
+	Nanos         int64                  `protobuf:"varint,3,opt,name=nanos,proto3" json:"nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockSample) Reset() {
+	*x = ClockSample{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockSample) ProtoMessage() {}
+
+func (x *ClockSample) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockSample.ProtoReflect.Descriptor instead.
+func (*ClockSample) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ClockSample) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ClockSample) GetProcess() uint64 {
+	if x != nil {
+		return x.Process
+	}
+	return 0
+}
+
+func (x *ClockSample) GetNanos() int64 {
+	if x != nil {
+		return x.Nanos
+	}
+	return 0
+}
+
+// Stamp tells a node what time it is by the caller's clock, since a machine that
+// has been frozen cannot tell by its own. A wrongly early stamp can get a stale
+// answer for its own read. A late one costs no more than sending none.
+type Stamp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It counts for 5 s, and is likeliest to count once it is 500 ms old.
+	Sample *ClockSample `protobuf:"bytes,1,opt,name=sample,proto3" json:"sample,omitempty"`
+	// At least the time from asking for the sample to some moment after the read began.
+	ElapsedNanos  int64 `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stamp) Reset() {
+	*x = Stamp{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stamp) ProtoMessage() {}
+
+func (x *Stamp) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stamp.ProtoReflect.Descriptor instead.
+func (*Stamp) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Stamp) GetSample() *ClockSample {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *Stamp) GetElapsedNanos() int64 {
+	if x != nil {
+		return x.ElapsedNanos
+	}
+	return 0
+}
+
 type Request struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and returned in the response.
@@ -340,14 +476,20 @@ type Request struct {
 	// The write may wait for the node's next routine sync and frame.
 	Background bool `protobuf:"varint,6,opt,name=background,proto3" json:"background,omitempty"`
 	// Fill in Response.revision for a read too.
-	WantRevision  bool `protobuf:"varint,7,opt,name=want_revision,json=wantRevision,proto3" json:"want_revision,omitempty"`
+	WantRevision bool `protobuf:"varint,7,opt,name=want_revision,json=wantRevision,proto3" json:"want_revision,omitempty"`
+	// Optional, for a read on a stream. Without one the holder checks the time with
+	// its nearest peer before it answers.
+	Stamp *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// With forward: the caller knows no route. A node that has no replica for the key
+	// passes the request on as well, and Response.routes then tells the way.
+	Unrouted      bool `protobuf:"varint,12,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +501,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +514,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Request) GetTag() uint64 {
@@ -424,6 +566,20 @@ func (x *Request) GetWantRevision() bool {
 	return false
 }
 
+func (x *Request) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *Request) GetUnrouted() bool {
+	if x != nil {
+		return x.Unrouted
+	}
+	return false
+}
+
 type RequestID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the first attempt was made, by the cluster's time.
@@ -436,7 +592,7 @@ type RequestID struct {
 
 func (x *RequestID) Reset() {
 	*x = RequestID{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -448,7 +604,7 @@ func (x *RequestID) String() string {
 func (*RequestID) ProtoMessage() {}
 
 func (x *RequestID) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -461,7 +617,7 @@ func (x *RequestID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestID.ProtoReflect.Descriptor instead.
 func (*RequestID) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RequestID) GetUnixMilli() int64 {
@@ -490,13 +646,15 @@ type Response struct {
 	RangeId       uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	LeaseSequence uint64 `protobuf:"varint,6,opt,name=lease_sequence,json=leaseSequence,proto3" json:"lease_sequence,omitempty"`
 	NodeId        uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// For an unrouted request that was passed on: its range, as in LocateResponse.routes.
+	Routes        []byte `protobuf:"bytes,12,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +666,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +679,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetTag() uint64 {
@@ -573,6 +731,13 @@ func (x *Response) GetNodeId() uint32 {
 	return 0
 }
 
+func (x *Response) GetRoutes() []byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=leasekeeper.v1.Code" json:"code,omitempty"`
@@ -583,14 +748,20 @@ type Error struct {
 	Holder uint32 `protobuf:"varint,4,opt,name=holder,proto3" json:"holder,omitempty"`
 	// When a batch was undone, the position in its branch of the operation at
 	// fault.
-	Op            uint32 `protobuf:"varint,5,opt,name=op,proto3" json:"op,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Op uint32 `protobuf:"varint,5,opt,name=op,proto3" json:"op,omitempty"`
+	// Set when the request's ID was refused for its time: a time that the range
+	// takes now. A write may get a new ID only if no attempt can have applied.
+	IdUnixMilli int64 `protobuf:"varint,6,opt,name=id_unix_milli,json=idUnixMilli,proto3" json:"id_unix_milli,omitempty"`
+	// With CODE_OVERLOADED: the least time before the request is worth sending again,
+	// or 0 if the node cannot tell.
+	RetryAfterMillis uint32 `protobuf:"varint,7,opt,name=retry_after_millis,json=retryAfterMillis,proto3" json:"retry_after_millis,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +773,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +786,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Error) GetCode() Code {
@@ -653,6 +824,20 @@ func (x *Error) GetOp() uint32 {
 	return 0
 }
 
+func (x *Error) GetIdUnixMilli() int64 {
+	if x != nil {
+		return x.IdUnixMilli
+	}
+	return 0
+}
+
+func (x *Error) GetRetryAfterMillis() uint32 {
+	if x != nil {
+		return x.RetryAfterMillis
+	}
+	return 0
+}
+
 // Range describes a span of keys and the replicas that keep it.
 type Range struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -672,7 +857,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +869,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +882,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Range) GetId() uint64 {
@@ -761,7 +946,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +958,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +971,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Replica) GetId() uint32 {
@@ -825,14 +1010,19 @@ type LocateRequest struct {
 	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Start with the range that has the keys just below key. With an empty key,
 	// that is the last range. If that range ends at key, the page runs downwards.
-	Before        bool `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	Before bool `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`
+	// Asks for LocateResponse.routes in place of ranges. The node answers at once from
+	// its cache, with about 64 KiB at most, and ignores limit and before.
+	Cached bool `protobuf:"varint,5,opt,name=cached,proto3" json:"cached,omitempty"`
+	// With cached: no range that starts at or after this key is wanted. Empty is no bound.
+	End           []byte `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +1034,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +1047,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LocateRequest) GetSpace() Space {
@@ -888,22 +1078,39 @@ func (x *LocateRequest) GetBefore() bool {
 	return false
 }
 
+func (x *LocateRequest) GetCached() bool {
+	if x != nil {
+		return x.Cached
+	}
+	return false
+}
+
+func (x *LocateRequest) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type LocateResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*LocatedRange        `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
-	// Every node that the ranges name.
+	// Every node that the ranges name. For a cached page, every node of the cluster.
 	Nodes []*NodeAddress `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// As in Responses.
 	UnixMilli int64 `protobuf:"varint,3,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
 	// The cluster that the node is in.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Consecutive ranges in the compact form that docs/formats.md gives. It is empty if
+	// the node has not cached the range of the key.
+	Routes        []byte `protobuf:"bytes,5,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1122,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1135,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LocateResponse) GetRanges() []*LocatedRange {
@@ -959,6 +1166,13 @@ func (x *LocateResponse) GetClusterId() string {
 	return ""
 }
 
+func (x *LocateResponse) GetRoutes() []byte {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 type LocatedRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *Range                 `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -970,7 +1184,7 @@ type LocatedRange struct {
 
 func (x *LocatedRange) Reset() {
 	*x = LocatedRange{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1196,7 @@ func (x *LocatedRange) String() string {
 func (*LocatedRange) ProtoMessage() {}
 
 func (x *LocatedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1209,7 @@ func (x *LocatedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedRange.ProtoReflect.Descriptor instead.
 func (*LocatedRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocatedRange) GetRange() *Range {
@@ -1023,7 +1237,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1249,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1262,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1076,14 +1290,23 @@ var File_leasekeeper_v1_kv_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17leasekeeper/v1/kv.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\"?\n" +
+	"\x17leasekeeper/v1/kv.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\"b\n" +
 	"\bRequests\x123\n" +
-	"\brequests\x18\x01 \x03(\v2\x17.leasekeeper.v1.RequestR\brequests\"|\n" +
+	"\brequests\x18\x01 \x03(\v2\x17.leasekeeper.v1.RequestR\brequests\x12!\n" +
+	"\fsample_clock\x18\x02 \x01(\bR\vsampleClock\"\xaf\x01\n" +
 	"\tResponses\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.leasekeeper.v1.ResponseR\tresponses\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\"\xff\x01\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\x121\n" +
+	"\x05clock\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x05clock\"V\n" +
+	"\vClockSample\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
+	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x14\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"a\n" +
+	"\x05Stamp\x123\n" +
+	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xc8\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1093,11 +1316,13 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"background\x18\x06 \x01(\bR\n" +
 	"background\x12#\n" +
-	"\rwant_revision\x18\a \x01(\bR\fwantRevision\"@\n" +
+	"\rwant_revision\x18\a \x01(\bR\fwantRevision\x12+\n" +
+	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x1a\n" +
+	"\bunrouted\x18\f \x01(\bR\bunrouted\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xf5\x01\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\x8d\x02\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x123\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12+\n" +
@@ -1105,13 +1330,16 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x19\n" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12%\n" +
 	"\x0elease_sequence\x18\x06 \x01(\x04R\rleaseSequence\x12\x17\n" +
-	"\anode_id\x18\a \x01(\rR\x06nodeId\"\xa0\x01\n" +
+	"\anode_id\x18\a \x01(\rR\x06nodeId\x12\x16\n" +
+	"\x06routes\x18\f \x01(\fR\x06routes\"\xf2\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
 	"\x05range\x18\x03 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x16\n" +
 	"\x06holder\x18\x04 \x01(\rR\x06holder\x12\x0e\n" +
-	"\x02op\x18\x05 \x01(\rR\x02op\"\xe9\x01\n" +
+	"\x02op\x18\x05 \x01(\rR\x02op\x12\"\n" +
+	"\rid_unix_milli\x18\x06 \x01(\x03R\vidUnixMilli\x12,\n" +
+	"\x12retry_after_millis\x18\a \x01(\rR\x10retryAfterMillis\"\xe9\x01\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05space\x18\x02 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
@@ -1126,19 +1354,22 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x12(\n" +
-	"\x04role\x18\x04 \x01(\x0e2\x14.leasekeeper.v1.RoleR\x04role\"|\n" +
+	"\x04role\x18\x04 \x01(\x0e2\x14.leasekeeper.v1.RoleR\x04role\"\xa6\x01\n" +
 	"\rLocateRequest\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
-	"\x06before\x18\x04 \x01(\bR\x06before\"\xb7\x01\n" +
+	"\x06before\x18\x04 \x01(\bR\x06before\x12\x16\n" +
+	"\x06cached\x18\x05 \x01(\bR\x06cached\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\fR\x03end\"\xcf\x01\n" +
 	"\x0eLocateResponse\x124\n" +
 	"\x06ranges\x18\x01 \x03(\v2\x1c.leasekeeper.v1.LocatedRangeR\x06ranges\x121\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05nodes\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"S\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06routes\x18\x05 \x01(\fR\x06routes\"S\n" +
 	"\fLocatedRange\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x16\n" +
 	"\x06holder\x18\x02 \x01(\rR\x06holder\"I\n" +
@@ -1189,54 +1420,59 @@ func file_leasekeeper_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(Space)(0),             // 0: leasekeeper.v1.Space
 	(Code)(0),              // 1: leasekeeper.v1.Code
 	(Role)(0),              // 2: leasekeeper.v1.Role
 	(*Requests)(nil),       // 3: leasekeeper.v1.Requests
 	(*Responses)(nil),      // 4: leasekeeper.v1.Responses
-	(*Request)(nil),        // 5: leasekeeper.v1.Request
-	(*RequestID)(nil),      // 6: leasekeeper.v1.RequestID
-	(*Response)(nil),       // 7: leasekeeper.v1.Response
-	(*Error)(nil),          // 8: leasekeeper.v1.Error
-	(*Range)(nil),          // 9: leasekeeper.v1.Range
-	(*Replica)(nil),        // 10: leasekeeper.v1.Replica
-	(*LocateRequest)(nil),  // 11: leasekeeper.v1.LocateRequest
-	(*LocateResponse)(nil), // 12: leasekeeper.v1.LocateResponse
-	(*LocatedRange)(nil),   // 13: leasekeeper.v1.LocatedRange
-	(*NodeAddress)(nil),    // 14: leasekeeper.v1.NodeAddress
-	(*Batch)(nil),          // 15: leasekeeper.v1.Batch
-	(*BatchResult)(nil),    // 16: leasekeeper.v1.BatchResult
+	(*ClockSample)(nil),    // 5: leasekeeper.v1.ClockSample
+	(*Stamp)(nil),          // 6: leasekeeper.v1.Stamp
+	(*Request)(nil),        // 7: leasekeeper.v1.Request
+	(*RequestID)(nil),      // 8: leasekeeper.v1.RequestID
+	(*Response)(nil),       // 9: leasekeeper.v1.Response
+	(*Error)(nil),          // 10: leasekeeper.v1.Error
+	(*Range)(nil),          // 11: leasekeeper.v1.Range
+	(*Replica)(nil),        // 12: leasekeeper.v1.Replica
+	(*LocateRequest)(nil),  // 13: leasekeeper.v1.LocateRequest
+	(*LocateResponse)(nil), // 14: leasekeeper.v1.LocateResponse
+	(*LocatedRange)(nil),   // 15: leasekeeper.v1.LocatedRange
+	(*NodeAddress)(nil),    // 16: leasekeeper.v1.NodeAddress
+	(*Batch)(nil),          // 17: leasekeeper.v1.Batch
+	(*BatchResult)(nil),    // 18: leasekeeper.v1.BatchResult
 }
 var file_leasekeeper_v1_kv_proto_depIdxs = []int32{
-	5,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
-	7,  // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
-	15, // 2: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
-	6,  // 3: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
-	0,  // 4: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
-	16, // 5: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
-	8,  // 6: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
-	1,  // 7: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
-	9,  // 8: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
-	0,  // 9: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
-	10, // 10: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
-	2,  // 11: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
-	0,  // 12: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
-	13, // 13: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
-	14, // 14: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
-	9,  // 15: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
-	5,  // 16: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
-	3,  // 17: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
-	11, // 18: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
-	7,  // 19: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
-	4,  // 20: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
-	12, // 21: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
+	9,  // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
+	5,  // 2: leasekeeper.v1.Responses.clock:type_name -> leasekeeper.v1.ClockSample
+	5,  // 3: leasekeeper.v1.Stamp.sample:type_name -> leasekeeper.v1.ClockSample
+	17, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
+	8,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
+	0,  // 6: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
+	6,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
+	18, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
+	10, // 9: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
+	1,  // 10: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
+	11, // 11: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
+	0,  // 12: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
+	12, // 13: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
+	2,  // 14: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
+	0,  // 15: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
+	15, // 16: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
+	16, // 17: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
+	11, // 18: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
+	7,  // 19: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
+	3,  // 20: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
+	13, // 21: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
+	9,  // 22: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
+	4,  // 23: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
+	14, // 24: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_kv_proto_init() }
@@ -1251,7 +1487,7 @@ func file_leasekeeper_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_kv_proto_rawDesc), len(file_leasekeeper_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

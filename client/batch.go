@@ -14,10 +14,15 @@ import (
 type Batch struct {
 	If         []Condition
 	Then, Else []Op
+	// ConditionsFirst tests the conditions of every Nested batch before any
+	// operation runs, as etcd does. Two of them can then both find a key missing,
+	// and both act on that.
+	ConditionsFirst bool
 }
 
 func (b Batch) proto() *api.Batch {
 	p := &api.Batch{Conditions: make([]*api.Condition, len(b.If)), ThenOps: opProtos(b.Then), ElseOps: opProtos(b.Else)}
+	p.ConditionsFirst = b.ConditionsFirst
 	for i, c := range b.If {
 		p.Conditions[i] = c.p
 	}
@@ -32,13 +37,13 @@ func opProtos(ops []Op) []*api.Op {
 	return protos
 }
 
-// Condition tests a key as it was before the batch.
+// Condition tests a key as it is when its batch begins.
 type Condition struct{ p *api.Condition }
 
 // Comparison relates what is stored to a constant.
 type Comparison = api.Comparison
 
-// The comparisons. Values compare as bytes.
+// The comparisons.
 const (
 	Equal    = api.Comparison_COMPARISON_EQUAL
 	NotEqual = api.Comparison_COMPARISON_NOT_EQUAL
@@ -52,9 +57,16 @@ func Exists(key string) Condition { return Version(key, Greater, 0) }
 // Missing holds if key has no value.
 func Missing(key string) Condition { return Version(key, Equal, 0) }
 
-// Value compares key's value. It never holds for a missing key.
+// Value compares key's value as bytes, so "900" is greater than "1000": use Integer
+// for a counter. It never holds for a missing key.
 func Value(key string, is Comparison, value []byte) Condition {
 	return Condition{&api.Condition{Key: []byte(key), Target: api.Target_TARGET_VALUE, Comparison: is, Value: value}}
+}
+
+// Integer compares the decimal integer at key, which is 0 if it is missing, as for
+// Add. Any other value undoes the whole batch with ErrNotInteger.
+func Integer(key string, is Comparison, n int64) Condition {
+	return compareNumber(key, api.Target_TARGET_INTEGER, is, n)
 }
 
 // Version compares how often key has been written, which is 0 if it is missing.
@@ -132,8 +144,41 @@ func Add(key string, delta int64, bounds ...Bound) Op {
 	return Op{&api.Op{Op: &api.Op_Add{Add: add}}}
 }
 
-// Nested runs b as one step. Its conditions see the data as it was before the
-// outermost batch, and its result is in Batch.
+// Field is one of several integers that share a key, so that a batch which changes
+// them all looks up and writes only that key. The value is Count integers with one
+// space between each two, all 0 if the key is missing. Any other value undoes the
+// whole batch with ErrNotInteger.
+type Field struct {
+	Key string
+	// Index counts from 0. Count is at most 16.
+	Index, Count int
+}
+
+// Is is Integer for one field.
+func (f Field) Is(is Comparison, n int64) Condition {
+	c := Integer(f.Key, is, n)
+	c.p.Field, c.p.Fields = clamp(f.Index), clamp(f.Count)
+	return c
+}
+
+// Add is the package's Add for one field.
+func (f Field) Add(delta int64, bounds ...Bound) Op {
+	op := Add(f.Key, delta, bounds...)
+	add := op.p.GetAdd()
+	add.Field, add.Fields = clamp(f.Index), clamp(f.Count)
+	return op
+}
+
+// Raise sets the field to n, unless it is higher. Like an Add, it has the outcome
+// as its result's Number, and can be spliced.
+func (f Field) Raise(n int64) Op {
+	op := f.Add(0)
+	op.p.GetAdd().RaiseTo = &n
+	return op
+}
+
+// Nested runs b as one step. Its conditions see the writes of the steps before
+// it, and its result is in Batch.
 func Nested(b Batch) Op { return Op{&api.Op{Op: &api.Op_Batch{Batch: b.proto()}}} }
 
 // Bound limits the sum of an Add.

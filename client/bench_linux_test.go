@@ -17,10 +17,11 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/server"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // The server runs in a child process, so that each side's CPU is its own.
@@ -45,11 +46,13 @@ var benchValue = make([]byte, 100)
 func (*nullStore) Working() bool   { return true }
 func (*nullStore) Now() clock.Wall { return clock.System{}.Now().Wall }
 
+func (*nullStore) Admission() *admission.Controller { return admission.New(admission.Config{}) }
+
 func nullResponse() *api.Response {
 	return &api.Response{NodeId: 1, Result: &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Value: benchValue}}}}}}
 }
 
-func (s *nullStore) Submit(req *api.Request, done func(*api.Response)) {
+func (s *nullStore) Serve(req *api.Request, _ *admission.Ticket, done func(*api.Response)) {
 	if req.Id == nil {
 		done(nullResponse())
 		return

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 )
 
@@ -20,6 +21,8 @@ func TestAnAddressThatPassesToAnotherClusterIsNotWrittenTo(t *testing.T) {
 	seed := ours.nodes[3].addr
 	ours.moveReplicas("", 1, 2, 4)
 	ours.publish()
+	// That node would otherwise pass the write on, to our own holder.
+	ours.nodes[3].set(false, refuse(api.Code_CODE_UNAVAILABLE))
 	usurp := grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
 		if addr != seed {
 			addr = theirs.nodes[1].addr

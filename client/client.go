@@ -19,16 +19,16 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/router"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // Options configures Dial. The zero value suits a cluster on loopback.
@@ -44,27 +44,35 @@ type Options struct {
 	// The default is that of the first node to answer Dial. Either way, the client
 	// never uses a node of another cluster that comes to have a known address.
 	Cluster string
-	// Region is where this program runs. It is optional: replicas there are
-	// asked first for a range whose holder is not known.
+	// Region is where this program runs. It is optional: nodes there are asked
+	// first for a range whose route or holder is not known. The default for
+	// routes is the region of the first node to answer Dial.
 	Region string
 	// Timeout bounds each request whose context has no deadline. It defaults
 	// to 15 s.
 	Timeout time.Duration
-	// Lazy suits a program that makes few requests. Dial then does not load the
-	// directory, and a request for a part that is not cached waits to fetch it.
+	// Lazy suits a program that makes few requests. It then loads no routes ahead
+	// of need, until it has proved to be busy after all.
 	Lazy bool
-	// DialOptions are added to those of every connection.
+	// Connect, if set, opens every connection in place of plain TCP, as for a proxy.
+	// TLS goes on top of what it returns.
+	Connect func(ctx context.Context, addr string) (net.Conn, error)
+	// DialOptions are added to those of every connection. With any, the client
+	// speaks only gRPC, which costs both ends more CPU than its own protocol.
 	DialOptions []grpc.DialOption
 }
 
 // Client is safe for concurrent use.
 type Client struct {
-	conns   *rpc.Pool
+	conns   *connector
 	locator *locator
+	loader  *loader
 	router  *router.Router
 	timeout time.Duration
-	// stop ends the reloading of Options.Certs, and the loading of the directory.
+	// stop ends the reloading of Options.Certs, and the loading of routes.
 	stop context.CancelFunc
+	// through is the only field that Through sets, and Dial leaves it nil.
+	through DoFunc
 }
 
 // KeyValue is a stored key with its Value, Version, CreateRevision and
@@ -93,8 +101,8 @@ type Result struct {
 // Dial connects to the cluster through any of addrs, each a host and port, and
 // learns the other nodes from there. It fails if none of them answers.
 //
-// It then loads the directory, so that the first requests need not. It waits at
-// most 3 s for that, and loads the rest in the background.
+// It does not wait for routes, which are loaded in the background. A request that
+// has none goes through a nearby node.
 func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no address to dial: give at least one HOST:PORT")
@@ -113,17 +121,43 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 		stop()
 		return nil, err
 	}
-	c := &Client{conns: rpc.NewPool(security, opts.DialOptions...), stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
-	c.locator = &locator{conns: c.conns, seeds: len(addrs), addrs: slices.Clone(addrs), cluster: opts.Cluster}
-	c.router = router.New(router.Config{Locate: c.locator.locate, Open: c.open, Region: opts.Region, Timeout: c.timeout})
-	rest, err := c.load(ctx, Span{}, 1)
-	if err != nil {
+	c := &Client{conns: newConnector(security, opts), stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
+	c.locator = newLocator(c.conns.locate, addrs, opts.Cluster)
+	c.loader = &loader{ctx: life, client: c, lazy: opts.Lazy}
+	c.router = router.New(router.Config{Locate: c.refresh, Open: c.open, Missed: c.loader.missed, Region: opts.Region, Timeout: c.timeout})
+	if err := c.enter(ctx, opts.Region); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	if rest != nil && !opts.Lazy {
-		c.warm(ctx, life, *rest)
-	}
+	c.loader.start()
 	return c, nil
+}
+
+// enter learns the cluster's nodes and its time from the nearest of the addresses given to Dial.
+func (c *Client) enter(ctx context.Context, region string) error {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	answer, err := c.locator.race(ctx, cachedRoute(nil), region)
+	if err == nil {
+		_, err = c.router.Learn(api.Space_SPACE_USER, answer)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: no node answered: %w", ErrUnavailable, err)
+	}
+	if len(answer.Nodes) > 0 {
+		c.router.Enter(ranges.NodeID(answer.Nodes[0].Id))
+	}
+	return nil
+}
+
+// cachedRoute asks for the cluster's nodes, and for no more routes than that of key.
+func cachedRoute(key []byte) *api.LocateRequest {
+	return &api.LocateRequest{Key: key, End: keys.Next(key), Cached: true, Limit: 1}
+}
+
+// refresh is the router's way to new addresses. It leaves the directory alone, since every
+// client would be asking at the same moment.
+func (c *Client) refresh(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	return c.locator.locate(ctx, cachedRoute(req.Key))
 }
 
 // security keeps the certificates current until ctx ends.
@@ -148,11 +182,7 @@ func (c *Client) open(ctx context.Context, node ranges.NodeID, addr string) (rou
 	if addr == "" {
 		return nil, fmt.Errorf("the address of node %d is not known yet", node)
 	}
-	conn, err := c.conns.Conn(addr)
-	if err != nil {
-		return nil, err
-	}
-	return api.NewKVClient(conn).Stream(rpc.ForCluster(ctx, c.Cluster()))
+	return c.conns.open(ctx, addr, c.Cluster())
 }
 
 // Cluster returns the ID of the cluster that the client is bound to.
@@ -162,18 +192,25 @@ func (c *Client) Cluster() string { return c.locator.clusterID() }
 func (c *Client) Close() error {
 	c.stop()
 	c.router.Close()
-	return c.conns.Close()
+	return c.conns.close()
 }
 
 // Do runs b atomically. A condition that fails is not an error: see
 // Result.Succeeded.
 func (c *Client) Do(ctx context.Context, b Batch) (Result, error) {
+	if c.through != nil {
+		return newResult(c.through.run(ctx, &api.Request{Batch: b.proto()}))
+	}
 	return newResult(c.router.Do(ctx, &api.Request{Batch: b.proto()}))
 }
 
 // Start is Do without a goroutine to wait for it. done is called once, perhaps
 // before Start returns. It must not block, since other answers wait behind it.
 func (c *Client) Start(ctx context.Context, b Batch, done func(Result, error)) {
+	if c.through != nil {
+		go func() { done(c.Do(ctx, b)) }()
+		return
+	}
 	c.router.Start(ctx, &api.Request{Batch: b.proto()}, func(resp *api.Response, err error) {
 		done(newResult(resp, err))
 	})

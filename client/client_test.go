@@ -1,16 +1,14 @@
 package client_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/batch"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 func start(t *testing.T) (*cluster, *client.Client) {
@@ -49,13 +47,15 @@ func TestPutGetDelete(t *testing.T) {
 	wantError(t, err, client.ErrNotFound)
 }
 
-func TestNestedConditionsSeeTheDataBeforeTheBatch(t *testing.T) {
+func TestNestedConditionsSeeEarlierWritesUnlessTestedFirst(t *testing.T) {
 	_, kv := start(t)
 	inner := client.Batch{If: []client.Condition{client.Missing("{g}a")}, Then: []client.Op{client.Add("{g}n", 5)}}
-	outer := client.Batch{Then: []client.Op{client.Put("{g}a", nil), client.Nested(inner)}}
+	outer := client.Batch{Then: []client.Op{client.Put("{g}a", nil), client.Nested(inner)}, ConditionsFirst: true}
 	want(t, "held at first", must(kv.Do(t.Context(), outer)).Ops[1].Batch.Succeeded, true)
 	want(t, "held again", must(kv.Do(t.Context(), outer)).Ops[1].Batch.Succeeded, false)
-	want(t, "sum", string(must(kv.Get(t.Context(), "{g}n")).Value), "5")
+	inOrder := client.Batch{Then: []client.Op{client.Delete("{g}a"), client.Nested(inner), client.Put("{g}a", nil), client.Nested(inner)}}
+	want(t, "held after the put", must(kv.Do(t.Context(), inOrder)).Ops[3].Batch.Succeeded, false)
+	want(t, "sum", string(must(kv.Get(t.Context(), "{g}n")).Value), "10")
 }
 
 func TestBatchErrors(t *testing.T) {
@@ -138,64 +138,6 @@ func TestDialNeedsOneLiveAddress(t *testing.T) {
 	kv := must(client.Dial(t.Context(), []string{c.nodes[5].addr, c.nodes[4].addr}, client.Options{}))
 	wantError(t, kv.Close(), nil)
 	wantError(t, kv.Put(t.Context(), "k", nil), client.ErrClosed, client.ErrUnavailable)
-}
-
-func manyRanges(c *cluster, n int) (key func(int) string) {
-	key = func(i int) string { return fmt.Sprintf("%05d", i) }
-	for i := n - 1; i > 0; i-- {
-		c.split(key(i), 2)
-	}
-	c.publish()
-	return key
-}
-
-func TestMissesShareALookup(t *testing.T) {
-	c, _ := start(t)
-	key := manyRanges(c, 1000)
-	kv := c.dialWith(client.Options{Lazy: true})
-	defer kv.Close()
-	c.change(func() { c.locates = 0 })
-	var wg sync.WaitGroup
-	for i := 512; i < 1000; i++ {
-		wg.Add(1)
-		kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get(key(i))}}, func(_ client.Result, err error) {
-			defer wg.Done()
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	wg.Wait()
-	c.change(func() { want(t, "lookups", c.locates, 1) })
-}
-
-func TestPreloadOutlastsTheDirectory(t *testing.T) {
-	c, _ := start(t)
-	key := manyRanges(c, 1100)
-	kv := c.dialWith(client.Options{Lazy: true})
-	defer kv.Close()
-	wantError(t, kv.Preload(context.Background(), client.Span{}), nil)
-	c.change(func() { c.directory = nil })
-	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
-}
-
-func TestPreloadStopsAtTheEndOfItsSpan(t *testing.T) {
-	c, _ := start(t)
-	key := manyRanges(c, 2000)
-	kv := c.dialWith(client.Options{Lazy: true})
-	defer kv.Close()
-	c.change(func() { c.locates = 0 })
-	wantError(t, kv.Preload(t.Context(), client.Span{Start: key(600), End: key(1200)}), nil)
-	c.change(func() { want(t, "pages", c.locates, 2) })
-}
-
-func TestDialLoadsTheDirectory(t *testing.T) {
-	c, _ := start(t)
-	key := manyRanges(c, 1100)
-	kv := c.dial()
-	defer kv.Close()
-	c.change(func() { c.directory = nil })
-	wantError(t, kv.Put(t.Context(), key(1099), nil), nil)
 }
 
 func TestDoRoutesForPlainGRPCClients(t *testing.T) {

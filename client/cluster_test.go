@@ -14,15 +14,17 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/batch"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/router"
-	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/server"
-	"tallybrook.example/leasekeeper/internal/session"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/gateway/session"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/storage/state/statetest"
 )
 
 // clusterAhead is how far the fake cluster's time is from this machine's.
@@ -38,12 +40,12 @@ type cluster struct {
 	ports  []net.Listener
 
 	mu        sync.Mutex
-	writer    *state.Writer
-	revision  uint64
+	state     replica.State
 	ranges    []*fakeRange
 	directory []*api.LocatedRange // nil while it is down
-	locates   int
-	parked    []func()
+	// beforeLocate, if set, may hold up a lookup.
+	beforeLocate func(*api.LocateRequest)
+	parked       []func()
 }
 
 type fakeRange struct {
@@ -81,7 +83,7 @@ func must[T any](value T, err error) T {
 func newCluster() *cluster {
 	c := &cluster{id: rand.Text(), nodes: map[ranges.NodeID]*node{}, conns: rpc.NewPool(nil)}
 	c.engine = must(state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 1 << 20}))
-	c.writer = c.engine.NewWriter()
+	c.state = replica.Initial(nil, 0)
 	c.ranges = []*fakeRange{{desc: &ranges.Descriptor{ID: 1, Generation: 1}}}
 	c.moveReplicas("", 1, 2, 3, 4, 5)
 	for id := range regions {
@@ -102,9 +104,10 @@ func (n *node) listen() {
 	n.port = must(net.FileListener(file))
 	n.cluster.ports = append(n.cluster.ports, n.port)
 	n.server = rpc.NewServer(nil, grpc.WaitForHandlers(true))
-	api.RegisterKVServer(n.server, server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.cluster.locate}))
+	kv := server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.locate})
+	api.RegisterKVServer(n.server, kv)
 	n.cluster.change(func() { n.addr = listener.Addr().String() })
-	go func(s *grpc.Server) { _ = s.Serve(listener) }(n.server)
+	go func(s *grpc.Server) { _ = s.Serve(newSharedPort(listener, kv)) }(n.server)
 }
 
 // kill keeps the node's port, and hangs up on whoever calls. A freed port would
@@ -211,9 +214,12 @@ func (c *cluster) publish() {
 }
 
 func (c *cluster) locate(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	var before func(*api.LocateRequest)
+	if c.change(func() { before = c.beforeLocate }); before != nil {
+		before(req)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.locates++
 	first := slices.IndexFunc(c.directory, func(r *api.LocatedRange) bool {
 		return batch.Shape{Key: req.Key, Before: req.Before}.In(ranges.FromProto(r.Range).Span)
 	})
@@ -225,6 +231,29 @@ func (c *cluster) locate(_ context.Context, req *api.LocateRequest) (*api.Locate
 		page.Nodes = append(page.Nodes, &api.NodeAddress{Id: uint32(id), Addr: n.addr, Region: regions[id]})
 	}
 	return page, nil
+}
+
+// locate answers clients. A cached page is from the node's router, which learns it just then.
+func (n *node) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	page, err := n.cluster.locate(ctx, req)
+	if !req.Cached {
+		return page, err
+	}
+	if err == nil {
+		must(n.router.Learn(api.Space_SPACE_USER, page))
+	}
+	answer := &api.LocateResponse{Routes: n.router.Cached(req.Key, req.End)}
+	n.cluster.change(func() {
+		for id, other := range n.cluster.nodes {
+			address := &api.NodeAddress{Id: uint32(id), Addr: other.addr, Region: regions[id]}
+			if id == n.id {
+				answer.Nodes = slices.Insert(answer.Nodes, 0, address)
+			} else {
+				answer.Nodes = append(answer.Nodes, address)
+			}
+		}
+	})
+	return answer, nil
 }
 
 func (n *node) set(stalled bool, i intercept) {
@@ -279,7 +308,9 @@ func (n *node) replica(shape batch.Shape) *fakeRange {
 	return nil
 }
 
-func (n *node) Submit(req *api.Request, done func(*api.Response)) {
+func (*node) Admission() *admission.Controller { return admission.New(admission.Config{}) }
+
+func (n *node) Serve(req *api.Request, _ *admission.Ticket, done func(*api.Response)) {
 	n.cluster.mu.Lock()
 	n.seen = append(n.seen, req)
 	intercept := n.intercept
@@ -316,10 +347,8 @@ func (n *node) answer(req *api.Request) (resp *api.Response) {
 	case r.holder != n.id:
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_NOT_HOLDER, Range: r.desc.Proto(), Holder: uint32(r.holder)}}
 	case shape.Writes:
-		c.revision++
-		at := &replica.State{Desc: r.desc, Applied: replica.Position{Index: c.revision}, Mark: n.Now().Add(-batch.IDLifetime)}
-		resp = must(c.writer.Apply(must(req.MarshalVT()), at, true))
-		resp = must(resp, c.writer.Commit())
+		c.state.Desc = r.desc
+		resp = must(statetest.Write(c.engine, &c.state, req, n.Now()))
 	default:
 		resp = must(c.engine.Read(req, r.desc))
 	}

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 )
 
 // ErrOutcomeUnknown means that a write was sent and may have happened, or may
@@ -28,7 +28,7 @@ var (
 	ErrOutOfBounds = errors.New("sum out of bounds")
 	// ErrOverflow means that an Add's sum does not fit 64 bits.
 	ErrOverflow = errors.New("sum overflows")
-	// ErrNotInteger means that an Add found something other than an integer.
+	// ErrNotInteger means that an Add or an Integer condition found something other than an integer.
 	ErrNotInteger = errors.New("value is not an integer")
 )
 
@@ -38,6 +38,7 @@ var ErrClosed = router.ErrClosed
 
 var kinds = map[api.Code]error{
 	api.Code_CODE_OUTCOME_UNKNOWN: ErrOutcomeUnknown,
+	api.Code_CODE_ID_TOO_OLD:      ErrOutcomeUnknown,
 	api.Code_CODE_KEY_NOT_FOUND:   ErrNotFound,
 	api.Code_CODE_INVALID:         ErrInvalid,
 	api.Code_CODE_UNAVAILABLE:     ErrUnavailable,

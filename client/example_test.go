@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log"
 
@@ -10,7 +9,7 @@ import (
 )
 
 // An idempotent post: number the entry, move the balance unless that would
-// overdraw it, and remember the entry's ID, all in one atomic step.
+// overdraw it, and remember the answer under the post's ID, all in one atomic step.
 func Example() {
 	cluster := newCluster() // stands in for "leasekeeper start"
 	defer cluster.close()
@@ -23,28 +22,34 @@ func Example() {
 	}
 	defer kv.Close()
 
-	const merchant = "east/{00000042}/"
+	const merchant = "shop/{42}/"
 	const entries = merchant + "e/"
 	post := func(id string, amount int64) {
-		result, err := kv.Do(ctx, client.Batch{
-			If: []client.Condition{client.Missing(merchant + "id/" + id)},
+		decide := client.Batch{
+			If: []client.Condition{client.Integer(merchant+"balance", client.Greater, -amount-1)},
 			Then: []client.Op{
 				client.Add(merchant+"seq", 1),
-				client.Add(merchant+"balance", amount, client.AtLeast(0)),
+				client.Add(merchant+"balance", amount),
 				client.Put(entries, []byte(id), client.InKey(0, len(entries), 4)),
 				client.Put(merchant+"id/"+id, nil, client.InValue(1, 0, 0)),
 			},
+			// Without this record, a delayed attempt could apply after the caller was told no.
+			Else: []client.Op{client.Put(merchant+"id/"+id, []byte("declined"))},
+		}
+		result, err := kv.Do(ctx, client.Batch{
+			If:   []client.Condition{client.Missing(merchant + "id/" + id)},
+			Then: []client.Op{client.Nested(decide)},
 			Else: []client.Op{client.Get(merchant + "id/" + id)},
 		})
 		switch {
-		case errors.Is(err, client.ErrOutOfBounds):
-			fmt.Println(id, "declined")
 		case err != nil:
 			log.Panic(err)
-		case result.Succeeded:
-			fmt.Println(id, "left a balance of", result.Ops[1].Number)
+		case !result.Succeeded:
+			fmt.Printf("%s was answered before: %s\n", id, result.Ops[0].Kvs[0].Value)
+		case result.Ops[0].Batch.Succeeded:
+			fmt.Println(id, "left a balance of", result.Ops[0].Batch.Results[1].Number)
 		default:
-			fmt.Printf("%s had already left a balance of %s\n", id, result.Ops[0].Kvs[0].Value)
+			fmt.Println(id, "declined")
 		}
 	}
 	post("sale", 100)
@@ -61,8 +66,8 @@ func Example() {
 	// Output:
 	// sale left a balance of 100
 	// refund left a balance of 70
-	// sale had already left a balance of 100
+	// sale was answered before: 100
 	// payout declined
-	// east/{00000042}/e/0002 refund
-	// east/{00000042}/e/0001 sale
+	// shop/{42}/e/0002 refund
+	// shop/{42}/e/0001 sale
 }

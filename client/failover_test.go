@@ -10,7 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 var increment = client.Batch{Then: []client.Op{client.Add("n", 1)}}
@@ -269,12 +269,36 @@ func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T
 	c, kv := start(t)
 	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
 	const requests = 10_000
-	sentInAWave(t, kv, requests, c.nodes[1])
-	if sent := sentInAWave(t, kv, requests, c.nodes[1]); sent > requests/2 {
+	var unknown atomic.Int64
+	wave := func() int {
+		c.nodes[1].requests()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var wg sync.WaitGroup
+		wg.Add(requests)
+		for range requests {
+			kv.Start(ctx, increment, func(_ client.Result, err error) {
+				if errors.Is(err, client.ErrOutcomeUnknown) {
+					unknown.Add(1)
+				}
+				wg.Done()
+			})
+		}
+		wg.Wait()
+		return len(c.nodes[1].requests())
+	}
+	wave()
+	if sent := wave(); sent > requests/2 {
 		t.Errorf("it was sent %d of %d new requests", sent, requests)
 	}
 	c.nodes[1].set(false, nil)
-	incrementVia(t, kv, 1, 1)
+	result, err := kv.Do(t.Context(), increment)
+	wantError(t, err, nil)
+	want(t, "node", result.Node, 1)
+	// An increment that was on its way at its deadline may still apply, and no other may.
+	if others := result.Ops[0].Number - 1; others < 0 || others > unknown.Load() {
+		t.Errorf("%d other increments applied, and %d had an unknown outcome", others, unknown.Load())
+	}
 }
 
 // Its credit would let them go at 50 a second.

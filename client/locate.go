@@ -5,17 +5,22 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/rpc"
 )
 
 const (
 	// askNextAfter is how long one node has to answer before another is asked too.
 	askNextAfter = 300 * time.Millisecond
+	// raceNextAfter replaces it in Dial. A node in the same region answers in about this time, so
+	// the nearest wins, and few others are troubled. Only the first maxRaced are asked so soon.
+	raceNextAfter, maxRaced = 10 * time.Millisecond, 12
+	// maxNear is how many nodes of the client's region are asked before any other.
+	maxNear = 3
 	// maxAsked bounds the nodes that one lookup asks, besides those given to Dial.
 	maxAsked = 8
 	// maxLearned bounds the addresses that are kept, besides those given to Dial. Past it
@@ -23,9 +28,12 @@ const (
 	maxLearned = 4096
 )
 
-// locator reads the directory through whichever node answers.
+// askFunc calls Locate at one address.
+type askFunc func(ctx context.Context, addr, cluster string, req *api.LocateRequest) (*api.LocateResponse, error)
+
+// locator gets routes from whichever node answers.
 type locator struct {
-	conns *rpc.Pool
+	ask   askFunc
 	seeds int
 
 	mu sync.Mutex
@@ -38,9 +46,45 @@ type locator struct {
 	cluster string
 }
 
+// newLocator shuffles the seeds, since every client is probably given the same list.
+func newLocator(ask askFunc, seeds []string, cluster string) *locator {
+	return &locator{ask: ask, seeds: len(seeds), addrs: shuffled(slices.Clone(seeds)), cluster: cluster}
+}
+
+func shuffled(addrs []string) []string {
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs
+}
+
+// race is the first lookup. Later ones start with some nodes of the given region, or
+// else of the winner's, so that no node has to serve every client.
+func (l *locator) race(ctx context.Context, req *api.LocateRequest, region string) (*api.LocateResponse, error) {
+	page, err := l.askInTurn(ctx, req, maxRaced)
+	var near []string
+	for _, node := range page.GetNodes() {
+		if node.Addr != "" && node.Region == cmp.Or(region, page.Nodes[0].Region) {
+			near = append(near, node.Addr)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, addr := range shuffled(near)[:min(len(near), maxNear)] {
+		if l.remove(addr) {
+			l.addrs = slices.Insert(l.addrs, 0, addr)
+		}
+	}
+	return page, err
+}
+
 func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
-	ctx, cancel := context.WithCancel(rpc.ForCluster(ctx, l.clusterID()))
+	return l.askInTurn(ctx, req, 0)
+}
+
+// askInTurn asks one node after another until any answers, the first `raced` of them in quick succession.
+func (l *locator) askInTurn(ctx context.Context, req *api.LocateRequest, raced int) (*api.LocateResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	cluster := l.clusterID()
 	type answer struct {
 		addr string
 		page *api.LocateResponse
@@ -54,9 +98,13 @@ func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.Loca
 		if asked < len(addrs) {
 			addr := addrs[asked]
 			asked++
-			next = time.After(askNextAfter)
+			wait := askNextAfter
+			if asked < raced {
+				wait = raceNextAfter
+			}
+			next = time.After(wait)
 			go func() {
-				page, err := l.ask(ctx, addr, req)
+				page, err := l.ask(ctx, addr, cluster, req)
 				answers <- answer{addr, page, err}
 			}()
 		}
@@ -72,14 +120,6 @@ func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.Loca
 	}
 	l.update(addrs, nil)
 	return nil, errors.Join(append(failures, ctx.Err())...)
-}
-
-func (l *locator) ask(ctx context.Context, addr string, req *api.LocateRequest) (*api.LocateResponse, error) {
-	conn, err := l.conns.Conn(addr)
-	if err != nil {
-		return nil, err
-	}
-	return api.NewKVClient(conn).Locate(ctx, req)
 }
 
 func (l *locator) clusterID() string {
@@ -99,8 +139,15 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cluster = cmp.Or(l.cluster, page.GetClusterId())
+	known := make(map[string]bool, len(l.addrs))
+	for _, addr := range l.addrs {
+		known[addr] = true
+	}
 	for _, node := range page.GetNodes() {
-		l.learn(node.Addr)
+		if node.Addr != "" && !known[node.Addr] {
+			known[node.Addr] = true
+			l.learn(node.Addr)
+		}
 	}
 	for _, addr := range failed {
 		if l.remove(addr) {
@@ -110,9 +157,6 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 }
 
 func (l *locator) learn(addr string) {
-	if addr == "" || slices.Contains(l.addrs, addr) {
-		return
-	}
 	l.addrs, l.learned = append(l.addrs, addr), append(l.learned, addr)
 	if len(l.learned) > maxLearned {
 		l.remove(l.learned[0])

@@ -1,67 +1,145 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
-	"math"
+	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/router"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/routes"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 )
 
 const (
-	warmWait = 3 * time.Second
-	// warmPages is 131,072 ranges. A larger directory is fetched as keys need it.
-	warmPages = 256
+	// eagerRoutes are loaded ahead of need. The rest of a larger cluster's come as keys need them.
+	eagerRoutes = 128 << 10
+	// A lazy client loads pages once it has sent this many requests with no route.
+	lazyMisses = 64
+	// After a page that failed or was empty the loader rests, twice as long each time.
+	firstRest, longestRest = 100 * time.Millisecond, 10 * time.Second
 )
 
-// Preload caches the directory for span. It is for what Dial does not load. The
-// client can then reach those ranges even if the system ranges go down.
+// Preload caches the routes for span, so that requests there need go through no other node.
 func (c *Client) Preload(ctx context.Context, span Span) error {
-	_, err := c.load(ctx, span, math.MaxInt)
-	return err
-}
-
-// warm loads what Dial's first page left, while life lasts. It waits for that a
-// little, unless ctx ends.
-func (c *Client) warm(ctx, life context.Context, rest Span) {
-	ctx, done := context.WithTimeout(ctx, warmWait)
-	go func() {
-		defer done()
-		_, _ = c.load(life, rest, warmPages-1) // After an error, requests fetch what they need.
-	}()
-	<-ctx.Done()
-}
-
-// load caches span's part of the directory, up to so many pages. It returns what
-// is left, or nil.
-func (c *Client) load(ctx context.Context, span Span, pages int) (rest *Span, err error) {
-	for range pages {
-		if span.Start, err = c.loadPage(ctx, span.Start); err != nil {
-			return nil, err
+	end := []byte(span.End)
+	for key := []byte(span.Start); ; {
+		page, err := c.loadPage(ctx, &api.LocateRequest{Key: key, End: end, Cached: true})
+		if errors.Is(err, errNoRoute) {
+			page, err = c.loadPage(ctx, &api.LocateRequest{Key: key})
 		}
-		if span.Start == "" || span.End != "" && span.Start >= span.End {
-			return nil, nil
+		if err != nil {
+			return fmt.Errorf("%w: no node could give the route for %q: %w", ErrUnavailable, key, err)
+		}
+		if key = page.End; len(key) == 0 || len(end) > 0 && bytes.Compare(key, end) >= 0 {
+			return nil
 		}
 	}
-	return &span, nil
 }
 
-// loadPage caches the page that starts with key's range, and returns its end.
-func (c *Client) loadPage(ctx context.Context, key string) (end string, err error) {
+var errNoRoute = errors.New("the range is not listed yet")
+
+// loadPage caches a page, which has the route of req's key unless there is an error.
+func (c *Client) loadPage(ctx context.Context, req *api.LocateRequest) (routes.Page, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	page, err := c.locator.locate(ctx, &api.LocateRequest{Key: []byte(key), Limit: router.PageSize})
+	req.Limit = router.PageSize
+	answer, err := c.locator.locate(ctx, req)
 	if err != nil {
-		return "", fmt.Errorf("%w: no node could read the directory: %w", ErrUnavailable, err)
+		return routes.Page{}, err
 	}
-	c.router.Learn(page)
-	if n := len(page.Ranges); n > 0 {
-		end = string(page.Ranges[n-1].Range.GetEnd())
-		if end == "" || end > key {
-			return end, nil
+	page, err := c.router.Learn(api.Space_SPACE_USER, answer)
+	if err == nil && !covers(page, req.Key) {
+		err = errNoRoute
+	}
+	return page, err
+}
+
+func covers(page routes.Page, key []byte) bool {
+	return len(page.Routes) > 0 && keys.Span{Start: page.Routes[0].Start, End: page.End}.Contains(key)
+}
+
+// loader fetches routes from nodes' caches in the background. It asks for one page at a time,
+// which bounds what a client costs a node. Pages that requests have missed come first, so
+// a client has the routes of its own region's traffic before any others.
+type loader struct {
+	ctx    context.Context
+	client *Client
+	lazy   bool
+
+	mu      sync.Mutex
+	running bool
+	misses  int
+	// wanted is the latest key that had no route, if pending is set.
+	wanted  []byte
+	pending bool
+
+	// The rest belongs to the goroutine that is running. Every key before cursor has a route.
+	cursor []byte
+	loaded int
+}
+
+// missed is called under the router's lock, so the loader never calls the router under its own.
+func (l *loader) missed(key []byte) {
+	l.mu.Lock()
+	l.misses++
+	worthwhile := !l.lazy || l.misses > lazyMisses
+	if worthwhile {
+		l.wanted, l.pending = key, true
+	}
+	l.mu.Unlock()
+	if worthwhile {
+		l.start()
+	}
+}
+
+func (l *loader) start() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.running {
+		l.running = true
+		go l.run()
+	}
+}
+
+func (l *loader) run() {
+	for rest := firstRest; l.ctx.Err() == nil; {
+		key, more := l.next()
+		if !more {
+			return
+		}
+		page, err := l.client.loadPage(l.ctx, &api.LocateRequest{Key: key, Cached: true})
+		if err != nil {
+			select {
+			case <-time.After(rest):
+			case <-l.ctx.Done():
+			}
+			rest = min(2*rest, longestRest)
+			continue
+		}
+		rest, l.loaded = firstRest, l.loaded+len(page.Routes)
+		l.mu.Lock()
+		l.pending = l.pending && !covers(page, l.wanted)
+		l.mu.Unlock()
+	}
+}
+
+// next returns the key of the page to load. If there is none, the goroutine must end.
+func (l *loader) next() (key []byte, more bool) {
+	if !l.lazy && l.loaded < eagerRoutes {
+		if l.cursor, more = l.client.router.NextGap(l.cursor); !more {
+			l.loaded = eagerRoutes
 		}
 	}
-	return "", fmt.Errorf("%w: the directory has no range for %q yet", ErrUnavailable, key)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.pending {
+		l.pending = false
+		return l.wanted, true
+	}
+	l.running = more
+	return l.cursor, more
 }

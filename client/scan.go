@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 
-	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 // Span is the keys from Start up to, and not including, End. An empty End means

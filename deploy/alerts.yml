@@ -80,6 +80,64 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests because it has too much to do."
 
+  - name: leasekeeper-data
+    rules:
+      # Damage that is met while a node starts is counted before the first scrape, where
+      # increase() would miss it. So these also fire for an hour after such a start.
+      - alert: LeasekeeperDamageFound
+        expr: |
+          sum by (instance) (increase(leasekeeper_bad_blocks_total[1h])) > 0
+          or sum by (instance) (increase(leasekeeper_replicas_found_damaged_total[1h])) > 0
+          or sum by (instance) (
+            leasekeeper_bad_blocks_total + leasekeeper_replicas_found_damaged_total > 0
+            and time() - process_start_time_seconds < 3600
+          )
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has found damaged data, which is repaired from its peers. Check its disk and memory."
+
+      - alert: LeasekeeperReplicasDiffered
+        expr: |
+          sum by (instance) (increase(leasekeeper_replica_mismatches_total[1h])) > 0
+          or sum by (instance) (leasekeeper_replica_mismatches_total > 0 and time() - process_start_time_seconds < 3600)
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has found replicas that differ. Its log names the range and the nodes."
+
+      - alert: LeasekeeperRangesDiverged
+        expr: leasekeeper_diverged_ranges > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $value }} ranges on {{ $labels.instance }} still differ. Run: leasekeeper scrub"
+
+      - alert: LeasekeeperNoGoodCopy
+        expr: leasekeeper_stranded_replicas > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged replicas, and finds no good copy to repair them from."
+
+      - alert: LeasekeeperHistoriesConflicted
+        expr: leasekeeper_conflicts > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} keeps {{ $value }} histories that lost a conflict. Run: leasekeeper recover"
+
+      - alert: LeasekeeperRepairStuck
+        expr: leasekeeper_damaged_replicas > 0 and increase(leasekeeper_refills_total[10m]) == 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has {{ $value }} damaged replicas, and none is being refilled."
+
+      # A pass takes up to 20 hours, and the age is from the start of the last whole one.
+      - alert: LeasekeeperScrubBehind
+        expr: leasekeeper_scrub_tables_age_seconds > 2 * 86400 or leasekeeper_scrub_ranges_age_seconds > 2 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "Some data on {{ $labels.instance }} has not been checked for two days. Run: leasekeeper scrub"
+
   - name: leasekeeper-nodes
     rules:
       - alert: LeasekeeperNodeDown
@@ -111,6 +169,13 @@ groups:
         annotations:
           summary: "The p99 of syncs on {{ $labels.instance }} is over 50 ms."
 
+      - alert: LeasekeeperDegraded
+        expr: leasekeeper_degraded == 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is slower than the rest of its region, and holds no leases."
+
       - alert: LeasekeeperDiskFull
         expr: leasekeeper_disk_full == 1
         labels: {severity: page}
@@ -130,6 +195,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has snapshots queued, and sends none."
+
+      - alert: LeasekeeperLargeKeyGroup
+        expr: max by (group) (leasekeeper_group_bytes) > 256 * 1024 * 1024
+        labels: {severity: ticket}
+        annotations:
+          summary: "The key group {{ $labels.group }} is over 256 MiB. It cannot split, so its repairs get slower as it grows."
 
       - alert: LeasekeeperCertificateExpiring
         expr: leasekeeper_certificate_expiry_timestamp_seconds - time() < 14 * 86400

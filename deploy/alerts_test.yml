@@ -199,6 +199,18 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: "a runs but cannot serve. Its /readyz says why."}
 
+  - name: a node that stays degraded gets a ticket
+    interval: 30s
+    input_series:
+      - {series: 'leasekeeper_degraded{instance="a"}', values: '1x4'}
+      - {series: 'leasekeeper_degraded{instance="once"}', values: '1 0x3'}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasekeeperDegraded
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a is slower than the rest of its region, and holds no leases."}
+
   - name: a full disk pages at once
     interval: 1m
     input_series:
@@ -237,6 +249,18 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: "a has snapshots queued, and sends none."}
 
+  - name: a large key group is named
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_group_bytes{instance="a", group="m/{1}"}', values: '268435456 268435457'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperLargeKeyGroup, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekeeperLargeKeyGroup
+        exp_alerts:
+          - exp_labels: {severity: ticket, group: "m/{1}"}
+            exp_annotations: {summary: "The key group m/{1} is over 256 MiB. It cannot split, so its repairs get slower as it grows."}
+
   - name: certificates that end in 13 and 15 days
     interval: 1m
     input_series:
@@ -260,3 +284,95 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: "a cannot load its certificate files, and would not restart."}
+
+  - name: damage is reported for an hour though it is repaired at once, even if the first scrape already counts it
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_bad_blocks_total{instance="old"}', values: '0x99 1x99'}
+      - {series: 'leasekeeper_replicas_found_damaged_total{instance="old"}', values: '0x199'}
+      - {series: 'process_start_time_seconds{instance="old"}', values: '0x199'}
+      - {series: 'leasekeeper_bad_blocks_total{instance="new"}', values: '0x199'}
+      - {series: 'leasekeeper_replicas_found_damaged_total{instance="new"}', values: '2x199'}
+      - {series: 'process_start_time_seconds{instance="new"}', values: '0x199'}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: LeasekeeperDamageFound
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: new}
+            exp_annotations: {summary: "new has found damaged data, which is repaired from its peers. Check its disk and memory."}
+      - {eval_time: 90m, alertname: LeasekeeperDamageFound, exp_alerts: []}
+      - eval_time: 150m
+        alertname: LeasekeeperDamageFound
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: old}
+            exp_annotations: {summary: "old has found damaged data, which is repaired from its peers. Check its disk and memory."}
+      - {eval_time: 170m, alertname: LeasekeeperDamageFound, exp_alerts: []}
+
+  - name: every mismatch pages, and one that lasts pages again
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_replica_mismatches_total{instance="a"}', values: '0x69 1x20'}
+      - {series: 'process_start_time_seconds{instance="a"}', values: '0x90'}
+      - {series: 'leasekeeper_diverged_ranges{instance="a"}', values: '0x69 1 1 0 0 1x15'}
+    alert_rule_test:
+      - {eval_time: 69m, alertname: LeasekeeperReplicasDiffered, exp_alerts: []}
+      - eval_time: 72m
+        alertname: LeasekeeperReplicasDiffered
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a has found replicas that differ. Its log names the range and the nodes."}
+      - {eval_time: 78m, alertname: LeasekeeperRangesDiverged, exp_alerts: []}
+      - eval_time: 79m
+        alertname: LeasekeeperRangesDiverged
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "The replicas of 1 ranges on a still differ. Run: leasekeeper scrub"}
+
+  - name: a kept history pages until it is deleted
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_conflicts{instance="a"}', values: '0 2 2 0'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperHistoriesConflicted, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekeeperHistoriesConflicted
+        exp_alerts:
+          - exp_labels: {severity: page, instance: a}
+            exp_annotations: {summary: "a keeps 2 histories that lost a conflict. Run: leasekeeper recover"}
+      - {eval_time: 3m, alertname: LeasekeeperHistoriesConflicted, exp_alerts: []}
+
+  - name: a long repair is fine while it makes progress
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_damaged_replicas{instance="busy"}', values: '900-10x30'}
+      - {series: 'leasekeeper_refills_total{instance="busy"}', values: '0+10x30'}
+      - {series: 'leasekeeper_damaged_replicas{instance="stuck"}', values: '3x30'}
+      - {series: 'leasekeeper_refills_total{instance="stuck"}', values: '7x30'}
+      - {series: 'leasekeeper_stranded_replicas{instance="stuck"}', values: '0 2x29'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LeasekeeperNoGoodCopy, exp_alerts: []}
+      - eval_time: 2m
+        alertname: LeasekeeperNoGoodCopy
+        exp_alerts:
+          - exp_labels: {severity: page, instance: stuck}
+            exp_annotations: {summary: "stuck has 2 damaged replicas, and finds no good copy to repair them from."}
+      - {eval_time: 9m, alertname: LeasekeeperRepairStuck, exp_alerts: []}
+      - eval_time: 20m
+        alertname: LeasekeeperRepairStuck
+        exp_alerts:
+          - exp_labels: {severity: page, instance: stuck}
+            exp_annotations: {summary: "stuck has 3 damaged replicas, and none is being refilled."}
+
+  - name: either half of the scrub may fall behind
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_scrub_tables_age_seconds{instance="a"}', values: '144000 180000 100'}
+      - {series: 'leasekeeper_scrub_ranges_age_seconds{instance="a"}', values: '72000 72000 180000'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperScrubBehind, exp_alerts: []}
+      - eval_time: 1m
+        alertname: LeasekeeperScrubBehind
+        exp_alerts: &behind
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "Some data on a has not been checked for two days. Run: leasekeeper scrub"}
+      - {eval_time: 2m, alertname: LeasekeeperScrubBehind, exp_alerts: *behind}

@@ -11,9 +11,16 @@ their day. [docs/](../docs) describes the present.
 | [baseline](baseline.md) | The version with plain expiration leases, which later ones are measured against |
 | [late-leases](late-leases.md) | Why a dead node's last lease was sometimes late, and shortening the period to 1 s |
 | [deposed-leaders](deposed-leaders.md) | Why requests waited after a node's return, and when a deposed leader campaigns at once |
+| [second-clock](second-clock.md) | Stale reads from a frozen machine: stamps, witnesses, and the end of takeover on expiry |
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
+| [short-promises](short-promises.md) | Heartbeats every 30 ms, a timeout that follows jitter, and the margin for slewed clocks |
+| [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
+| [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |
+| [bad-nodes](bad-nodes.md) | Taking leases from a node that is throttled or keeps crashing |
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
+| [admission](admission.md) | One fair queue, metered work, and a limit on writes in flight |
+| [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
 | [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 
@@ -22,14 +29,25 @@ their day. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [key-groups](key-groups.md) | Atomic batches within a key group, in place of transactions |
+| [nested-conditions](nested-conditions.md) | When a nested batch's conditions are tested |
 | [one-loop](one-loop.md) | One event loop for every range on a node |
 | [rounds](rounds.md) | Syncing and sending in rounds, to save CPU |
+| [plain-frames](plain-frames.md) | Taking frames between nodes off gRPC |
+| [bad-links](bad-links.md) | Large entries, silent connections, dead name servers, and turning clients away |
 | [shared-log](shared-log.md) | One append-only file for every Raft log |
-| [shared-lookups](shared-lookups.md) | Evaluating a write once, or on every replica |
+| [spare-segments](spare-segments.md) | Why starting a log segment held a sync up for half a second, and making them in advance |
+| [shared-lookups](shared-lookups.md) | Sharing the holder's lookups with followers, which has since been replaced |
+| [evaluate-once](evaluate-once.md) | Logging a write's effects in place of its request |
 | [state-speed](state-speed.md) | What a post, a read and a list cost in the state engine |
+| [full-stores](full-stores.md) | Sizing the engine for a full node, cheaper compactions and lookups, and why the log is not written directly |
 | [cheaper-writes](cheaper-writes.md) | Shelving followers' writes, caching small keys, and what else cut a request's cost |
+| [cpu-profile](cpu-profile.md) | Where a request's CPU goes, three small gains, and six attempts that failed |
 | [request-ids](request-ids.md) | Where request IDs live, and how they are forgotten |
 | [snapshots-install](snapshots-install.md) | Installing snapshots, both tiny and large |
+| [refills](refills.md) | Refilling a damaged replica, checking each copy, and salvaging when all five are damaged |
+| [split-owners](split-owners.md) | Keeping both halves of a split through crashes, snapshots and removals |
+| [bad-blocks](bad-blocks.md) | Keeping Pebble working around a bad block, without giving up good data |
+| [scrub](scrub.md) | Looking for damage in cold data, and keeping the scrub's place |
 | [threads](threads.md) | Running more threads than a small machine has cores |
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |
 
@@ -41,7 +59,15 @@ their day. [docs/](../docs) describes the present.
 | [system-ranges](system-ranges.md) | The directory, membership and liveness, and serving without them |
 | [replica-layout](replica-layout.md) | Which nodes keep a range, and how many peers that gives a node |
 | [allocator](allocator.md) | Moving replicas with no master |
+| [range-sizes](range-sizes.md) | Knowing a range's size without reading it |
+| [placement-by-load](placement-by-load.md) | Returning regions, full disks and hot holders |
+| [busiest-merchant](busiest-merchant.md) | One merchant at its limit for an hour on separate machines, and what failed |
+| [huge-groups](huge-groups.md) | Repairing a key group that outgrows the log |
 | [full-size](full-size.md) | The road to 90 machines and 400,000 requests a second |
+| [separate-machines](separate-machines.md) | Real power cuts, and nine and ninety two-core machines |
+| [one-identity](one-identity.md) | One set of rules for empty disks, copies and reused addresses |
+| [lost-log](lost-log.md) | A log that shows its own loss, and two histories when it cannot |
+| [lost-majority](lost-majority.md) | Rebuilding a range from its newest surviving copy |
 | [old-disks](old-disks.md) | Noticing a directory that was put back from a copy |
 | [identities](identities.md) | Who is calling, and which cluster answers |
 
@@ -50,9 +76,15 @@ their day. [docs/](../docs) describes the present.
 | File | Subject |
 |---|---|
 | [client-routing](client-routing.md) | How the client finds a new holder, and what a request costs it |
+| [ledger-format](ledger-format.md) | Final declines, one key for a merchant's counters, and shutting out old copies of the package |
+| [ledger-bounded-group](ledger-bounded-group.md) | History leaves a busy merchant's group by itself, in bulk |
+| [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
+| [cold-clients](cold-clients.md) | Why no request waits for the directory, and how routes are kept and sent |
+| [client-frames](client-frames.md) | The client's own protocol, its CPU, and its connections |
 | [etcd-cost](etcd-cost.md) | What a call costs through etcd's client, and serving busy connections in rounds |
-| [backup](backup.md) | One view for each range, and a restore that is an init |
+| [backup](backup.md) | A restore that is an init |
+| [one-instant](one-instant.md) | A backup at one instant: four designs, the model, and what a pin costs |
 | [large-inputs](large-inputs.md) | Scans, listings and restores at ten times their usual size |
 | [cluster-reports](cluster-reports.md) | Counting ranges without the directory |
 | [watching-a-failover](watching-a-failover.md) | Charting a failover and timing requests cheaply |
@@ -64,9 +96,12 @@ their day. [docs/](../docs) describes the present.
 | [lease-model](lease-model.md) | An exhaustive model of leases and vouching |
 | [simulation](simulation.md) | Running the real store from a seed |
 | [bugs-found](bugs-found.md) | The bugs that the simulation and other checks found |
+| [last-gaps](last-gaps.md) | The last known ways to a loss: backups, old records, copies that vouch for each other, old splits, bad descriptors and recovery |
 | [library-review](library-review.md) | Reading our use of Raft, Pebble and gRPC against their source |
 | [verify](verify.md) | Checking the promises on real processes |
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
+| [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |
+| [first-release-figures](first-release-figures.md) | What the first release measured: failover, etcd, large inputs and planned work |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |

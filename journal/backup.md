@@ -1,27 +1,17 @@
-# Backup and restore: one view for each range, and a restore that is an init
+# Restore: an init, and then imports
+
+[One instant](one-instant.md) says how a backup is read.
 
 ## The problem
 
-A backup must hold each key group at one instant. A group may be 1 GB, a scan returns 4 MB, and the store keeps no old
-versions. A restore must keep versions and revisions, and a revision is a log index, which no write can choose.
+A restore must keep versions and revisions, which no ordinary write can choose.
 
-Only the chosen designs were built. The others were ruled out by argument.
+Only the chosen design was built. The others were ruled out by argument.
 
-## Reading a range
+## The files
 
-| Option | Against |
-|---|---|
-| Scan in pages | Tears any group larger than a page |
-| Scan, and start again if the revision moved | Never ends for a busy merchant |
-| Keep Raft snapshots | They carry request IDs, leases and the engine's layout, and are cut by the apply loop |
-| **Pin an iterator at the holder, with a read's checks of the lease** | Holds the engine's files of that instant until the range is sent |
-
-The lease matters only while the view is pinned, so a split or a transfer during the copy disturbs nothing. The stream
-says where its range ends, and the command asks again from there. Ranges never merge, so the pieces always fit. A broken
-stream starts its range again: continuing from the last whole group would save at most 64 MB, and nothing for one large group.
-
-The stream is a snapshot's chunks, stored as they arrive, so its checksums run from the holder to the restore. Each worker
-appends to one file. A file for each range would have meant 120,000 syncs.
+A range's export is a stream of checksummed chunks, stored as it arrives, so its checksums run from the node to the restore.
+Each worker appends to one file. A file for each range would have meant 120,000 syncs.
 
 ## Writing a cluster
 
@@ -29,10 +19,10 @@ appends to one file. A file for each range would have meant 120,000 syncs.
 |---|---|
 | Ordinary puts | Lose versions and revisions, and take one request for each group |
 | Each node reads the backup when it creates its replicas | Every node needs the files, and init cannot be resumed halfway |
-| **Init with a starting index, then imports through each range's log** | The data is written twice on five nodes |
+| **Init with a starting revision, then imports through each range's log** | The data is written twice on five nodes |
 
 Starting just above the backup's highest revision would be enough for the restored keys. But clients have seen the old
-cluster's later revisions, and a compare on one could match a different value. So the logs start 10^10 higher.
+cluster's later revisions, and a compare on one could match a different value. So revisions start 10^10 higher.
 
 A range's imports go one at a time and in key order. Its last key therefore says where to resume, and no record of progress
 can disagree with the data.
@@ -62,7 +52,7 @@ The last has enough ranges to hide the round trips either way, and pays in memor
 
 ## What was measured
 
-The figures are in `docs/backup.md`. What a backup adds to clients' latency was not measured.
+The present figures are in `docs/backup.md`. These are from the first version.
 
 The first memory figures came from the child's `ru_maxrss`, and gave 170 MB for both checking and restoring. That was the test
 process's own peak, which a child inherits. The figures kept are `VmHWM`, sampled from outside.

@@ -5,7 +5,7 @@ renewed every 0.5 s for system ranges. Later versions are measured against it.
 
 ## Method
 
-[bench/failover](../bench/README.md), built from a later commit, ran this commit's binary:
+[bench/failover](../test/bench/README.md), built from a later commit, ran this commit's binary:
 
     failover --binary ./leasekeeper --rate 10000 --trials 1 --seed N --parts PART
 

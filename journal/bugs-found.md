@@ -1,6 +1,6 @@
 # Bugs found, and how
 
-Each has a script in `internal/sim/testdata` that fails when its fix is taken out (the one for
+Each has a script in `internal/testkit/sim/testdata` that fails when its fix is taken out (the one for
 `bug_skipped_system_split` on one seed in three). Seed numbers are not given,
 because any change to the store's timing gives a seed a different run.
 
@@ -65,3 +65,43 @@ The lab now chooses its ports below the kernel's range.
 | A later term with no rival left a range leaderless, for 600 ms or until its lease lapsed | Tracing slow requests, and one simulation seed | [deposed-leaders](deposed-leaders.md) |
 | `range split` gave up after 0.8 s on a range with no holder, and at once on one in another change | The independent check. Six loops of splits under traffic then failed 4 times in 584, and with the fix never in 580 | [independent-check](independent-check.md) |
 | A lease sent again and again to a node that heard no majority was never served | A gap of 17 s in the independent check, and then scripts | [deposed-leaders](deposed-leaders.md#a-move-across-a-bridge) |
+
+## By a second reading
+
+| Bug | Shown by | Fix |
+|---|---|---|
+| A read that had waited a beat for a peer's clock was tried again only with a reply to the very latest request. With the nearest peer 150 ms away a later request had always been sent, so 65 unstamped reads of 100 failed after a second | `TestDistantWitnessClearsEveryRead` | A read keeps its place until its reply comes, and the reply itself says whether it answers a poll |
+| Copies of all five directories, made at one instant, proved each other current. Started after the originals had taken more writes, **they served the old values** | `TestCopiesOfEveryNodeDoNotProveEachOther` | A copy needs one peer that is not an unproved copy, so a move of the whole cluster takes `--moved` on one node |
+| The one byte that said a record has a checksum was not itself covered. With a bit of it flipped the record passed for format 1, and `100` **was served with three bytes in front of it** | `TestNoChangeToOneByteOfARecordGoesUnnoticed` | Two zero bytes open the record. Format 1 has a zero in neither place, so either is enough |
+
+## By a second reading of repair, the log and backups
+
+| Bug | Fix | Shown by |
+|---|---|---|
+| A replica whose first entries were in a damaged write of the log, and which had only voted since, opened with an empty log. It could have helped to elect a leader without them | Replay doubts a group that first appears after a damaged write, as it does the others | `TestAVoteAfterADamagedWriteDoesNotMakeALogWhole` |
+| A bad block of request IDs was listed as a loss of their groups' keys, so that the groups would be refilled. `recover` believed the list, and dropped keys that were sound | The list tells the two kinds apart. A rescue keeps the keys, and raises the range's mark past the lost IDs, since their retries would otherwise apply twice | `TestRescueDropsOnlyTheKeysThatAreLost`, `TestRetryAfterARescueAppliesOnce`, `TestRecoveryFromLostRequestIDsKeepsEveryKey` |
+
+## By testing what a reading had only suspected
+
+[last-gaps](last-gaps.md) has the options.
+
+| Bug | Fix | Shown by |
+|---|---|---|
+| A backup copied one replica, so a value that was wrong there went into it | A second replica's pin must have the same checksum | `TestABackupTakesOnlyWhatASecondReplicaConfirms` |
+| A changed record of format 1 was served if its replica got the lease | Such a replica matches a peer first, and then gives its records checksums | `TestAChangedRecordOfTheFirstReleaseIsNeverServed` |
+| Old copies of three voters were proved by two peers that had been down, and served under a lease that had been given out before | Unproved copies may not be any range's majority | `TestCopiesOfAMajorityAreNotProvedByPeersThatWereDown` |
+| The guess that replaced a lost record of forgotten request IDs left out those that wrong clocks had made it forget early | The record has a second copy in a file. With both lost, the replicas are refilled | `TestIDsForgottenOutOfOrderStayForgottenAfterDamage` |
+| A skipped write of the log took the bar on a lost node with it | Every write repeats the bars | `TestABarOutlastsTheWriteThatRecordedIt` |
+| A skipped write could hold the only records of a split's right half, which would then forget its vote | Every write counts the log's groups | `TestADamagedWriteCannotHideTheRightHalfOfASplit` |
+
+## By 10,000 seeds after quick failover
+
+Two seeds failed at 9dc0d0d. Neither gave a wrong answer.
+
+| Seed | Bug | Fix |
+|---|---|---|
+| 5325 | A damaged replica won an election with the votes of two that needed snapshots. It could not send them until it had salvaged its copy, and did not salvage until its first entry had committed, which needed them | A leader whose first entry has not committed in a second salvages anyway |
+| 9560 | A new leader waited over a minute for a small snapshot that its predecessor was sending on a slow link | It waits only for ranges of 16 MiB or more |
+
+The fault suite also found that a full node kept 100 MB of log and spare segments that it did not need, so deleting every key could leave it 3 MB short of taking
+writes again. It now gives those up.

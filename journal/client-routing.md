@@ -50,7 +50,7 @@ leases took 1.4 s. The suspect was the price of retries. A trace of every slow r
 A forwarded request now goes back to its sender when a holder that works cannot serve it. A holder that is silent or
 stalled is another matter: its successor is probably near, so the request still waits at the replica.
 
-`go run ./bench/failover --parts loaded --kinds region-cut --ranges 900 --rate 8000 --trials 3 --hold 3s --watch 1s`, with
+`go run ./test/bench/failover --parts loaded --kinds region-cut --ranges 900 --rate 8000 --trials 3 --hold 3s --watch 1s`, with
 nine nodes and the client on four cores, run alternately:
 
 | Seed | | Last lease | Worst wait | Requests over 1 s |

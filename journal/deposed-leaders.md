@@ -34,7 +34,7 @@ entry arrives. That costs one more election.
 
 ## Results
 
-`bench/failover --parts loaded --rate 40000`, 12 trials of each of nine kinds, with old and new in turn.
+`test/bench/failover --parts loaded --rate 40000`, 12 trials of each of nine kinds, with old and new in turn.
 
 | | 5402bdf | 9097789 |
 |---|---|---|

@@ -40,7 +40,7 @@ woke no thread between rounds. It lost for two reasons. It spent the whole budge
 And four slow calls held a lone reader on the same connection to one call a round, 500 a second from 7,900. Now a connection is
 busy from 5,000 calls a second. Muting saves nothing there, so it went.
 
-Callers that wait for each answer still pay. Calls a second, the median of three (`go test -bench . ./internal/rpc/pace`):
+Callers that wait for each answer still pay. Calls a second, the median of three (`go test -bench . ./internal/net/rpc/pace`):
 
 | Callers | Not paced | Paced | With four slow calls on the connection: not paced | Paced |
 |---|---|---|---|---|

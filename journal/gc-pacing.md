@@ -43,3 +43,9 @@ allocation, up to 1 GiB. Nine virtual machines, 12,000 ranges, profile `day`, 25
 
 It saved nothing, probably because these machines pay dearly for each page that they touch
 for the first time, and it was taken out again.
+
+## Four seconds
+
+Collection was 7.6% of a node's CPU at 2,800 requests a second. Room for 4 s of allocation made it 3.2%, for
+64 MiB more. Allocations are still counted every 2 s, so a new load gets its room as soon as before, and the limit of `--gc-headroom` is the same.
+[The profile](cpu-profile.md) has the method. It has not been tried on separate machines.

@@ -1,11 +1,20 @@
 # An independent check
 
-The store's own tests share its client, and its authors' reading of the promises. `outside/` was written from the
+The store's own tests share its client, and its authors' reading of the promises. `test/blackbox/` was written from the
 requirements, `docs/`, the `.proto` files and `--help`, without sight of the code or its tests. It speaks raw gRPC through the
-generated `api` package and etcd's API types. Only the ledger's workload calls the public `client` and `ledger` packages, as
-an application would.
+generated `api` package and etcd's API types. Only the ledger's workloads and the tickers call the public `client` and `ledger` packages, as
+an application would. The author of the parts for quick failover had also read some of the store's tests.
 
-It found no wrong answer and no lost write, at 76fa8c1, 14155e0 or 426cd37, or in [the repeat at 9097789](#the-repeat). That repeat
+[The latest check](#every-family-again) ran every family at 676bbfb, and found no wrong answer, lost write or panic. After one flood of
+six, service took 13 s to be normal, against the checker's limit of 10 s.
+
+[The check of quick failover](#quick-failover) found no stale read, second holder or lost write. It found that repeated pauses kept moving
+leases, and that a repeat could get `DISK_FULL` in place of its first result. Both are fixed.
+
+[The one before that](#an-operators-month) also lived an operator's month. It found a loss after two histories met, and a panic and a
+loss in `recover`. Those three are fixed, and three smaller findings are open.
+
+Earlier checks, which tried only the faults that the design expected, found no wrong answer and no lost write, at 76fa8c1, 14155e0 or 426cd37, or in [the repeat at 9097789](#the-repeat). That repeat
 tried all 59 rows, in 194 rounds of faults and 6 floods, and 58 held. **One broke:** after two floods, service took 12 and 13 s to be
 normal, against the checker's limit of 10 s. In the second of those, the checker itself had fallen behind.
 
@@ -15,12 +24,15 @@ at 9097789 did not show, and whose likely cause is now fixed. [Earlier runs](#wh
 
 ```sh
 go build -o /tmp/leasekeeper ./cmd/leasekeeper
-check="go run -C outside . --binary /tmp/leasekeeper"
+check="go run -C test/blackbox . --binary /tmp/leasekeeper"
 $check --duration 8m --seed 1                     # about 40 of the faults, by the seed
 $check --faults simple,compound --once            # 9 minutes
 $check --faults damage,reshape --once             # 17 minutes
+$check --faults brief --once --rtt 0              # 2 minutes
+$check --faults kill-tycoon,blackout,chase --workloads tycoon,meddle --range-size 8MiB
+$check --faults mishap --once                     # 2 minutes
 $check --idle ask-split,ask-transfer --faults ask-split --once
-$check --faults space --once                      # 3 minutes, as root, with 14 GiB of memory
+$check --faults space --once                      # 5 minutes, as root, with 14 GiB of memory
 taskset -c 2-5 $check --ranges 300 --overload 0-1 # 3 minutes
 ```
 
@@ -33,11 +45,13 @@ node, after which the record is checked. Splits and lease transfers go on throug
 |---|---|---|
 | `simple` | 26 | Crashes, pauses, cuts, stalls and wrong clocks |
 | `compound` | 19 | Strike while a node or region is catching up, or during a burst of writes, a split, a backup or lag |
-| `damage` | 32 | 16 harms to a stopped node's files: old copies, rollbacks, and changed, short or missing files. Each also comes as a *trap*, where the harmed node and two that lag are a majority. If it votes as its old self, acknowledged writes are lost |
+| `brief` | 9 | Pause, freeze or cut off a busy holder for 150 to 800 ms, four times a round. Some leave it cut off when it wakes |
+| `damage` | 36 | 18 harms to a stopped node's files: old copies, rollbacks, and changed, short or missing files. Each also comes as a *trap*, where the harmed node and two that lag are a majority. If it votes as its old self, acknowledged writes are lost |
+| `mishap` | 5 | A frozen machine, three late mounts, two copied directories at once, a bad byte under three running nodes during a scrub and a backup, and five clocks a year behind |
 | `reshape` | 8 | Growth, decommissioning a node or a region, rebuilding a dead node and a split by load, each with a failure in the middle |
-| `space` | 4 | Fill a real 2 GiB file system under one node or all, to below the reserve or to the last byte. They run only if named |
+| `space` | 5 | Fill a real 2 GiB file system under one node or all, to below the reserve or to the last byte. They run only if named |
 
-Two more run only if named. `ask-split` and `ask-transfer` kill a holder, and at once run `range split` or `lease transfer` on its range.
+Three more run only if named. `kill-tycoon` cuts the power of the large merchant's holder. `ask-split` and `ask-transfer` kill a holder, and at once run `range split` or `lease transfer` on its range.
 
 `--overload` confines the nodes, with default settings, to the CPUs given. It raises the rate in steps of 3 s to find
 *capacity*, the highest at which 99% are served within 1 s. It then offers three times that for 30 s and half of it for
@@ -58,9 +72,141 @@ There is no search for a linearization. Each workload is built so that only one 
 | Writes while most disks are stalled, or 250 ms slow | None may be acknowledged sooner |
 | Hot keys: 6 to 126 writers overwrite, delete and range-delete six small keys, and repeat recent IDs | Each write also adds 1 to a counter, so the model can replay them in order. Every get and scan must match a state that was current |
 | The ledger: up to three posts race under one ID, some with other content or another floor, beside two archivers. Many give up early | The final entries must explain every receipt, conflict, decline and read. Their sum must be what the balance's key holds |
+| A third of those posts and archives come from a client written from `docs/ledger-format.md` | A step that the page leaves out shows as a double post |
+| Half of the other posts and reads go through the ledger service, and some posts through `PostAll` | The same entries must explain them, and each page of a statement |
+| The tycoon: posts of up to 24 KiB to one merchant, by clients that are closed every few seconds. Nobody calls `Archive` | The same, and at most 40 MiB may be left live |
+| Tickers: adds and reads every few milliseconds that never wait for one another, through the Go client and straight to the holder under attack | Each add's sum is new, and no read is below a sum already shown |
+| `PutMany` over keys that are being split, with repeats | Their one writer knows every value and version |
+| A relay that puts 1, 2, 3 and so on into nine keys by turns | A backup of one instant has consecutive numbers |
 | Backups through a crash, restored to five new nodes | Each hot group must come back as one of those states, revisions included |
 | New clients: five runs of `txn` a second, each adding 1 to its own key | The key must agree with the exit code |
 | The flood: adds and gets over every merchant | A sum is never below one already shown, nor above the writes that were not refused |
+
+## Every family again
+
+The store at 676bbfb, after the log gained spare segments, descriptors gained spares, and the rules for copies and `recover` changed.
+Each run had an eight-core AMD EPYC virtual machine to itself. The checker's changes for this check were written with sight of the log's
+format, and of the code for copies and for dead nodes.
+
+| Seeds | Flags | Rounds | Worst gap under load: user, system |
+|---|---|---|---|
+| 2101, 2102 | `simple,compound`, `ask-split` and eight kinds with no traffic | 58 | 1.67 s, 1.05 s |
+| 2111, 2132 | `damage` | 74 | 3.12 s, 1.37 s |
+| 2112, 2126, 2131, 2105 | `reshape`, and `rebuild` alone | 39 | 4.25 s, 1.77 s |
+| 2121, 2125, 2124 | `space`, with 30 and 300 ranges, and beside the faults on hot keys | 21 | 0.94 s, 0.95 s |
+| 2113, 2123, 2122 | `brief`, also at round trips of 0, and `mishap` | 29 | 1.26 s, 1.18 s |
+| 2103, 2104, 2145 | The tycoon, `bridge` alone, and a mixture | 104 | 3.17 s, 1.03 s |
+| 2141, 2142, 2146 | Two floods each on two CPUs, of 71,500, 90,000 and 180,000 a second | | 1.61 s, 1.34 s |
+
+All 66 rows were tried, and 64 held. They covered 55,102 leases, 624,501 acknowledged appends, 523,842 repeats, 1,461,381 writes to hot keys and
+12.5 million answers in floods. With no traffic the worst gaps were 1.15 s and 1.25 s. Leases were home within 9.5 s of every heal, and
+the three floods with no crash cost no lease.
+
+| Row that broke | Seen | Cause |
+|---|---|---|
+| Service is normal within 10 s of a flood | 13 s with seed 2146, after 180,000 a second and a crash. From the second after the flood, 83% to 98% were served promptly, and nearly all the rest got `OVERLOADED` | Open. Two CPUs have little slack at the 15,000 a second that followed: both recoveries relapsed after 20 s |
+| No replica is rebuilt before `--dead-after` | One range left a dead node early, once with seed 2112 and twice with 2105 | The checker's error. Each was a learner, which the manual drops after 10 s. Seed 2126 ran with that corrected |
+
+**A full disk.** Callers used to wait out `DISK_FULL`, which would have hidden both of [the last check's](#quick-failover) findings about it. Repeats and
+hot writes now take it as final, unless an attempt's outcome is unknown. `hot-low-space` then shows 625 refused repeats at aed5024, and none at 676bbfb.
+Of 25,909 hot writes that were refused, none left a gap. Nor did 3,170 at aed5024, so the old gap was probably a write that had applied and whose retry was
+refused. That run was not replayed.
+
+**The log's tail.** In 23 of 24 harms to the tail, the last file was a spare. The checker now finds the last write by its position.
+
+These ran from a throwaway script, on five nodes with 10,000 keys and no traffic during the fault:
+
+| Tried | Result |
+|---|---|
+| `recover` from two survivors with 4 to 30 flipped bits each, 12 times. In three, one survivor was behind | No value was wrong, no group mixed two moments, and every missing key was in a confirmed plan. Nine needed two to five confirmations, as damage came to light |
+| A bad block of descriptors, or of their spares, on all five nodes, and of both on up to two, 12 times | Every key and ID was kept, with no operator |
+| Old copies of two or three nodes beside two nodes that lag, with the originals stopped, 8 times | No stale read, and every key was there once the originals returned |
+
+Trials at cf727db and 448efeb showed two things that cost no data:
+
+- A current copy waits for a peer that has rejoined under a new ID, until `node decommission` is given the old one. Neither `node list` nor `/readyz` names that ID.
+- Silence counts from a node's last report, and those are 5 s apart. A node that was killed 0.8 s after a start had lost its replicas 16 s later, under `--dead-after 20s`.
+
+`--lie` broke 24 rows with seed 2143. `--botch` broke three with seed 2144, and its `trap-rollback` with no witness showed the lost writes with seed 2127.
+
+## Quick failover
+
+This check followed the 250 ms promises, the new transport, admission and client protocol, and the ledger's service and automatic
+archiving. Nodes and checker shared five cores of a 32-core machine whose load average was 35 to 115. Round trips were 30, 75 and
+45 ms unless stated.
+
+| Seed | Commit | Faults | Rounds | Checked | Result |
+|---|---|---|---|---|---|
+| 1201 | ecaf283 | `simple,compound` | 39 | 47,046 acknowledged appends, 123,435 hot reads | All held |
+| 1202 | a7683b7 | `brief`, at round trips of 0 | 23 | 88 faults, of which 45 moved the lease; 84,714 reads and 53,444 writes of tickers | All held |
+| 1203 | a7683b7 | `brief` | 22 | 84 faults, of which 39 did; 79,512 reads and 52,485 writes | All held |
+| 1204 | a7683b7 | Crashes, pauses and power cuts under the tycoon | 41 | 122 MiB posted and 3 left live, after 10 archivings and 157 closed clients; 4,828 repeats | All held |
+| 1207 | aed5024 | Two floods of 90,000 a second on two CPUs, one with a crash | | 1,990,736 answers and sums. No lease lost in the first, and normal within 1 s | All held |
+| 1208 | aed5024 | `brief,mishap`, harm to logs and tables, and six others | 25 | 43,322 acknowledged appends | **Seven rows broke** when the machine's disk filled |
+| 1209 | f2e6e84 | `brief` and four others | 14 | 21,073 acknowledged appends; 39,209 reads of tickers | No wrong answer. **Three time limits broke** when the machine froze |
+| 1210 | ea09f5c | Four of `brief`, and a power cut | 6 | 8,201 acknowledged appends; 14,457 reads of tickers | All held |
+
+Apart from that freeze, under load and while majorities lived, the longest times with no lease were 1.58 s for a user range and 1.48 s for a system range.
+A build that was made to ignore stamps gave 17 stale reads in eight brief freezes of a machine, so the tickers can see one.
+
+| Finding | Evidence | State |
+|---|---|---|
+| Repeated pauses kept moving leases | At aed5024, in two runs, seven pauses of 500 ms within a minute each took all 8 to 10 leases of their node. The detector had not recorded a false alarm, probably since the node woke overloaded | Fixed in f2e6e84. At ea09f5c the first of five such pauses took 10 leases, and the others none |
+| A repeat of a write that has applied gets `DISK_FULL`, and not its first result | Other work took the machine's disk below the nodes' reserve during seed 1208, and 211 repeats failed. A caller of `Do` or `Stream` that lost the first answer is told not to retry. The ledger's rows held | Fixed afterwards: a full holder now looks the ID up before it refuses |
+| Six other rows broke in that minute | Their models take every write to succeed, and writes were refused. One hot group's numbers also have a gap, so a write applied although its last answer was an error. The finding above would explain that. The 18,408 refusals of single attempts had no effect | The gap's cause is not established |
+| Ranges had no lease for 15 s with seed 1209 | The whole machine seems to have been frozen: its wall clock jumped by 80 s against its monotonic one. The nodes whose logs were read then reported stalled disks for several seconds, and a second cluster waited 11 s at the same time | Put down to the machine |
+| Hiccups of 300 to 500 ms cost about as much as before, and sometimes more | The same 20 pauses and cuts ran beside 6117f8f, on six nodes at 600 requests a second. The worst waits were 789 ms at aed5024 and 717 ms before, and the new one was the longer in 12. Ten of 150 to 200 ms moved no lease | One run on a busy machine. No test bounds these waits |
+| The public client linked Pebble | `go list -deps ./client` | Fixed in 5dd7234 |
+
+The tycoon's clients are closed with calls in flight, and their process is not killed. The flood does not use the Go client's protocol. The
+families `reshape` and `space`, and most of `damage`, were not run again.
+
+## An operator's month
+
+This check followed the changes for damage, identity, recovery, backups and the ledger's second format. It read the manual and
+none of the store's code. The machine had 32 cores, and a load average of 17 to 133. No time limit was missed.
+
+| Seed | Commit | Faults | Rounds | Acknowledged appends | Result |
+|---|---|---|---|---|---|
+| 901 | f5cef22 | `damage,compound` | 26 | 50,652 | Two rows broke, both by [the checker's error](#what-the-checker-had-wrong) |
+| 902 | 3902889 | `mishap`, and harm to logs and tables | 13 | | Eight rows broke, likewise |
+| 903 | 47ebfc0 | Nearly the same | 11 | 18,488 | All 42 rows that were tried held |
+| 904 | 2c70809 | `simple,compound,mishap,reshape` | 36 | 55,240 | All 49 held |
+| 905 | 7823a98 | Pauses, cuts, `mishap` and harm to logs | 21 | 27,674 | All 45 held |
+
+In the last three runs the longest times with no lease were 3.5 s for a user range and 1.3 s for a system range.
+
+The rest ran from throwaway scripts on five to eleven nodes, under ledger traffic whose acknowledged posts were all looked for afterwards.
+
+| Tried | Result |
+|---|---|
+| 73 random days. Each had one of a power cut, bad or missing tables, a wiped disk, late mounts, moved or old copies and a frozen machine. Three of backup, scrub, splits, bit flips, a change of home, wrong clocks and a partition ran beside it | 140,333 entries, none lost, doubled or changed. Over 30 backups of those days restored as one instant |
+| An upgrade from 6117f8f after a power cut under load, with a program on the old client still running. The same with bad tables, with three late mounts, one node at a time, and with a downgrade by mistake | Nothing lost. The old `ledger` got errors and no wrong answer once the new one wrote |
+| 4,000 request IDs repeated after that upgrade, after clocks a year ahead or behind, after damage on all five nodes, and after a recovery | None applied twice |
+| Staging copies of two, three and all five nodes, with and without `--moved` | Every copy exited, and the cluster was untouched |
+| `recover` with a survivor mounted late, with a stale system range, interrupted three times, during a restore, and with the lost nodes returning | Only writes that the plan named were lost |
+| The log's end cut or zeroed, six ways | The node gave up its ID each time |
+
+| Finding | Steps | State |
+|---|---|---|
+| After two histories met, 4 to 7 ranges of 30 stayed stuck. Posts were in neither the cluster nor `conflicts/`, and a rolling restart then lost 72 and 25 posts that were acknowledged after every node was back | Stop nodes 4 and 5, image 3, post, and kill the rest. Roll 3 back in place, start 3, 4 and 5, post, and start 1 and 2 | Fixed: both histories had used one term. Two repeats lost nothing |
+| `recover` never finished, or a node panicked, or it exited 0 without keys that the other survivor had and the plan did not list | Stop all five, flip four bits in the tables of each of two, and recover from those | Fixed, in four repeats. One of them dropped 78 keys, which its plan listed first |
+| A second recovery demands the nodes that the first one barred, and says that they may return | Recover, let the lost disks rejoin, and lose three nodes again | Open at 7823a98. Adding the old IDs to `--lost` works |
+| `scrub` stayed about 35 ranges short for 200 s, past `--max-wait`, in a whole cluster whose ranges kept splitting | Have a node rejoin under a new ID during it | Open at 2c70809, and seen once. A new `scrub` passed |
+| One flipped bit in the log of each of three nodes of five stops every range until `recover` is run | Flip them while those nodes are stopped | Open, and as `docs/recovery.md` says. Nothing was lost |
+
+### What the checker had wrong
+
+| It | Now |
+|---|---|
+| Expected any harm to the log to cost a node its ID | Harm to an earlier write may be survived. The trap and the record still show any lost write |
+| Cut the log in the blank sectors that follow its end | Harm lands in what was written |
+| Took the refusal of an ID from the future as final | It sends the ID again. A repeat of a write that has applied must never get that refusal |
+| Gave an undone batch's writes revision 0, and tested `conditions_first` conditions late | The model follows `batch.proto` |
+
+Other checks became stricter. Harm to a table must leave a node its ID, and a scrub must then pass, where the node used to be
+wiped. A cut log needs no witness. The rules for final declines are no looser than those that they replaced: a declined ID may
+never have an entry, and some call with its content must have met a balance that breaks its floor.
 
 ## What broke
 
@@ -150,7 +296,7 @@ after 2 of the 6 floods**, both with a crash in them:
 ### A dead node and a partial cut
 
 `bridge` kills one node, and cuts another off from two to four of the rest. Some voters still hear that holder, so
-[only expiry ends its leases](../docs/leases.md#when-a-majority-cannot-answer), in up to 8 s. It gave the repeat's two longest gaps under load,
+[only expiry ends its leases](../docs/leases.md#replacing-a-holder), in up to 8 s. It gave the repeat's two longest gaps under load,
 so it was then run alone at both commits, with `--faults bridge`. These rounds are not in the figures above.
 
 | Commit | Seeds and `--duration` | Rounds | User gaps over 6 s | Over 8 s | Worst: user, system |
@@ -301,7 +447,7 @@ row that each serve 99% within 1 s. The table gives the slower of a run's two re
 
 ## Each check can fail
 
-`go test -C outside .` plants one flaw at a time in the records of appends, leases, gaps, etcd's puts, hot keys, exit codes,
+`go test -C test/blackbox .` plants one flaw at a time in the records of appends, leases, gaps, etcd's puts, hot keys, exit codes,
 floods, the ledger, returning disks, a node without its identity, full disks, replicas' places, splits, harmed backups and roles.
 
 `--lie` puts a liar between the client and an honest store. It replays old answers and polls, changes request IDs, refuses
@@ -332,7 +478,11 @@ seen to fail. Nor have the two for a crash under overload, which measure gaps wi
 | The Go client's credit for retries, that its new requests do not starve old ones, and a flood of clients that retry | The flood retries nothing, and does not use that client |
 | `range split` and `lease transfer` wait for a range that is in another change | Only a range between holders is aimed at |
 | A new node's count of replicas comes within 4% | Counts are small and ranges keep splitting, so it allows two and a tenth |
-| A real rollback of a block device; damage under a running node; `--moved`; a new address | Files are rolled back and harmed in place, while the node is stopped |
+| A real rollback of a block device; a new address | Files are rolled back in place, while the node is stopped |
+| `recover`, two histories, upgrades, staging copies, most nodes on copies, and descriptors' spares | Tried by the scripts of [the operator's month](#an-operators-month) or [the latest check](#every-family-again), and not by this program |
+| A node with a member's address, or another cluster at one; `--moved`; damage on every replica of a range | Not written. `verify` has all but `--moved` |
+| Failover in 0.5 to 1.3 s; that a throttled node gives its leases away; fairness between clients; a backup's hold of 250 ms, and `--partial` | Gaps are held only to 3 and 10 s. The rest is not written |
+| A value that is rewritten with a sound checksum; `init` through a balancer | Not tried |
 | Faults under TLS; renewing certificates and replacing the authority | Only the roles are checked |
 | An interrupted restore; stored formats; metrics, alerts, the console and the systemd unit | Not written |
 

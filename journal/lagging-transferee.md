@@ -3,11 +3,11 @@
 ## The problem
 
 A lease sent to a replica that waits behind 50 snapshots leaves its range dead for minutes. The simulation shows that
-the rule against it holds, but its snapshots are tiny. `bench/fullsize` asks the same of real processes with full ranges:
+the rule against it holds, but its snapshots are tiny. `test/bench/fullsize` asks the same of real processes with full ranges:
 
 ```sh
 go build -o leasekeeper ./cmd/leasekeeper
-go run ./bench/fullsize lagging --binary ./leasekeeper    # or group, or steady
+go run ./test/bench/fullsize lagging --binary ./leasekeeper    # or group, or steady
 ```
 
 All figures are single runs: five nodes on one busy 32-core virtual machine with one ext4 disk, a 128 MiB cache, default

@@ -3,12 +3,12 @@
 ## The problem
 
 Scans, commands, the console, start-up, snapshots, backup and restore had each been timed at one size, or not at all.
-`go run ./bench/fullsize large` times each at its usual size and at ten times that. It fails if an answer is wrong, or if
+`go run ./test/bench/fullsize large` times each at its usual size and at ten times that. It fails if an answer is wrong, or if
 a step of over a second takes twenty times as long.
 
 All figures are single runs on five cores of a busy 32-core AMD EPYC virtual machine. Those for "Before" are from
-598806b, and all but the listings shared the cores with another cluster. [Performance](../docs/performance.md#large-inputs)
-has the present ones.
+598806b, and all but the listings shared the cores with another cluster. [The first release's figures](first-release-figures.md#large-inputs)
+are later.
 
 | | Before | After |
 |---|---|---|

@@ -59,7 +59,7 @@ third holder could then take over from the second while the first still served, 
 
 ## Results
 
-`bench/failover`, nine nodes and the load on six cores of a shared 32-core machine, with load averages of 19 to 90. Each
+`test/bench/failover`, nine nodes and the load on six cores of a shared 32-core machine, with load averages of 19 to 90. Each
 run has two trials of each of six single failures, at 8,000 requests a second of `day` on 6,000 ranges. The figures
 are each run's worst wait, and after it the mean of the six kinds' worst, in ms.
 

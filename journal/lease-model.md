@@ -66,12 +66,32 @@ Of 32 rules, 30 give a counterexample alone.
   resigning, and forget the word at the next acquisition. Reading the store for the second found a range with one voter,
   whose leader cannot step down, and which sent its resignation anyway. It no longer does.
 
+## The question on the vote, and a frozen holder
+
+When [takeover on expiry went](second-clock.md), the model lost its lease timers, and with them five rules about timing a
+lease. The tables above are from before that. It gained a rival that stands before it wins and may lose, voters that name
+the range, and receipts: five rules in place of "ask after winning".
+
+The first version gave each voter a timer for its answer, and did not finish even its smallest search in 40 s. A voter now
+takes the question in the step in which its answer comes due. Taking it sooner would only put the name in more promises,
+which gives the holder less, so this hides no violation. Questions still multiply the states by five to seven, so the
+default searches have them only with two entries in flight, and `-large` combines them with the rest. Without them, the
+three searches that never had expiry have exactly as many states as before.
+
+One counterexample on the way was the model's own mistake: it dropped the names when the rival acquired, and the voter's
+streak then counted again. That is what the store would do if a name ended with the election and not with a receipt.
+
+Stamps are a second model, with one voter and one read, because their state multiplies with everything else and the first
+model already shows that the two majorities share a voter. It keeps two heartbeats. With one it was ten times smaller, and
+wrongly found that a short promise may end a longer one.
+
 ## What is left out
 
 - **The sequence check on writes, and that nothing revives a released lease.** In the model only a holder proposes, and
   Raft puts its entries before its successor's, so no history reaches these checks. They are not shown to be needed.
 - **Stale reads have no values.** One needs either two nodes serving, or a holder whose engine lacks an acknowledged
   write. The second is checked, but is little more than the rule that prevents it.
-- **The echo that ties an answer to an election** is modelled by its effect: an answer is from after the win, or ignored.
+- **The term and the asker on an answer** are modelled by their effect: answers are forgotten when a campaign ends.
+- **Serial numbers on names, and the limit on them**, are left to a property test in `vouch`, which reorders and repeats promises and receipts.
 - A read is one instant, so the store's check on both sides of it is not covered. Nor are snapshots, old disks, Raft's
   own safety through a membership change, more than one split or replacement, or liveness.

@@ -25,7 +25,7 @@ computes the first layout for itself and floating point differs between processo
 
 ## A new cluster
 
-All figures come from the model in `internal/placement/layout_test.go`, which has
+All figures come from the model in `internal/rules/placement/layout_test.go`, which has
 descriptors and no data, run at the sizes shown. *Spread* is the widest gap between two
 nodes of a region. *Heirs* is the fewest nodes at home among which a node's leases are
 shared when it dies.

@@ -53,3 +53,27 @@ It nearly always finds nothing, so filters answer it. It has since been given an
 tables stay open from one request to the next. That change was not measured alone.
 
 A new ID is now seldom looked up at all: see [cheaper writes](cheaper-writes.md).
+
+## Forgetting by both clocks
+
+The sections above describe format 1, where the *mark* was the cluster's time less ten minutes, and only rose. Three clocks of five
+that were a year ahead for 8 s raised it by a year. Every range then refused every write as too old, for a year.
+
+| Option | Why not |
+|---|---|
+| Limit how fast the mark may rise | It still passes the present if the clocks stay wrong, and an idle range would lag for ever |
+| Let the mark fall again | It would cover IDs that had been deleted, and a retry would apply twice |
+| Keep a set of forgotten times in each range's replicated state | It needs log entries to change it, and a monotonic timer that survives lease moves |
+| **Keep that set for each node** | Chosen |
+
+Only the holder reads IDs now that it [evaluates once](evaluate-once.md), so replicas need not agree. A node deletes a bucket when the cluster's time is ten
+minutes past it *and* it has written nothing there for ten minutes of its monotonic clock. It records the bucket first. An ID that is not on record is refused if its
+bucket is in the set, and a snapshot carries the sender's set. A bucket that never had an ID is never in the set, so the time that wrong clocks skipped stays usable.
+
+My first version had a hole. Clocks that are 40 minutes ahead for 30 forget buckets that true time reaches later, and writes would fail then, long after
+the correction. Those IDs cannot be told from retries. So a refusal now names a time that the range takes, and the router makes a new ID, provided that it made the first
+and that no attempt is in doubt. The same rule serves a client whose machine was suspended, and one that took its time from a wrong node.
+
+A client takes the cluster's time only from a frame that carries a result. A node that is cut off with a wrong clock has nobody to check it against, but it serves nothing either.
+
+The record also has a 64-bit digest of the batch, so that another batch under the same ID is refused and not answered with the first one's result.

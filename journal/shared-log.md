@@ -1,5 +1,7 @@
 # One append-only file for every Raft log
 
+This describes version 1. [lost-log](lost-log.md) says how version 2 tells damage from a torn write, and uses segments again.
+
 ## The problem
 
 A node has 6,667 replicas. Idle, it must log 1,333 lease renewals a second within 0.1 core
@@ -14,7 +16,7 @@ its default options, a key for each entry and hard state, a range delete for eve
 of a group, and half-random values. The file kept 32 MiB. Pebble's side is
 `BenchmarkPacedPebble` in commit `ac99483`, since removed.
 
-    GOMAXPROCS=2 go test ./internal/raftlog -run '^$' -bench Paced -benchtime 45s
+    GOMAXPROCS=2 go test ./internal/storage/raftlog -run '^$' -bench Paced -benchtime 45s
 
 Two runs of each, side by side, on a shared 32-core AMD EPYC virtual machine with ext4:
 
@@ -60,6 +62,7 @@ back by one, which a peer that saw the later position will notice.
 
 A manifest names the first and last segment, because otherwise the loss of either end leaves
 a valid, shorter log. A rotation therefore takes four more syncs, and a truncation two.
+Those have since [left the writes' path](spare-segments.md).
 
 Open rewrites the last segment instead of syncing it. That one step cuts a torn tail
 (`vfs.File` cannot truncate), and makes durable what a killed process left in the page cache.

@@ -1,14 +1,14 @@
 # Simulating the store
 
 The store's faults lie in orderings: a split that a follower skips, a vote that crosses another. Real processes reach
-a few of those a minute and cannot replay them. So `internal/sim` runs the real store, log and engine on one goroutine
+a few of those a minute and cannot replay them. So `internal/testkit/sim` runs the real store, log and engine on one goroutine
 and on virtual time, from a seed.
 
 ```
-go test ./internal/sim                                     # 24 seeds, every script, and the checks' own tests
-go test ./internal/sim -run Seeds -seeds 10000 -timeout 0  # on GOMAXPROCS cores
-go test ./internal/sim -run Seeds -seed 7 -seeds 1 -timeline -v
-go test ./internal/sim -run Scripts -script-seeds 20
+go test ./internal/testkit/sim                                     # 24 seeds, every script, and the checks' own tests
+go test ./internal/testkit/sim -run Seeds -seeds 10000 -timeout 0  # on GOMAXPROCS cores
+go test ./internal/testkit/sim -run Seeds -seed 7 -seeds 1 -timeline -v
+go test ./internal/testkit/sim -run Scripts -script-seeds 20
 ```
 
 ## A seed
@@ -23,7 +23,7 @@ five replicas with the same data. Last, one node or region of the idle cluster f
 - **Every write files an entry that names its attempt**, under a counter that it raises. The data then says which
   attempts applied and in what order. That checks "once", "not lost" and "did not happen" directly, and leaves Porcupine
   no write of unknown outcome to search over.
-- **It keeps a Porcupine model of its own**, beside that of `internal/checker`. The checker's marks are counters for a
+- **It keeps a Porcupine model of its own**, beside that of `internal/testkit/checker`. The checker's marks are counters for a
   whole request, read at the end, so it must search over each unanswered write that applied and cannot tell attempts
   apart. Here the data gives each write's place in the order, and shows when one refused attempt of a request applied
   although a later one was answered. Sharing the model would give up those checks. This was reasoned, and not tried.

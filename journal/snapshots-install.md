@@ -19,6 +19,8 @@ write-ahead log, so only a flush or an ingest makes anything durable.
   replica had not yet split off, are cleared by range deletions inside the ingested tables.
 - Excising removes keys from under a `pebble.Snapshot`, so an outgoing snapshot is an iterator.
 
+Installs have since [stopped excising](refills.md#no-excise).
+
 ## Two paths
 
 Up to 1 MiB, a snapshot stays in memory and goes in as an ordinary batch, and concurrent installs share a
@@ -26,7 +28,7 @@ flush. Ingesting these too was not built: each would sync at least two tables an
 wait for the manifest. Old keys are deleted one by one, up to 256 in an extent, so that thousands of installs
 do not fill the memtable with range deletions. Anything larger is written to tables as it arrives.
 
-Measured with `go test ./internal/state -run xxx -bench Snapshots -benchtime 1x`, `GOMAXPROCS=2`, sender and
+Measured with `go test ./internal/storage/state -run xxx -bench Snapshots -benchtime 1x`, `GOMAXPROCS=2`, sender and
 receiver in one process, on a busy 32-core AMD EPYC virtual machine. One run each, with 16 MiB memtables and
 incompressible values. The receiver commits to another range every millisecond.
 

@@ -7,7 +7,7 @@ lookups (request ID, entry ID, sequence, balance, entry) and five writes.
 
 ## Method
 
-`GOMAXPROCS=2 go test ./internal/state -run xxx -bench Ledger -benchtime 60000x`: a million merchants, 2.2 GB of
+`GOMAXPROCS=2 go test ./internal/storage/state -run xxx -bench Ledger -benchtime 60000x`: a million merchants, 2.2 GB of
 tables in the operating system's cache, and a block cache of 256 MiB. Figures are the process's CPU time in
 microseconds, with flushes, compactions and garbage collection. Each is one run on a busy 32-core AMD EPYC
 virtual machine. Trust only differences of more than about a third. Lists read the 10,000 merchants that have

@@ -73,6 +73,43 @@ The hour at cc008ff, of 306 rounds, broke one promise: a system range twice had 
 lost power beside a node on a slow link. After a fix, 28 rounds of those faults took at most 2.1 s, and
 [the hour at 9097789](../docs/guarantees.md#longest-runs) broke none.
 
+## Faults that are more than a setting
+
+The first kinds were each a list of the lab's faults. A late mount, a staging copy or a backup needs work before the round,
+during it and after it, and has a right result of its own. Adding a flag for each to the round's code was ruled out on paper, since it
+would have spread every kind over five functions. Each is instead an *episode*: up to five steps in one place, which the round
+runs at fixed points. So it combines with other faults and operations without knowing of them.
+
+| Decision | Why |
+|---|---|
+| Damage on many disks is aimed at planted values of 64 KB, with another on each side | In a small cluster one block holds the keys of many ranges. Random bytes on five disks could destroy every copy of a key, and then no store could be right |
+| A repaired value is read from the node that had the damage | Otherwise the only evidence is the exit code of the store's own `scrub` |
+| A node with a wrong byte is no longer wiped after its round | It must now repair itself. The wipe would hide that it had not |
+| A thawed machine's `/v1/leases` is ignored until its restart | It cannot know that it slept. Its answers are still judged, and caught the first release |
+| A backup is slowed to take 4 s, by the size of a first one | A quick copy is nearly one instant by luck, and is over before the round's other faults |
+
+Each kind was run against the nodes of 6117f8f, on five nodes with seed 7, with only the hook for a frozen machine added to them.
+That release refuses the present ledger's batches, so each run ended with its first round, and the ledger's verdicts say nothing.
+
+| Kind | Caught in that round |
+|---|---|
+| `freeze-machine` | 9 histories that were not linearizable, and 2 leases that served over 6 s after their successors began |
+| `late-mount`, `twin`, `bad-tables` | In each, two nodes gave up intact disks. One twin served |
+| `old-machine`, `staging` | The copies served, and a range had no lease for 25 s |
+| `neighbour` | The other cluster gained a node |
+| `wrong-clocks` | Writes still failed after 86 s |
+
+`split-crash` and `backup` were not run against it.
+
+With 30 ranges and 300 requests a second, at load averages of 50 to 70, all kinds together broke no promise in 30 rounds on seven
+nodes (seed 11) or in 34 on nine (seed 12). Nor did 42 rounds on five nodes that drew mostly the new kinds (seeds 31 and 32).
+Writes succeeded within 1.2 s of wrong clocks being put right. In two of those rounds no bit was flipped, since the only victim
+was stopped just after its value was written, and did not have it. A victim now serves its value first.
+
+One false alarm was the checker's own. Callers that go straight to a node date their IDs by this machine's clock, and with
+most nodes a year behind the store rightly refused those as being from the future. The checker took that code for nonsense.
+In such rounds it now counts as a refusal, which must never take effect.
+
 ## Bugs found
 
 - **A holder about 600 ms from its peers kept its leases for good, and served none.** It counts a promise for 600 ms from

@@ -17,7 +17,7 @@
 
 With a node paused, the overview took 18 ms, one range 61 ms, and a page out of 6,667 problem ranges 485 ms. No answer was over 5 KB. That cost is why rounds now slow down from 50 nodes on, not 100.
 
-At 90 nodes and 120,000 ranges only the listing was timed, with canned store reports in one process: 175 ms for a page of all ranges, and 409 ms for a page of problems (`go test ./internal/admin -bench Console`).
+At 90 nodes and 120,000 ranges only the listing was timed, with canned store reports in one process: 175 ms for a page of all ranges, and 409 ms for a page of problems (`go test ./internal/ops/admin -bench Console`).
 
 **Wrong at first.**
 
@@ -31,4 +31,4 @@ At 90 nodes and 120,000 ranges only the listing was timed, with canned store rep
 
 **Chosen.** One ring of 15,360 samples for each node, searched when somebody asks. The share follows the node's load, so that at most 256 requests a second are timed. A multiplicative hash of a counter picks them: that needs no random numbers, and does not lock on to one step of a client's cycle.
 
-**Measured.** 5.5 ns for each request at 24,000 a second (`go test ./internal/measure -bench .`). Throughput with and without was not compared. Its price is that a quiet range on a busy node has few samples.
+**Measured.** 5.5 ns for each request at 24,000 a second (`go test ./internal/base/measure -bench .`). Throughput with and without was not compared. Its price is that a quiet range on a busy node has few samples.

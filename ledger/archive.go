@@ -2,10 +2,11 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,20 +14,54 @@ import (
 )
 
 const (
-	// Each move of the mark costs the posts in flight a retry, and an Archive
-	// that is interrupted loses the copying since the last move.
-	archiveStep = 100_000
-	// Two writes for each entry and a 30 ms round trip make 8,000 entries a
-	// second, more than one merchant may post.
-	archiveWrites = 500
-	// deletesPerBatch is well within a batch's limit on operations.
-	deletesPerBatch = 50
+	// roundIDs is the most IDs that one round moves, which takes about 20 MB of
+	// memory. Each round can cost the posts in flight a retry.
+	roundIDs = 100_000
+	// copyBytes keeps a write of copies under the size at which a busy node puts it behind
+	// posts. History would then arrive faster than it leaves just when that matters most.
+	copyBytes = 24 << 10
+	// copyWrites is how many of those are in flight, which is a whole page of entries.
+	copyWrites = 192
+	// moveKeys is the most entries that are read and then deleted at a time.
+	moveKeys = 10_000
+	// deletesPerBatch keeps a batch of usual IDs under that size too.
+	deletesPerBatch = 200
+	// purgeWrites is how many batches of deletes are in flight.
+	purgeWrites = 64
+	// A sweep that keeps up has one part in gentleness of those writes in flight, which is about
+	// 600 KB. Nodes that take a whole page at once are slow to fail over for the next 2 s.
+	gentleness = 8
 )
 
-// Archive moves all but the newest keep of m's entries, with their IDs, out of
-// its key group, which cannot be split, to keys that can. It returns the number
-// of the last archived entry.
+// move is one pass of archiving.
+type move struct {
+	*Ledger
+	m Merchant
+	// first and last are the numbers of the entries to move.
+	first, last int64
+	// sweeping means that posts began it, and are probably going on.
+	sweeping bool
+}
+
+// inFlight returns how many writes to keep in flight, of the most that are allowed. A sweep
+// uses them all once its entries and those posted since make more than two pages.
+func (v move) inFlight(ctx context.Context, most int) (int, error) {
+	if !v.sweeping {
+		return most, nil
+	}
+	h, _, err := v.readHead(ctx, v.m)
+	if err != nil || h.seq-v.first > 2*moveKeys {
+		return most, err
+	}
+	return most / gentleness, nil
+}
+
+// Archive moves all but the newest keep of m's entries, with their IDs and its
+// declined IDs, out of its key group, which cannot be split, to keys that can. It
+// leaves a merchant alone that has at most keep entries and keep declines. It
+// returns the number of the last archived entry.
 //
+// Posts do this by themselves once a group is large, so few programs need to call it.
 // No call's answer changes. From then on each of m's posts takes one more read.
 // Archive may run beside posts and beside itself. After an error, run it again.
 func (l *Ledger) Archive(ctx context.Context, m Merchant, keep int64) (int64, error) {
@@ -36,121 +71,202 @@ func (l *Ledger) Archive(ctx context.Context, m Merchant, keep int64) (int64, er
 	if err := m.check(); err != nil {
 		return 0, err
 	}
-	newest, err := l.number(ctx, m, seqKey)
+	return l.archive(ctx, m, keep, false)
+}
+
+// oldestLive returns m's head, and the number of the oldest entry in its group, or 1.
+func (l *Ledger) oldestLive(ctx context.Context, m Merchant) (head, int64, error) {
+	h, oldest, err := l.readHead(ctx, m, client.Scan(m.keys().entries(liveEntries, 1, maxSeq), client.ScanOptions{MaxKeys: 1}))
+	if err != nil || len(oldest[0].Kvs) == 0 {
+		return h, 1, err
+	}
+	e, err := m.parseEntry(oldest[0].Kvs[0])
+	return h, e.Seq, err
+}
+
+// archive is Archive, which gives way to posts if it is sweeping.
+func (l *Ledger) archive(ctx context.Context, m Merchant, keep int64, sweeping bool) (int64, error) {
+	h, oldest, err := l.oldestLive(ctx, m)
 	if err != nil {
 		return 0, err
 	}
-	for {
-		mark, err := l.readMark(ctx, m)
-		if err != nil {
+	last := max(0, h.seq-keep, oldest-1)
+	spared := keep
+	if last > 0 {
+		// Rounds need a head of format 2, and posts of format 1 must be shut out
+		// before IDs move without a change of their mark.
+		if err := l.upgrade(ctx, m); err != nil {
 			return 0, err
 		}
-		if err := l.purge(ctx, m, mark); err != nil {
-			return 0, err
-		}
-		if mark >= newest-keep {
-			return mark, nil
-		}
-		if err := l.advance(ctx, m, mark, min(newest-keep, mark+archiveStep)); err != nil {
-			return 0, err
-		}
+		spared = 0
 	}
+	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping}
+	if err := v.ids(ctx, spared); err != nil {
+		return 0, err
+	}
+	if err := v.entries(ctx); err != nil {
+		return 0, err
+	}
+	return last, nil
 }
 
-// advance copies the entries after mark up to next, and then raises the mark,
-// unless another Archive has.
-func (l *Ledger) advance(ctx context.Context, m Merchant, mark, next int64) error {
-	k := m.keys()
-	err := l.walk(ctx, m, mark+1, next, func(page []Entry) error {
-		writes, ctx := errgroup.WithContext(ctx)
-		writes.SetLimit(archiveWrites)
-		for _, e := range page {
-			entry := append(strconv.AppendInt(nil, e.Balance, 10), entryTail(e.ID, e.Amount, e.Data)...)
-			record := idRecord{seq: e.Seq, balance: e.Balance, content: digestOf(e.Amount, e.Data)}
-			writes.Go(func() error { return l.kv.Put(ctx, k.entry(archiveEntries, e.Seq), entry) })
-			writes.Go(func() error { return l.kv.Put(ctx, k.id(archiveIDs, e.ID), record.encode()) })
+// ids moves the IDs of the entries up to last, and all but spared of the refused
+// ones. Those have no entry to be found by, so it goes through the IDs themselves.
+func (v move) ids(ctx context.Context, spared int64) error {
+	k := v.m.keys()
+	var round []*client.KeyValue
+	for kv, err := range v.kv.All(ctx, k.ids(liveIDs, "", ""), client.ScanOptions{}) {
+		if err != nil {
+			return err
 		}
-		return writes.Wait()
-	})
+		record, err := v.m.parseIDRecord(k.nameIn(liveIDs, kv.Key), kv.Value)
+		switch {
+		case err != nil:
+			return err
+		case record.refusal != "" && spared > 0:
+			spared--
+		case record.seq <= v.last:
+			// The page's memory is not kept for the sake of a few records.
+			round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value)})
+		}
+		if len(round) == roundIDs {
+			if err := v.round(ctx, round); err != nil {
+				return err
+			}
+			round = round[:0]
+		}
+	}
+	if len(round) == 0 {
+		return nil
+	}
+	return v.round(ctx, round)
+}
+
+// round copies records of IDs, takes the next round's number, and only then
+// deletes them, in batches that say which round they purge. A post that finds an ID
+// in neither place therefore finds purged above the round that it knew of.
+func (v move) round(ctx context.Context, records []*client.KeyValue) error {
+	k := v.m.keys()
+	if err := v.copyAll(ctx, k, liveIDs, archiveIDs, records); err != nil {
+		return err
+	}
+	result, err := v.kv.Do(ctx, roundBatch(k))
+	if errors.Is(err, client.ErrNotInteger) {
+		return v.m.damaged("%q does not hold the ledger's numbers", k.head())
+	} else if err != nil {
+		return err
+	}
+	round := result.Ops[0].Number
+	v.rounds.set(v.m, round)
+	if v.sweeping {
+		time.Sleep(purgePause)
+	}
+
+	limit, err := v.inFlight(ctx, purgeWrites)
 	if err != nil {
 		return err
 	}
-	_, err = l.kv.Do(ctx, client.Batch{
-		If:   []client.Condition{markIs(k, mark)},
-		Then: []client.Op{client.Put(k.of(archivedKey), strconv.AppendInt(nil, next, 10))},
-	})
-	return err
+	purges, ctx := errgroup.WithContext(ctx)
+	purges.SetLimit(limit)
+	for chunk := range slices.Chunk(records, deletesPerBatch) {
+		purges.Go(func() error {
+			_, err := v.kv.Do(ctx, purgeBatch(k, round, chunk))
+			return err
+		})
+	}
+	return purges.Wait()
 }
 
-// purge deletes the live keys of the entries up to mark, oldest first. IDs go
-// before their entries, through which the next purge finds what this one left.
-func (l *Ledger) purge(ctx context.Context, m Merchant, mark int64) error {
-	k := m.keys()
-	for first := int64(1); first <= mark; {
-		page, err := l.page(ctx, m, k.entries(liveEntries, first, mark))
-		if err != nil || len(page) == 0 {
+func roundBatch(k keys) client.Batch {
+	return client.Batch{Then: []client.Op{k.head().field(copiedField).Add(1)}}
+}
+
+func purgeBatch(k keys, round int64, records []*client.KeyValue) client.Batch {
+	b := client.Batch{Then: []client.Op{k.head().field(purgedField).Raise(round)}}
+	for _, kv := range records {
+		b.Then = append(b.Then, client.Delete(string(kv.Key)))
+	}
+	return b
+}
+
+// entries moves the entries up to last, oldest first, so that those left in the
+// group never have a gap. No post depends on where an entry is.
+func (v move) entries(ctx context.Context) error {
+	k := v.m.keys()
+	for rest := k.entries(liveEntries, 1, v.last); rest.Start < rest.End; {
+		page, err := v.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: moveKeys})
+		if err != nil || len(page.KeyValues) == 0 {
 			return err
 		}
-		var deletes errgroup.Group
-		for chunk := range slices.Chunk(page, deletesPerBatch) {
-			var b client.Batch
-			for _, e := range chunk {
-				b.Then = append(b.Then, client.Delete(k.id(liveIDs, e.ID)))
-			}
-			deletes.Go(func() error {
-				_, err := l.kv.Do(ctx, b)
-				return err
-			})
-		}
-		if err := deletes.Wait(); err != nil {
+		if err := v.copyAll(ctx, k, liveEntries, archiveEntries, page.KeyValues); err != nil {
 			return err
 		}
-		last := page[len(page)-1].Seq
-		if _, err := l.kv.DeleteRange(ctx, k.entries(liveEntries, page[0].Seq, last)); err != nil {
+		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"
+		if _, err := v.kv.DeleteRange(ctx, client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start}); err != nil {
 			return err
 		}
-		first = last + 1
 	}
 	return nil
 }
 
-func markIs(k keys, mark int64) client.Condition {
-	if mark == 0 {
-		return client.Missing(k.of(archivedKey))
+// copyAll writes each value, unchanged, under the same name in another place. Values
+// never change, so a copy that arrives late or twice does no harm.
+func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*client.KeyValue) error {
+	limit, err := v.inFlight(ctx, copyWrites)
+	if err != nil {
+		return err
 	}
-	return client.Value(k.of(archivedKey), client.Equal, strconv.AppendInt(nil, mark, 10))
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(limit)
+	for len(kvs) > 0 {
+		var pairs []*client.Pair
+		for size := 0; len(kvs) > 0 && len(pairs) < pageKeys && size < copyBytes; kvs = kvs[1:] {
+			pairs = append(pairs, &client.Pair{Key: []byte(k.of(to) + k.nameIn(from, kvs[0].Key)), Value: kvs[0].Value})
+			size += len(kvs[0].Key) + len(kvs[0].Value)
+		}
+		writes.Go(func() error { return v.putAll(ctx, pairs) })
+	}
+	return writes.Wait()
 }
 
-// readMark returns the entry up to which m's archive is complete.
-func (l *Ledger) readMark(ctx context.Context, m Merchant) (int64, error) {
-	mark, err := l.number(ctx, m, archivedKey)
-	if mark > 0 {
-		l.marks.raise(m, mark)
+// putAll takes one write for each range that has some of the keys.
+func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair) error {
+	for len(pairs) > 0 {
+		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.PutMany(pairs)}})
+		if err != nil {
+			return err
+		}
+		pairs = pairs[result.Ops[0].Number:]
 	}
-	return mark, err
+	return nil
 }
 
-// maxMarks is far more merchants than are large enough to archive.
-const maxMarks = 1 << 18
+// maxRounds is far more merchants than are large enough to archive.
+const maxRounds = 1 << 18
 
-// marks remembers the marks that have been read. One that is stale or forgotten
-// costs a post one more attempt.
-type marks struct {
+// rounds remembers, for each merchant with an archive, a round that has been copied.
+// One that is stale or forgotten costs a post at most one more attempt.
+type rounds struct {
 	mu sync.RWMutex
 	of map[Merchant]int64
 }
 
-func (c *marks) get(m Merchant) int64 {
+func (c *rounds) get(m Merchant) int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.of[m]
 }
 
-func (c *marks) raise(m Merchant, mark int64) {
+// set takes the latest word and not the highest. After a range is recovered from an
+// older replica, a round that it has forgotten must not go on vouching for looks.
+func (c *rounds) set(m Merchant, round int64) {
+	if c.get(m) == round {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.of == nil || len(c.of) >= maxMarks {
+	if c.of == nil || len(c.of) >= maxRounds {
 		c.of = map[Merchant]int64{}
 	}
-	c.of[m] = max(c.of[m], mark)
+	c.of[m] = round
 }

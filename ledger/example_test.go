@@ -24,10 +24,10 @@ func Example() {
 	case err == nil:
 		fmt.Println("entry", receipt.Seq, "left a balance of", receipt.Balance)
 	case errors.Is(err, ledger.ErrDeclined):
-		fmt.Println("not enough funds")
+		fmt.Println("not enough funds, and this ID will never apply")
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		fmt.Println("it may have happened: post it again with the same ID")
 	default:
-		fmt.Println("this call changed nothing:", err)
+		fmt.Println("this call made no entry:", err)
 	}
 }

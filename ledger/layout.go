@@ -5,18 +5,26 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"strconv"
+	"time"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
-// What follows REGION/{NNNNNNNN in a merchant's keys.
+// What follows REGION/{NNNNNNNN in a merchant's keys. docs/ledger-format.md
+// specifies their values, and the batches that write them.
 const (
 	// The live keys share one key group, so one batch can use them all.
-	balanceKey  = "}/balance"  // the sum of every entry's amount
-	seqKey      = "}/seq"      // the latest entry's number
-	archivedKey = "}/archived" // entries up to this one may have left the group
-	liveEntries = "}/e/"       // + seq: the entry
-	liveIDs     = "}/id/"      // + ID: the first result
+	headKey     = "}/balance" // the balance, and the merchant's other counters
+	liveEntries = "}/e/"      // + seq: the entry
+	liveIDs     = "}/id/"     // + ID: the first answer
+
+	// sweepKey exists while a client archives in the background.
+	sweepKey = "}/sweep"
+
+	// Format 1 kept the latest entry's number and the archive's mark in keys of
+	// their own. Format 2 has no seq, and leaves the fence in the other.
+	seqKey      = "}/seq"
+	archivedKey = "}/archived"
 
 	// The archive's keys leave the brace open. Each is then a key group of its
 	// own, and ranges can split anywhere among them. '~' sorts after '}', which
@@ -24,6 +32,10 @@ const (
 	archiveEntries = "~e/"
 	archiveIDs     = "~id/"
 )
+
+// fence is the value of archivedKey. It is not a number, so an Archive of format 1
+// stops at it. That one would delete IDs without telling posts of format 2.
+const fence = "v2"
 
 const (
 	merchantDigits = 8
@@ -36,13 +48,26 @@ const (
 type keys string
 
 func (m Merchant) keys() keys {
-	b := append(append(make([]byte, 0, 32), m.Region...), "/{"...)
+	b := append(append(make([]byte, 0, 48), m.Region...), "/{"...)
 	return keys(appendPadded(b, int64(m.Number), merchantDigits))
 }
 
 func (k keys) of(name string) string { return string(k) + name }
 
 func (k keys) id(place, id string) string { return string(k) + place + id }
+
+// ids returns the span of the IDs from first up to end, or to the last if end is empty.
+func (k keys) ids(place, first, end string) client.Span {
+	span := client.Prefix(k.of(place))
+	span.Start = k.id(place, first)
+	if end != "" {
+		span.End = k.id(place, end)
+	}
+	return span
+}
+
+// nameIn returns the ID or the entry's number at the end of key.
+func (k keys) nameIn(place string, key []byte) string { return string(key[len(k)+len(place):]) }
 
 func (k keys) entry(place string, seq int64) string {
 	return string(k) + place + string(appendPadded(make([]byte, 0, seqDigits), seq, seqDigits))
@@ -62,24 +87,52 @@ func appendPadded(b []byte, n int64, width int) []byte {
 	return append(b, digits...)
 }
 
-// An entry's value is "BALANCE AMOUNT IDLENGTH IDDATA". The store puts the
-// balance in front of what entryTail returns.
-func entryTail(id string, amount int64, data []byte) []byte {
-	b := make([]byte, 0, len(" -9223372036854775808 128 ")+len(id)+len(data))
-	b = strconv.AppendInt(append(b, ' '), amount, 10)
-	b = strconv.AppendInt(append(b, ' '), int64(len(id)), 10)
-	return append(append(append(b, ' '), id...), data...)
+// An entry's value is "v2 BALANCE LATEST TIME AMOUNT IDLENGTH IDDATA". In format 1
+// it was "BALANCE AMOUNT IDLENGTH IDDATA". The tag is not a number, so a reader of
+// format 1 refuses the entry, and does not take a time for an amount.
+const entryTag = "v2 "
+
+// Where the store puts two numbers into what entryTemplate returns.
+const (
+	entryBalanceOffset = len(entryTag)
+	entryLatestOffset  = entryBalanceOffset + 1
+)
+
+func entryTemplate(p Posting, unixMilli int64) []byte {
+	const room = len(entryTag + "  253402300799999 -9223372036854775808 128 ")
+	b := append(make([]byte, 0, room+len(p.ID)+len(p.Data)), entryTag+" "...)
+	for _, n := range [...]int64{unixMilli, p.Amount, int64(len(p.ID))} {
+		b = strconv.AppendInt(append(b, ' '), n, 10)
+	}
+	return append(append(append(b, ' '), p.ID...), p.Data...)
 }
 
-func (m Merchant) parseEntry(kv *client.KeyValue) (Entry, error) {
-	seq, err := strconv.ParseInt(string(kv.Key[len(kv.Key)-seqDigits:]), 10, 64)
-	var numbers [3]int64
-	rest, ok := cutNumbers(kv.Value, numbers[:])
-	idLength := numbers[2]
-	if err != nil || !ok || idLength < 0 || idLength > int64(len(rest)) {
-		return Entry{}, m.damaged("%q is not an entry", kv.Key)
+// storedEntry is an entry with the part of its value that callers do not see.
+type storedEntry struct {
+	Entry
+	// latest is the highest time of the entries up to this one, in Unix milliseconds.
+	// Times can be out of order, and this cannot, so a bisection of it finds the first
+	// entry at or after a given time. It is 0 in format 1.
+	latest int64
+}
+
+func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
+	var e storedEntry
+	var idLength, unixMilli int64
+	var ok bool
+	rest, timed := bytes.CutPrefix(kv.Value, []byte(entryTag))
+	if timed {
+		rest, ok = cutNumbers(rest, &e.Balance, &e.latest, &unixMilli, &e.Amount, &idLength)
+		e.Time = time.UnixMilli(unixMilli).UTC()
+	} else {
+		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)
 	}
-	return Entry{Seq: seq, Balance: numbers[0], Amount: numbers[1], ID: string(rest[:idLength]), Data: rest[idLength:]}, nil
+	seq, err := strconv.ParseInt(string(kv.Key[len(kv.Key)-seqDigits:]), 10, 64)
+	if err != nil || !ok || idLength < 0 || idLength > int64(len(rest)) {
+		return storedEntry{}, m.damaged("%q is not an entry", kv.Key)
+	}
+	e.Seq, e.ID, e.Data = seq, string(rest[:idLength]), rest[idLength:]
+	return e, nil
 }
 
 // digest stands for a post's content in the record of its ID, so that a repeat
@@ -94,48 +147,57 @@ func digestOf(amount int64, data []byte) digest {
 	return digest(sum[:])
 }
 
-// idRecord is stored as "SEQ BALANCE DIGEST".
+// refusal is why a post made no entry. It starts the record of the post's ID, where
+// a reader of format 1 needs a number, so that reader fails and does not post.
+type refusal string
+
+const (
+	declined   refusal = "declined "
+	overflowed refusal = "overflow "
+)
+
+func (r refusal) record(content digest) []byte { return append([]byte(r), content[:]...) }
+
+func (r refusal) err() error {
+	if r == overflowed {
+		return errOverflow
+	}
+	return ErrDeclined
+}
+
+// idRecord is the first answer for an ID. It is stored as "SEQ BALANCE DIGEST", or
+// as a refusal and the digest.
 type idRecord struct {
+	// refusal is empty if the post made an entry, and otherwise seq and balance are 0.
+	refusal      refusal
 	seq, balance int64
 	content      digest
 }
 
-func (r idRecord) encode() []byte {
-	b := append(strconv.AppendInt(nil, r.seq, 10), ' ')
-	b = append(strconv.AppendInt(b, r.balance, 10), ' ')
-	return append(b, r.content[:]...)
-}
-
 func (m Merchant) parseIDRecord(id string, value []byte) (idRecord, error) {
-	var numbers [2]int64
-	rest, ok := cutNumbers(value, numbers[:])
-	if !ok || len(rest) != len(digest{}) {
-		return idRecord{}, m.damaged("the record of ID %q cannot be read", id)
+	var r idRecord
+	if front := len(value) - len(digest{}); front > 0 {
+		r.content = digest(value[front:])
+		if why := refusal(value[:front]); why == declined || why == overflowed {
+			r.refusal = why
+			return r, nil
+		}
+		if rest, ok := cutNumbers(value[:front], &r.seq, &r.balance); ok && len(rest) == 0 {
+			return r, nil
+		}
 	}
-	return idRecord{seq: numbers[0], balance: numbers[1], content: digest(rest)}, nil
-}
-
-// parseNumber reads the result of getting a counter, which is 0 until first added to.
-func (m Merchant) parseNumber(found *client.OpResult) (int64, error) {
-	if len(found.Kvs) == 0 {
-		return 0, nil
-	}
-	n, err := strconv.ParseInt(string(found.Kvs[0].Value), 10, 64)
-	if err != nil {
-		return 0, m.damaged("%q is not a number", found.Kvs[0].Key)
-	}
-	return n, nil
+	return idRecord{}, m.damaged("the record of ID %q cannot be read", id)
 }
 
 // cutNumbers fills numbers from the start of b, where a space follows each.
-func cutNumbers(b []byte, numbers []int64) (rest []byte, ok bool) {
-	for i := range numbers {
+func cutNumbers(b []byte, numbers ...*int64) (rest []byte, ok bool) {
+	for _, number := range numbers {
 		digits, after, found := bytes.Cut(b, []byte{' '})
 		n, err := strconv.ParseInt(string(digits), 10, 64)
 		if !found || err != nil {
 			return nil, false
 		}
-		numbers[i], b = n, after
+		*number, b = n, after
 	}
 	return b, true
 }

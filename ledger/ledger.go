@@ -1,50 +1,58 @@
 // Package ledger keeps merchants' balances and entries in a leasekeeper
 // cluster. It uses only the public client, and is meant to be copied.
 //
-// A post happens at most once for its ID, however late it is repeated, and every
-// read reflects all posts acknowledged before it began. If a post's error
-// matches client.ErrOutcomeUnknown, repeat it with the same ID and content until
-// it is answered. After any other error, that call changed nothing.
+// The first answer for an ID, a receipt or a decline, is final however late the
+// post is repeated, and every read reflects all posts acknowledged before it began.
+// If a post's error matches client.ErrOutcomeUnknown, repeat it with the same ID
+// and content until it gets a receipt, ErrDeclined or ErrConflict. Any other error
+// means that this call made no entry, and says nothing of an earlier call.
 //
-// Only this package may write a merchant's keys. Call Archive before a
-// merchant's entries reach a few GB.
+// Only this package, or a client that follows docs/ledger-format.md, may write a
+// merchant's keys. Posts keep a merchant's key group small, by moving its history
+// to an archive in the background: see Ledger.Wait.
 package ledger
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
 // Ledger is safe for concurrent use, and any number may share a cluster.
 type Ledger struct {
-	kv    *client.Client
-	marks marks
+	kv     client.Requester
+	rounds rounds
+	sweeps sweeps
 }
 
 // New returns a ledger on kv, which the caller still closes.
-func New(kv *client.Client) *Ledger { return &Ledger{kv: kv} }
+func New(kv client.Requester) *Ledger {
+	return &Ledger{kv: kv, sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}}}
+}
 
 // Balance returns the sum of m's entries, which is 0 if there are none.
 func (l *Ledger) Balance(ctx context.Context, m Merchant) (int64, error) {
 	if err := m.check(); err != nil {
 		return 0, err
 	}
-	return l.number(ctx, m, balanceKey)
-}
-
-func (l *Ledger) number(ctx context.Context, m Merchant, name string) (int64, error) {
-	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(name))}})
+	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}})
 	if err != nil {
 		return 0, err
 	}
-	return m.parseNumber(result.Ops[0])
+	h, _, err := m.parseHead(result.Ops[0])
+	return h.balance, err
 }
 
 // List returns m's latest limit entries, or all if there are fewer, newest first.
 func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, error) {
+	return l.ListWithin(ctx, m, limit, math.MaxInt)
+}
+
+// ListWithin is List, and also stops at the entry that brings the IDs and data to maxBytes.
+func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int) ([]Entry, error) {
 	if limit < 1 || limit > MaxList {
 		return nil, fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
 	}
@@ -71,7 +79,10 @@ func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, erro
 			} else if e.Seq != last {
 				return nil, m.damaged("entry %d is missing", last)
 			}
-			entries, last = append(entries, e), e.Seq-1
+			entries, last = append(entries, e.Entry), e.Seq-1
+			if maxBytes -= len(e.ID) + len(e.Data); maxBytes <= 0 {
+				return entries, nil
+			}
 		}
 		if len(entries) == 0 || len(entries) == limit || last == 0 {
 			return entries, nil
@@ -80,29 +91,45 @@ func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, erro
 	return nil, m.damaged("entry %d is missing", last)
 }
 
-// Lookup returns the entry that was posted with id, or ErrNotFound.
+// Lookup returns the entry that was posted with id, or ErrNotFound. If the post was
+// declined, the error matches ErrDeclined as well.
 func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, error) {
 	if err := m.checkID(id); err != nil {
 		return Entry{}, err
 	}
-	k := m.keys()
-	kv, err := l.liveOrArchived(ctx, k.id(liveIDs, id), k.id(archiveIDs, id))
-	if errors.Is(err, client.ErrNotFound) {
-		return Entry{}, ErrNotFound
-	} else if err != nil {
-		return Entry{}, err
-	}
-	record, err := m.parseIDRecord(id, kv.Value)
+	record, err := l.idRecord(ctx, m, id)
 	if err != nil {
 		return Entry{}, err
 	}
-	kv, err = l.liveOrArchived(ctx, k.entry(liveEntries, record.seq), k.entry(archiveEntries, record.seq))
+	if record.refusal != "" {
+		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, record.refusal.err())
+	}
+	e, err := l.entry(ctx, m, record.seq)
+	return e.Entry, err
+}
+
+// entry returns an entry that is known to have been posted.
+func (l *Ledger) entry(ctx context.Context, m Merchant, seq int64) (storedEntry, error) {
+	k := m.keys()
+	kv, err := l.liveOrArchived(ctx, k.entry(liveEntries, seq), k.entry(archiveEntries, seq))
 	if errors.Is(err, client.ErrNotFound) {
-		return Entry{}, m.damaged("entry %d, of ID %q, is missing", record.seq, id)
+		return storedEntry{}, m.damaged("entry %d is missing", seq)
 	} else if err != nil {
-		return Entry{}, err
+		return storedEntry{}, err
 	}
 	return m.parseEntry(kv)
+}
+
+// idRecord returns the first answer for id, or ErrNotFound.
+func (l *Ledger) idRecord(ctx context.Context, m Merchant, id string) (idRecord, error) {
+	k := m.keys()
+	kv, err := l.liveOrArchived(ctx, k.id(liveIDs, id), k.id(archiveIDs, id))
+	if errors.Is(err, client.ErrNotFound) {
+		return idRecord{}, ErrNotFound
+	} else if err != nil {
+		return idRecord{}, err
+	}
+	return m.parseIDRecord(id, kv.Value)
 }
 
 // liveOrArchived cannot miss a key that is being archived, because Archive

@@ -8,20 +8,26 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/google/go-cmp/cmp"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	keyspace "tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 var shop = Merchant{Region: "east", Number: 42}
 
 // nth returns a post and, if it follows those before it, its entry.
 func nth(n int64) (Posting, Entry) {
-	p := Posting{ID: fmt.Sprintf("order } %d", n), Amount: n, Data: fmt.Appendf(nil, "%d items", n)}
-	return p, Entry{Seq: n, ID: p.ID, Amount: n, Balance: n * (n + 1) / 2, Data: p.Data}
+	// Every third post has an earlier time than the one before it.
+	when := time.UnixMilli(1_800_000_000_000 + n - 2*(n%3)).UTC()
+	p := Posting{ID: fmt.Sprintf("order } %d", n), Amount: n, Data: fmt.Appendf(nil, "%d items", n), Time: when}
+	return p, Entry{Seq: n, ID: p.ID, Amount: n, Balance: n * (n + 1) / 2, Data: p.Data, Time: when}
 }
 
 func fill(t *testing.T, l *Ledger, count int64) {
@@ -36,9 +42,18 @@ func fill(t *testing.T, l *Ledger, count int64) {
 // wantEntries checks every call's answer for a merchant that was filled.
 func wantEntries(t *testing.T, l *Ledger, count int64) {
 	t.Helper()
+	wantEntriesAfter(t, l, 0, count)
+}
+
+// wantEntriesAfter is wantEntries for a merchant whose first entries are of format 1.
+func wantEntriesAfter(t *testing.T, l *Ledger, oldEntries, count int64) {
+	t.Helper()
 	var newestFirst []Entry
 	for n := count; n > 0; n-- {
 		p, want := nth(n)
+		if n <= oldEntries {
+			want.Time = time.Time{}
+		}
 		newestFirst = append(newestFirst, want)
 		if got, err := l.Post(t.Context(), shop, p); err != nil || got != (Receipt{Seq: n, Balance: want.Balance, Repeat: true}) {
 			t.Fatalf("repeating post %d: %+v, %v", n, got, err)
@@ -67,6 +82,35 @@ func wantEntries(t *testing.T, l *Ledger, count int64) {
 	}
 }
 
+// wantLiveKeys checks that the group has only its head, the fence, and count entries with their IDs.
+func wantLiveKeys(t *testing.T, kv *client.Client, count int) {
+	t.Helper()
+	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
+	if want := 2 + 2*count; err != nil || len(page.KeyValues) != want {
+		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)
+	}
+}
+
+func wantError(t *testing.T, got, want error) {
+	t.Helper()
+	if !errors.Is(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+// postInOrder sends the first count posts, each until it is answered.
+func postInOrder(ctx context.Context, l *Ledger, count int64) error {
+	for n := int64(1); n <= count; {
+		p, _ := nth(n)
+		if _, err := l.Post(ctx, shop, p); err == nil {
+			n++
+		} else if !errors.Is(err, client.ErrOverloaded) { // these archives never pause
+			return err
+		}
+	}
+	return nil
+}
+
 func TestPost(t *testing.T) {
 	l, zero := New(newOneRange(t).kv), new(int64(0))
 	wantEntries(t, l, 0)
@@ -77,14 +121,18 @@ func TestPost(t *testing.T) {
 		err  error
 	}{
 		{"a first post", Posting{ID: "a", Amount: 100, Data: []byte("x")}, Receipt{Seq: 1, Balance: 100}, nil},
-		{"one below the floor", Posting{ID: "b", Amount: -101, Floor: zero}, Receipt{}, ErrDeclined},
-		{"its ID is unused, and the floor may be reached", Posting{ID: "b", Amount: -100, Floor: zero}, Receipt{Seq: 2}, nil},
+		{"one below the floor", Posting{ID: "low", Amount: -101, Floor: zero}, Receipt{}, ErrDeclined},
+		{"the decline is final under any floor", Posting{ID: "low", Amount: -101}, Receipt{}, ErrDeclined},
+		{"and its ID is used", Posting{ID: "low", Amount: -100, Floor: zero}, Receipt{}, ErrConflict},
+		{"the floor may be reached", Posting{ID: "b", Amount: -100, Floor: zero}, Receipt{Seq: 2}, nil},
 		{"a repeat is not declined", Posting{ID: "b", Amount: -100, Floor: zero}, Receipt{Seq: 2, Repeat: true}, nil},
 		{"a repeat has the balance of its time", Posting{ID: "a", Amount: 100, Data: []byte("x")}, Receipt{Seq: 1, Balance: 100, Repeat: true}, nil},
 		{"other data", Posting{ID: "a", Amount: 100, Data: []byte("y")}, Receipt{}, ErrConflict},
 		{"no floor", Posting{ID: "c", Amount: -5}, Receipt{Seq: 3, Balance: -5}, nil},
 		{"an overflow", Posting{ID: "d", Amount: math.MinInt64}, Receipt{}, client.ErrOverflow},
-		{"too much data", Posting{ID: "d", Data: make([]byte, 1<<20)}, Receipt{}, client.ErrInvalid},
+		{"its repeat", Posting{ID: "d", Amount: math.MinInt64}, Receipt{}, client.ErrOverflow},
+		{"a time before 1970", Posting{ID: "e", Time: time.UnixMilli(-1)}, Receipt{}, ErrInvalid},
+		{"too much data", Posting{ID: "e", Data: make([]byte, 1<<20)}, Receipt{}, client.ErrInvalid},
 		{"no ID", Posting{Amount: 1}, Receipt{}, ErrInvalid},
 		{"a long ID", Posting{ID: strings.Repeat("i", MaxIDBytes+1)}, Receipt{}, ErrInvalid},
 	} {
@@ -95,11 +143,11 @@ func TestPost(t *testing.T) {
 	if got, err := l.Reconcile(t.Context(), shop); err != nil || got != (Statement{Entries: 3, Balance: -5}) {
 		t.Errorf("reconciling: %+v, %v", got, err)
 	}
-	if _, err := l.Lookup(t.Context(), shop, "d"); !errors.Is(err, ErrNotFound) {
+	if _, err := l.Lookup(t.Context(), shop, "d"); !errors.Is(err, ErrNotFound) || !errors.Is(err, ErrDeclined) {
 		t.Errorf("looking up a refused post: %v", err)
 	}
-	if kv, err := l.kv.Get(t.Context(), "east/{00000042}/balance"); err != nil || string(kv.Value) != "-5" {
-		t.Errorf("the balance's key: %v, %v", kv, err)
+	if e, err := l.Lookup(t.Context(), shop, "c"); err != nil || time.Since(e.Time).Abs() > time.Hour {
+		t.Errorf("a post with no time of its own has %v: %v", e.Time, err)
 	}
 	for _, m := range []Merchant{{}, {Region: "e}"}, {Region: "east", Number: MaxMerchant + 1}} {
 		if _, err := l.Balance(t.Context(), m); !errors.Is(err, ErrInvalid) {
@@ -111,13 +159,19 @@ func TestPost(t *testing.T) {
 func TestReconcileFindsDamage(t *testing.T) {
 	k := shop.keys()
 	for name, damage := range map[string]client.Op{
-		"a changed balance":   client.Add(k.of(balanceKey), 1),
+		"a changed balance":   k.head().field(balanceField).Add(1),
+		"a lost ID":           client.Delete(k.id(liveIDs, "order } 2")),
+		"an ID of no entry":   client.Put(k.id(liveIDs, "z"), []byte("2 3 0123456789abcdef")),
+		"a changed receipt":   client.Put(k.id(liveIDs, "order } 2"), []byte("2 4 0123456789abcdef")),
+		"a declined entry":    client.Put(k.id(liveIDs, "order } 2"), declined.record(digest{})),
+		"an ID used twice":    client.Put(k.entry(liveEntries, 2), []byte("v2 3 1799999999999 1 2 9 order } 1")),
+		"a wrong latest time": client.Put(k.entry(liveEntries, 2), []byte("v2 3 1 1 2 9 order } 2")),
 		"a lost entry":        client.Delete(k.entry(liveEntries, 2)),
 		"a lost newest entry": client.Delete(k.entry(liveEntries, 3)),
 		"an uncounted entry":  client.Put(k.entry(liveEntries, 4), []byte("6 0 1 z")),
 		"a changed amount":    client.Put(k.entry(liveEntries, 2), []byte("3 5 1 z")),
 		"not an entry":        client.Put(k.entry(liveEntries, 2), []byte("3 2 9 z")),
-		"not a balance":       client.Put(k.of(balanceKey), []byte("lots")),
+		"not a balance":       client.Put(k.of(headKey), []byte("lots")),
 	} {
 		l := New(newOneRange(t).kv)
 		fill(t, l, 3)
@@ -130,7 +184,7 @@ func TestReconcileFindsDamage(t *testing.T) {
 }
 
 func TestArchiveEmptiesTheGroupAndChangesNoAnswer(t *testing.T) {
-	const count = pageEntries + 60
+	const count = pageKeys + 60
 	kv := newOneRange(t).kv
 	l := New(kv)
 	fill(t, l, count)
@@ -140,10 +194,7 @@ func TestArchiveEmptiesTheGroupAndChangesNoAnswer(t *testing.T) {
 		}
 	}
 	wantEntries(t, l, count) // l has not heard of the archive
-	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
-	if want := 3 + 2*3; err != nil || len(page.KeyValues) != want {
-		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)
-	}
+	wantLiveKeys(t, kv, 3)
 }
 
 func TestArchiveMayFailAtAnyWrite(t *testing.T) {
@@ -170,7 +221,7 @@ func TestArchiveMayFailAtAnyWrite(t *testing.T) {
 }
 
 // The ID is not in the archive when the repeat looks there, and no longer in
-// the group when its batch runs. Only the mark stops a second entry.
+// the group when its batch runs. Only the round stops a second entry.
 func TestARepeatThatArchiveOvertakes(t *testing.T) {
 	s := newOneRange(t)
 	l := New(s.kv)
@@ -209,18 +260,7 @@ func TestReadsAndArchivesWhilePostsContinue(t *testing.T) {
 	// Both post the same IDs.
 	var posters errgroup.Group
 	for range 2 {
-		posters.Go(func() error {
-			l := New(kv)
-			for n := int64(1); n <= posts; {
-				p, _ := nth(n)
-				if _, err := l.Post(t.Context(), shop, p); err == nil {
-					n++
-				} else if !errors.Is(err, client.ErrOverloaded) { // these archives never pause
-					return err
-				}
-			}
-			return nil
-		})
+		posters.Go(func() error { return postInOrder(t.Context(), New(kv), posts) })
 	}
 	err := posters.Wait()
 	stop()
@@ -228,14 +268,38 @@ func TestReadsAndArchivesWhilePostsContinue(t *testing.T) {
 	wantEntries(t, New(kv), posts)
 }
 
-func TestBytesOfAPost(t *testing.T) {
-	const most = 360
+// countingView is an empty key space but for one head.
+type countingView struct {
+	batch.View
+	head    []byte
+	lookups int
+}
+
+func (v *countingView) Get(key []byte) (batch.Record, error) {
+	if v.lookups++; string(key) == string(shop.keys().head()) {
+		return batch.Record{Value: v.head, CreateRevision: 1, ModRevision: 1, Version: 1}, nil
+	}
+	return batch.Record{}, nil
+}
+
+// Every replica stores each key that a post writes, and the holder may go to its disk for each lookup.
+func TestAPostLooksUpAndWritesThreeKeys(t *testing.T) {
 	s := newOneRange(t)
-	var size atomic.Int64
-	s.intercept.Store(new(func(req *api.Request) bool { size.Store(int64(req.SizeVT())); return false }))
+	var sent atomic.Pointer[api.Request]
+	s.intercept.Store(new(func(req *api.Request) bool { sent.Store(proto.CloneOf(req)); return false }))
 	_, err := New(s.kv).Post(t.Context(), shop, Posting{ID: strings.Repeat("i", 20), Amount: 12345})
 	check(t, err)
-	if t.Logf("%d bytes", size.Load()); size.Load() > most {
-		t.Errorf("a post with no data puts %d bytes in the log, want at most %d", size.Load(), most)
+
+	var e batch.Evaluator
+	view := &countingView{head: []byte("250000 700 1800000000000 490000 0 0")}
+	check(t, e.Run(sent.Load().Batch, view, keyspace.Span{}, 2, new(api.Response)))
+	var writes int
+	var written int64
+	for key, r := range e.Writes() {
+		writes, written = writes+1, written+r.Size(key)
+	}
+	t.Logf("a request of %d bytes writes %d", sent.Load().SizeVT(), written)
+	if view.lookups != 3 || writes != 3 {
+		t.Errorf("%d lookups and %d writes", view.lookups, writes)
 	}
 }

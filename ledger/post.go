@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"time"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -12,83 +14,209 @@ import (
 const (
 	ifIDUnused = 0
 
-	addSeq     = 0
-	addBalance = 1
+	thenWritten = 1
+	thenVerdict = 2
+	thenHead    = 3
+	elseID      = 0
+	elseHead    = 1
+
+	// These are inside the verdict.
+	addSeq      = 0
+	addBalance  = 1
+	raiseLatest = 2
 )
 
-// postAttempts allows for far more archive steps than can finish during one post.
-const postAttempts = 8
+// postAttempts allows for an upgrade, and for far more rounds of Archive than can
+// finish during one post.
+const postAttempts = 10
 
-// Post stores an entry and adds its amount to the balance, atomically, if p.ID
-// is new. Otherwise it changes nothing, and returns the first post's receipt or
-// ErrConflict. A post that would break p.Floor gets ErrDeclined.
+// keysOverhead is roughly what an entry and the record of its ID take in a key
+// group, beyond the data and two copies of the ID.
+const keysOverhead = 160
+
+// Post stores an entry and adds its amount to the balance, atomically, if p.ID is
+// new. A post that would break p.Floor gets ErrDeclined, which uses up its ID too.
+//
+// The first answer for an ID is final. A repeat changes nothing, and returns the
+// same receipt or decline, or ErrConflict if its content differs.
 func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, error) {
-	if err := m.checkID(p.ID); err != nil {
+	a, err := m.newAttempt(p)
+	if err != nil {
 		return Receipt{}, err
 	}
-	k, content := m.keys(), digestOf(p.Amount, p.Data)
+	upgraded := false
 	for range postAttempts {
-		// A batch cannot see the archive. So we look there first, and the batch
-		// checks that the mark has not moved since before we looked.
-		mark := l.marks.get(m)
-		if mark > 0 {
-			kv, err := l.kv.Get(ctx, k.id(archiveIDs, p.ID))
+		// A batch cannot see the archive. So we look there first, and the batch checks
+		// that no ID has left the group which was copied too late for that look.
+		if a.copied = l.rounds.get(m); a.copied > 0 {
+			kv, err := l.kv.Get(ctx, a.id(archiveIDs, p.ID))
 			if err == nil {
-				return m.repeat(p.ID, content, kv)
+				return m.repeat(p.ID, a.content, kv)
 			} else if !errors.Is(err, client.ErrNotFound) {
 				return Receipt{}, err
 			}
 		}
 
-		result, err := l.kv.Do(ctx, postBatch(k, p, content, mark))
+		result, err := l.kv.Do(ctx, a.batch())
 		switch {
-		case errors.Is(err, client.ErrOutOfBounds):
-			return Receipt{}, ErrDeclined
+		case errors.Is(err, client.ErrNotInteger) && !upgraded:
+			upgraded, err = true, l.upgrade(ctx, m)
+		case errors.Is(err, client.ErrNotInteger):
+			err = m.damaged("%q does not hold the ledger's numbers", a.head())
+		case errors.Is(err, client.ErrOverflow) && !a.overflows:
+			// That undid the batch. Unless it is recorded, an earlier attempt that is
+			// still on its way could apply after the caller has been told no.
+			a.overflows, err = true, nil
 		case err != nil:
-			return Receipt{}, err
 		case result.Succeeded:
-			return Receipt{Seq: result.Ops[addSeq].Number, Balance: result.Ops[addBalance].Number}, nil
+			if a.copied > 0 {
+				_ = l.learn(m, result.Ops[thenHead]) // The batch has just read it as a head.
+			}
+			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
+			if upgraded {
+				l.inBackground(m, l.sweepIfLarge)
+			}
+			return a.answer(result.Ops[thenVerdict])
 		case result.FailedCondition == ifIDUnused:
-			return m.repeat(p.ID, content, result.Ops[0].Kvs[0])
+			return m.repeat(p.ID, a.content, result.Ops[elseID].Kvs[0])
+		default:
+			err = l.learn(m, result.Ops[elseHead])
 		}
-		if _, err := l.readMark(ctx, m); err != nil {
+		if err != nil {
 			return Receipt{}, err
 		}
 	}
-	return Receipt{}, fmt.Errorf("%w: the archive of %v moved %d times during one post", client.ErrOverloaded, m, postAttempts)
+	return Receipt{}, m.archiveKeptMoving()
 }
 
-// postBatch lets the store number the entry and work out the balance. With
-// nothing to read first, posts to one merchant never conflict, and pipeline.
-func postBatch(k keys, p Posting, content digest, mark int64) client.Batch {
-	var floor []client.Bound
-	if p.Floor != nil {
-		floor = []client.Bound{client.AtLeast(*p.Floor)}
+func (m Merchant) archiveKeptMoving() error {
+	return fmt.Errorf("%w: the archive of %v kept moving during one post", client.ErrOverloaded, m)
+}
+
+// learn remembers the latest round from the result of getting m's head.
+func (l *Ledger) learn(m Merchant, found *client.OpResult) error {
+	h, _, err := m.parseHead(found)
+	if err == nil {
+		l.rounds.set(m, h.copied)
 	}
-	id, entries := k.id(liveIDs, p.ID), k.of(liveEntries)
-	return client.Batch{
-		If: []client.Condition{ifIDUnused: client.Missing(id), markIs(k, mark)},
+	return err
+}
+
+// attempt is one sending of a post.
+type attempt struct {
+	keys
+	Posting
+	content digest
+	// copied is a round of Archive that had been copied before this attempt looked in
+	// the archive, or 0 if it did not look.
+	copied int64
+	// overflows means that the post is to be refused, since the balance cannot hold it.
+	overflows bool
+}
+
+func (m Merchant) newAttempt(p Posting) (attempt, error) {
+	if err := errors.Join(m.checkID(p.ID), p.checkTime()); err != nil {
+		return attempt{}, err
+	}
+	if p.Time.IsZero() {
+		p.Time = time.Now()
+	}
+	return attempt{keys: m.keys(), Posting: p, content: digestOf(p.Amount, p.Data)}, nil
+}
+
+// size is roughly what p adds to its key group.
+func (p Posting) size() int64 { return int64(keysOverhead + 2*len(p.ID) + len(p.Data)) }
+
+// fenceIfNew writes the fence with a merchant's first post.
+func (k keys) fenceIfNew() client.Op {
+	return client.Nested(client.Batch{
+		If:   []client.Condition{client.Missing(k.of(headKey))},
+		Then: []client.Op{client.Put(k.of(archivedKey), []byte(fence))},
+	})
+}
+
+// nonePurgedSince holds if every ID that has left the group was copied by the given round.
+func (key headAt) nonePurgedSince(copied int64) client.Condition {
+	return key.field(purgedField).Is(client.Less, copied+1)
+}
+
+// batch lets the store decide the post, number the entry and work out the balance.
+// With nothing to read first, posts to one merchant never conflict, and pipeline.
+func (a *attempt) batch() client.Batch {
+	id, head := a.id(liveIDs, a.ID), a.head()
+	getHead := client.Get(string(head))
+	b := client.Batch{
+		If: []client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)},
 		Then: []client.Op{
-			addSeq:     client.Add(k.of(seqKey), 1),
-			addBalance: client.Add(k.of(balanceKey), p.Amount, floor...),
-			client.Put(entries, entryTail(p.ID, p.Amount, p.Data),
-				client.InKey(addSeq, len(entries), seqDigits), client.InValue(addBalance, 0, 0)),
-			// An idRecord, with a number to go before each space.
-			client.Put(id, append([]byte("  "), content[:]...),
-				client.InValue(addSeq, 0, 0), client.InValue(addBalance, 1, 0)),
+			a.fenceIfNew(),
+			thenWritten: head.field(writtenField).Add(a.size()),
+			thenVerdict: a.verdict(id, head),
 		},
-		Else: []client.Op{client.Get(id)},
+		Else: []client.Op{elseID: client.Get(id), elseHead: getHead},
 	}
+	if a.copied > 0 {
+		// A poster that keeps up with the rounds is not turned away when one is purged.
+		b.Then = append(b.Then, getHead)
+	}
+	return b
+}
+
+// verdict writes the entry or the refusal. A decline is recorded by the same batch
+// that finds it, so no other attempt under the ID can apply afterwards.
+func (a *attempt) verdict(id string, head headAt) client.Op {
+	if a.overflows {
+		return client.Put(id, overflowed.record(a.content))
+	}
+	entries, unixMilli := a.of(liveEntries), a.Time.UnixMilli()
+	b := client.Batch{Then: []client.Op{
+		addSeq:      head.field(seqField).Add(1),
+		addBalance:  head.field(balanceField).Add(a.Amount),
+		raiseLatest: head.field(latestField).Raise(unixMilli),
+		client.Put(entries, entryTemplate(a.Posting, unixMilli), client.InKey(addSeq, len(entries), seqDigits),
+			client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0)),
+		// An idRecord, with a number to go before each space.
+		client.Put(id, append([]byte("  "), a.content[:]...), client.InValue(addSeq, 0, 0), client.InValue(addBalance, 1, 0)),
+	}}
+	if tooLow, possible := a.highestDeclined(); possible {
+		b.If = []client.Condition{head.field(balanceField).Is(client.Greater, tooLow)}
+		b.Else = []client.Op{client.Put(id, declined.record(a.content))}
+	}
+	return client.Nested(b)
+}
+
+// highestDeclined returns the highest balance from which p would break its floor,
+// which is Floor - Amount - 1 as far as that fits 64 bits, and whether there is one.
+func (p Posting) highestDeclined() (int64, bool) {
+	switch {
+	case p.Floor == nil, p.Amount >= 0 && *p.Floor <= math.MinInt64+p.Amount:
+		return 0, false
+	case p.Amount < 0 && *p.Floor > math.MaxInt64+p.Amount:
+		return math.MaxInt64, true
+	}
+	return *p.Floor - p.Amount - 1, true
+}
+
+// answer reads the result of the verdict.
+func (a *attempt) answer(verdict *client.OpResult) (Receipt, error) {
+	switch {
+	case a.overflows:
+		return Receipt{}, overflowed.err()
+	case !verdict.Batch.Succeeded:
+		return Receipt{}, declined.err()
+	}
+	return Receipt{Seq: verdict.Batch.Results[addSeq].Number, Balance: verdict.Batch.Results[addBalance].Number}, nil
 }
 
 // repeat answers a post whose ID has a record already.
 func (m Merchant) repeat(id string, content digest, kv *client.KeyValue) (Receipt, error) {
-	record, err := m.parseIDRecord(id, kv.Value)
-	if err != nil {
+	switch record, err := m.parseIDRecord(id, kv.Value); {
+	case err != nil:
 		return Receipt{}, err
-	}
-	if record.content != content {
+	case record.content != content:
 		return Receipt{}, ErrConflict
+	case record.refusal != "":
+		return Receipt{}, record.refusal.err()
+	default:
+		return Receipt{Seq: record.seq, Balance: record.balance, Repeat: true}, nil
 	}
-	return Receipt{Seq: record.seq, Balance: record.balance, Repeat: true}, nil
 }

@@ -6,12 +6,13 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// pageEntries is how many entries are read, copied or deleted at a time.
-const pageEntries = 1000
+// pageKeys is how many entries or IDs are read, copied or deleted at a time.
+const pageKeys = 1000
 
-// Reconcile checks that m's entries, archived ones too, have no gap and add up
-// to its balance. If not, the error is a *DamageError. Posts and archiving may go
-// on meanwhile: the statement is of an instant during the call.
+// Reconcile checks that m's entries, archived ones too, have no gap, add up to its
+// balance, and each have an ID of their own that a repeat would find. If not, the
+// error is a *DamageError. Posts and archiving may go on meanwhile: the statement
+// is of an instant during the call.
 func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 	return l.Audit(ctx, m, func(Entry) {})
 }
@@ -26,15 +27,18 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 		return Statement{}, err
 	}
 	// Entries never change, so those up to s.Entries can be read at leisure.
-	var sum int64
-	err = l.walk(ctx, m, 1, s.Entries, func(page []Entry) error {
-		for _, e := range page {
-			sum += e.Amount
-			if sum != e.Balance {
-				return m.damaged("entry %d has balance %d, but the entries up to it add up to %d", e.Seq, e.Balance, sum)
-			}
-			visit(e)
+	var sum, latest int64
+	var ids receipts
+	err = l.walk(ctx, m, 1, s.Entries, func(e storedEntry) error {
+		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
+		switch {
+		case sum != e.Balance:
+			return m.damaged("entry %d has balance %d, but the entries up to it add up to %d", e.Seq, e.Balance, sum)
+		case latest != e.latest:
+			return m.damaged("entry %d has %d as the latest time so far, but that is %d", e.Seq, e.latest, latest)
 		}
+		ids.add(e.ID, e.Seq, e.Balance)
+		visit(e.Entry)
 		return nil
 	})
 	if err != nil {
@@ -43,35 +47,29 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if sum != s.Balance {
 		return Statement{}, m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
+	if err := l.checkIDs(ctx, m, s.Entries, ids); err != nil {
+		return Statement{}, err
+	}
 	return s, nil
 }
 
 // statement uses one batch, which sees one instant.
-func (l *Ledger) statement(ctx context.Context, m Merchant) (s Statement, err error) {
+func (l *Ledger) statement(ctx context.Context, m Merchant) (Statement, error) {
 	k := m.keys()
-	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{
-		client.Get(k.of(seqKey)),
-		client.Get(k.of(balanceKey)),
-		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
-	}})
+	h, found, err := l.readHead(ctx, m,
+		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}))
 	if err != nil {
-		return s, err
+		return Statement{}, err
 	}
-	if s.Entries, err = m.parseNumber(result.Ops[0]); err != nil {
-		return s, err
+	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
+		return Statement{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	if s.Balance, err = m.parseNumber(result.Ops[1]); err != nil {
-		return s, err
-	}
-	if newest := result.Ops[2].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, s.Entries) {
-		return s, m.damaged("%d entries were counted, but the newest is %q", s.Entries, newest[0].Key)
-	}
-	return s, nil
+	return Statement{Entries: h.seq, Balance: h.balance}, nil
 }
 
-// walk shows visit the entries from first to last, a page at a time, wherever
-// they are kept. As in liveOrArchived, the live keys come first.
-func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit func([]Entry) error) error {
+// walk shows visit the entries from first to last, wherever they are kept. As in
+// liveOrArchived, the live keys come first.
+func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
 		page, err := l.pageFrom(ctx, m, liveEntries, first, last)
 		if err == nil && len(page) == 0 {
@@ -83,8 +81,10 @@ func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit 
 		if len(page) == 0 {
 			return m.damaged("entry %d is missing", first)
 		}
-		if err := visit(page); err != nil {
-			return err
+		for _, e := range page {
+			if err := visit(e); err != nil {
+				return err
+			}
 		}
 		first += int64(len(page))
 	}
@@ -92,27 +92,22 @@ func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit 
 }
 
 // pageFrom returns an unbroken run of entries that starts with first, or none.
-func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, last int64) ([]Entry, error) {
-	entries, err := l.page(ctx, m, m.keys().entries(place, first, min(last, first+pageEntries-1)))
-	for i, e := range entries {
-		if e.Seq != first+int64(i) {
-			return entries[:i], nil
-		}
-	}
-	return entries, err
-}
-
-// page returns the first entries of span.
-func (l *Ledger) page(ctx context.Context, m Merchant, span client.Span) ([]Entry, error) {
-	page, err := l.kv.Scan(ctx, span, client.ScanOptions{MaxKeys: pageEntries})
+func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, last int64) ([]storedEntry, error) {
+	span := m.keys().entries(place, first, min(last, first+pageKeys-1))
+	page, err := l.kv.Scan(ctx, span, client.ScanOptions{MaxKeys: pageKeys})
 	if err != nil {
 		return nil, err
 	}
-	entries := make([]Entry, len(page.KeyValues))
+	entries := make([]storedEntry, 0, len(page.KeyValues))
 	for i, kv := range page.KeyValues {
-		if entries[i], err = m.parseEntry(kv); err != nil {
+		e, err := m.parseEntry(kv)
+		if err != nil {
 			return nil, err
 		}
+		if e.Seq != first+int64(i) {
+			break
+		}
+		entries = append(entries, e)
 	}
 	return entries, nil
 }

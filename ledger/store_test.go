@@ -11,13 +11,15 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/batch"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/server"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/storage/state/statetest"
 )
 
 // oneRange is the real client, server and state engine, without replication.
@@ -29,7 +31,7 @@ type oneRange struct {
 	intercept atomic.Pointer[func(*api.Request) (refuse bool)]
 
 	mu     sync.Mutex
-	writer *state.Writer
+	closed bool
 	state  replica.State
 }
 
@@ -38,7 +40,7 @@ func newOneRange(t *testing.T) *oneRange {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
 	check(t, err)
 	desc := &ranges.Descriptor{ID: 1, Generation: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1, Region: "east"}}, NextReplica: 2}
-	s := &oneRange{engine: engine, desc: desc, writer: engine.NewWriter(), state: replica.State{Desc: desc, Applied: replica.Origin}}
+	s := &oneRange{engine: engine, desc: desc, state: replica.Initial(desc, 0)}
 
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)
@@ -57,7 +59,7 @@ func newOneRange(t *testing.T) *oneRange {
 		node.Stop()
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.writer = nil
+		s.closed = true
 		check(t, engine.Close())
 	})
 	return s
@@ -66,7 +68,9 @@ func newOneRange(t *testing.T) *oneRange {
 func (s *oneRange) Working() bool   { return true }
 func (s *oneRange) Now() clock.Wall { return clock.System{}.Now().Wall }
 
-func (s *oneRange) Submit(req *api.Request, done func(*api.Response)) {
+func (*oneRange) Admission() *admission.Controller { return admission.New(admission.Config{}) }
+
+func (s *oneRange) Serve(req *api.Request, _ *admission.Ticket, done func(*api.Response)) {
 	go func() {
 		resp, err := s.run(req)
 		if err != nil {
@@ -86,22 +90,13 @@ func (s *oneRange) run(req *api.Request) (*api.Response, error) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.writer == nil {
+	if s.closed {
 		return nil, net.ErrClosed
 	}
 	if !shape.Writes {
 		return s.engine.Read(req, s.desc)
 	}
-	data, err := req.MarshalVT()
-	if err != nil {
-		return nil, err
-	}
-	s.state.Applied.Index++
-	resp, err := s.writer.Apply(data, &s.state, true)
-	if err != nil {
-		return nil, err
-	}
-	return resp, s.writer.Commit()
+	return statetest.Write(s.engine, &s.state, req, clock.System{}.Now().Wall)
 }
 
 func check(t *testing.T, err error) {

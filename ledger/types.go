@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
 )
 
 // Limits on what a caller may ask for.
@@ -19,14 +22,23 @@ const (
 var (
 	// ErrInvalid means that an argument was refused and nothing was sent.
 	ErrInvalid = errors.New("invalid ledger call")
-	// ErrDeclined means that the post did not happen. Its ID is still unused.
+	// ErrDeclined means that the post did not happen, and that no post with its
+	// ID ever will. To try again, use a new ID.
 	ErrDeclined = errors.New("post declined: the balance would fall below the floor")
 	// ErrConflict means that the post did not happen, because an earlier post
 	// has its ID and another amount or other data.
 	ErrConflict = errors.New("the ID belongs to a post with other content: use a new ID")
-	// ErrNotFound means that no post has the ID.
-	ErrNotFound = errors.New("no post has this ID")
+	// ErrNotFound means that no entry has the ID.
+	ErrNotFound = errors.New("no entry has this ID")
+
+	errOverflow error = overflowError{}
 )
+
+// overflowError declines a post that the balance cannot hold.
+type overflowError struct{}
+
+func (overflowError) Error() string   { return "post declined: the balance would not fit 64 bits" }
+func (overflowError) Unwrap() []error { return []error{ErrDeclined, client.ErrOverflow} }
 
 // DamageError means that a merchant's keys do not add up, or do not hold what
 // this package writes. Retrying will not help.
@@ -79,8 +91,18 @@ type Posting struct {
 	Amount int64
 	Data   []byte
 	// Floor, if set, is the lowest balance that the post may leave. It is not
-	// part of the content: a repeat returns the first result under any floor.
+	// part of the content: a repeat returns the first answer under any floor.
 	Floor *int64
+	// Time is the entry's time, to the millisecond. Zero means now, by this
+	// machine's clock. It is not part of the content either.
+	Time time.Time
+}
+
+func (p Posting) checkTime() error {
+	if year := p.Time.UTC().Year(); !p.Time.IsZero() && (year < 1970 || year > 9999) {
+		return fmt.Errorf("%w: a post's time is in the years 1970 to 9999, not %d", ErrInvalid, year)
+	}
+	return nil
 }
 
 // Receipt is the result of a post.
@@ -101,6 +123,9 @@ type Entry struct {
 	// Balance is the balance just after the entry.
 	Balance int64
 	Data    []byte
+	// Time is Posting.Time, in UTC. It is zero for an entry of format 1. Entries are
+	// ordered by Seq, and a later one can have an earlier time.
+	Time time.Time
 }
 
 // Statement is a merchant's account at one instant.

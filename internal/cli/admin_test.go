@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 // ailing is a cluster whose node 2 is silent, and whose node 1 gives up one

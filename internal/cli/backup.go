@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,27 +10,42 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/backup"
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
 )
+
+// leastNodeRate keeps each of a node's exports from falling silent for a whole --timeout.
+const leastNodeRate = 1 << 20
 
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup DIR",
-		Short: "Copy a running cluster into a new directory",
+		Short: "Copy a running cluster, as it is at one instant, into a new directory",
 		Long: `Copy a running cluster's keys, range boundaries and placement into DIR, which must
-be new or empty. The backup has every write acknowledged before it began, and each
-key group as it was at one instant. It carries on through splits and failovers.`,
+be new or empty. The backup is the whole cluster at one instant after the command
+began. It carries on through splits, moves and failovers.
+
+If ranges are still down after --max-wait, it names them and fails. With --partial
+it saves the others instead, and records what is missing.`,
 		Example: `  leasekeeper backup --addr 127.0.0.1:7001 /backups/monday
-  leasekeeper backup --rate 20MB --parallel 4 /backups/monday`,
+  leasekeeper backup --node-rate 10MB /backups/monday
+  leasekeeper backup --partial --max-wait 15s /backups/during-the-outage`,
 		Args: arguments(1, 1),
 	}
-	flags := addCopyFlags(cmd, 128<<20)
+	flags := addCopyFlags(cmd, 0, "how many ranges to copy at once (default two for each node, and at least 16)")
+	nodeRate := byteRate{32 << 20}
+	cmd.Flags().Var(&nodeRate, "node-rate", "the most to read from each node in a second")
+	partial := cmd.Flags().Bool("partial", false, "leave out the ranges that are still down after --max-wait")
+	explicit(cmd.Flags(), "partial")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
 			return err
 		}
+		if nodeRate.byteSize < leastNodeRate {
+			return usagef(cmd, "--node-rate must be at least 1MiB: --rate can set a lower limit on all nodes together")
+		}
+		opts.NodeBytesPerSecond, opts.Partial = int64(nodeRate.byteSize), *partial
 		// A wrong address or certificate is not worth --max-wait.
 		if err := flags.withAdmin(cmd.Context(), func(api.AdminClient) error { return nil }); err != nil {
 			return err
@@ -38,13 +54,31 @@ key group as it was at one instant. It carries on through splits and failovers.`
 		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) {
 			return backup.Take(cmd.Context(), args[0], opts, p)
 		})
-		if err != nil {
+		if _, down := errors.AsType[*backup.DownError](err); down && !*partial {
+			return fmt.Errorf("no backup was made: %w\nBring their nodes back, or add --partial to save the other ranges", err)
+		} else if err != nil {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
+		printCaveats(cmd, m)
 		result := newBackupResult(m, m.Cluster, began)
 		return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "made %v, of cluster %s\n", result, result.Cluster) })
 	}
 	return cmd
+}
+
+// printCaveats says, on standard error, how the backup falls short of the whole cluster at one instant.
+func printCaveats(cmd *cobra.Command, m *backup.Manifest) {
+	w := cmd.ErrOrStderr()
+	if m.Instant.IsZero() {
+		fmt.Fprintln(w, "This backup is not one instant. An earlier version made it, and copied each range at a different moment, so it may have\n"+
+			"a write to one key group and lack an earlier write to another. Reconcile whatever spans key groups, such as archived ledgers.")
+	}
+	if len(m.Missing) > 0 {
+		fmt.Fprintf(w, "This backup is partial. It is missing these keys, whose ranges were down:\n%s\n", backup.ListGaps(m.Missing))
+	}
+	if m.PlacementCached {
+		fmt.Fprintln(w, "The placement range was down, so this backup has one node's last copy of the placement policies.")
+	}
 }
 
 // copyFlags are those that backup and restore share.
@@ -55,16 +89,16 @@ type copyFlags struct {
 	maxWait  time.Duration
 }
 
-func addCopyFlags(cmd *cobra.Command, rate byteSize) *copyFlags {
-	f := &copyFlags{cluster: addClusterFlags(cmd, certs.Admin), rate: byteRate{rate}}
-	cmd.Flags().IntVar(&f.parallel, "parallel", 16, "how many ranges to copy at once")
-	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB")
+func addCopyFlags(cmd *cobra.Command, parallel int, parallelUsage string) *copyFlags {
+	f := &copyFlags{cluster: addClusterFlags(cmd, certs.Admin)}
+	cmd.Flags().IntVar(&f.parallel, "parallel", parallel, parallelUsage)
+	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB (default no limit)")
 	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve")
 	return f
 }
 
 func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
-	if f.parallel < 1 || f.parallel > backup.MaxParallel {
+	if f.parallel < 1 && cmd.Flags().Changed("parallel") || f.parallel > backup.MaxParallel {
 		return backup.Options{}, usagef(cmd, "--parallel must be from 1 to %d", backup.MaxParallel)
 	}
 	if f.timeout <= 0 || f.maxWait <= 0 {
@@ -80,6 +114,9 @@ func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
 func showCopying[T any](cmd *cobra.Command, verb string, work func(*backup.Progress) (T, error)) (T, error) {
 	var p backup.Progress
 	status := func() string {
+		if why := p.Waiting.Load(); why != nil {
+			return "waiting for an instant: " + *why
+		}
 		return fmt.Sprintf("%s %d of %s, %s", verb, p.Ranges.Load(), count(p.Total.Load(), "range"), megabytes(p.Bytes.Load()))
 	}
 	result, err := meanwhile(cmd, status, func() (T, error) { return work(&p) })
@@ -92,6 +129,10 @@ func showCopying[T any](cmd *cobra.Command, verb string, work func(*backup.Progr
 type backupResult struct {
 	Backup string    `json:"backup"`
 	Began  time.Time `json:"began"`
+	// OneInstant is false, and Instant absent, for a backup in format 1.
+	OneInstant bool         `json:"one_instant"`
+	Instant    time.Time    `json:"instant,omitzero"`
+	Missing    []backup.Gap `json:"missing,omitempty"`
 	// Cluster is the one that was backed up, or the one that was restored.
 	Cluster  string  `json:"cluster"`
 	Ranges   int     `json:"ranges"`
@@ -103,9 +144,16 @@ type backupResult struct {
 
 func newBackupResult(m *backup.Manifest, cluster string, began time.Time) backupResult {
 	keys, bytes := m.Size()
-	return backupResult{Backup: m.ID, Began: m.Began, Cluster: cluster, Ranges: len(m.Pieces), Keys: keys, Bytes: bytes, Seconds: time.Since(began).Seconds()}
+	return backupResult{
+		Backup: m.ID, Began: m.Began, OneInstant: !m.Instant.IsZero(), Instant: m.Instant, Missing: m.Missing,
+		Cluster: cluster, Ranges: len(m.Pieces), Keys: keys, Bytes: bytes, Seconds: time.Since(began).Seconds(),
+	}
 }
 
 func (r backupResult) String() string {
-	return fmt.Sprintf("backup %s (%s, %s, %s, %s)", r.Backup, r.Began.Format(time.RFC3339), count(r.Ranges, "range"), count(r.Keys, "key"), megabytes(r.Bytes))
+	kind := "backup"
+	if len(r.Missing) > 0 {
+		kind = "partial backup"
+	}
+	return fmt.Sprintf("%s %s (%s, %s, %s, %s)", kind, r.Backup, cmp.Or(r.Instant, r.Began).Format(time.RFC3339), count(r.Ranges, "range"), count(r.Keys, "key"), megabytes(r.Bytes))
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 )
 
 const maxHosts = 100

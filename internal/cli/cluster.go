@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,8 +15,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // defaultAddr is where a node listens unless told otherwise.
@@ -30,6 +31,8 @@ type cluster struct {
 	timeout time.Duration
 	// busy means that the command makes enough requests to load the whole directory.
 	busy bool
+	// connect is as in client.Options.
+	connect func(ctx context.Context, addr string) (net.Conn, error)
 }
 
 // addClusterFlags gives --addr, --certs, --timeout and --json to a command that
@@ -51,7 +54,7 @@ func addClusterFlags(cmd *cobra.Command, need certs.Role) *cluster {
 func (c *cluster) dial(ctx context.Context) (*client.Client, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
-	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Certs: c.certs, Timeout: c.timeout, Lazy: !c.busy})
+	conn, err := client.Dial(ctx, c.addrs.list, client.Options{Certs: c.certs, Timeout: c.timeout, Lazy: !c.busy, Connect: c.connect})
 	if errors.Is(err, client.ErrUnavailable) {
 		return nil, c.unreachable(err.Error())
 	}

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/demo"
+	"tallybrook.example/leasekeeper/internal/testkit/demo"
 )
 
 func newDemoCommand() *cobra.Command {

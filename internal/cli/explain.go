@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin/explain"
-	"tallybrook.example/leasekeeper/internal/measure"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
 )
 
 // explanation is one range as all its replicas see it.

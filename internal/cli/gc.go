@@ -2,14 +2,19 @@ package cli
 
 import (
 	"context"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/memory"
 )
 
 const (
 	// gcEvery is how often a busy node aims to collect garbage.
-	gcEvery = 2 * time.Second
+	gcEvery = 4 * time.Second
+	// gcSample is how long its allocations are counted for, and so how soon a new load gets room.
+	gcSample = 2 * time.Second
 	// gcStep is the least GOGC, and the step in which it moves, since each change
 	// stops the world.
 	gcStep = 50
@@ -19,29 +24,43 @@ const (
 // replica, however little has changed. So one GOGC is either too small for a busy
 // node's CPU or too large for an idle node's memory.
 func paceGC(ctx context.Context, headroom uint64) {
+	limit, _ := memory.Limit()
+	headroom = min(headroom, uint64(limit/16))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	var allocated uint64
-	for percent, tick := 100, time.Tick(gcEvery); ; {
+	metrics.Read(samples)
+	allocated, lately := samples[0].Value.Uint64(), uint64(0)
+	collected := make(chan struct{}, 1)
+	afterCollection(collected)
+	for percent, tick := 100, time.Tick(gcSample); ; {
 		select {
 		case <-ctx.Done():
 			return
+		case <-collected:
+			// GOGC is a multiple of the live heap. One that was chosen for a small heap
+			// would allow gigabytes of garbage as soon as the heap had grown.
+			afterCollection(collected)
+			metrics.Read(samples)
 		case <-tick:
+			metrics.Read(samples)
+			allocated, lately = samples[0].Value.Uint64(), samples[0].Value.Uint64()-allocated
 		}
-		metrics.Read(samples)
-		total, live := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-		if next := gcPercent(total-allocated, live, headroom); next != percent {
+		if next := gcPercent(lately, samples[1].Value.Uint64(), headroom); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
-		allocated = total
 	}
 }
 
-// gcPercent returns the GOGC that leaves room for what was allocated in the last
-// gcEvery. The room is at least half of the live heap, and beyond that at most
+// afterCollection sends one token when the next garbage collection has ended.
+func afterCollection(ended chan<- struct{}) {
+	runtime.AddCleanup(new(*byte), func(ended chan<- struct{}) { ended <- struct{}{} }, ended)
+}
+
+// gcPercent returns the GOGC that leaves room for gcEvery, given what was allocated in the last
+// gcSample. The room is at least half of the live heap, and beyond that at most
 // headroom.
 func gcPercent(allocated, live, headroom uint64) int {
 	// The runtime scales its least heap, of 4 MiB, by GOGC too.
-	percent := int(100 * min(allocated, headroom) / max(live, 4<<20))
+	percent := int(100 * min(allocated*uint64(gcEvery/gcSample), headroom) / max(live, 4<<20))
 	return max(percent/gcStep, 1) * gcStep
 }

@@ -8,7 +8,7 @@ func TestGCPercent(t *testing.T) {
 		name      string
 		allocated uint64
 		want      int
-	}{{"idle", 1 << 20, 50}, {"busy", 128 << 20, 200}, {"past the headroom", 4 << 30, 400}} {
+	}{{"idle", 1 << 20, 50}, {"busy", 64 << 20, 200}, {"past the headroom", 4 << 30, 400}} {
 		if got := gcPercent(c.allocated, live, headroom); got != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, got, c.want)
 		}

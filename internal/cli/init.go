@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
-	"tallybrook.example/leasekeeper/internal/bootstrap"
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 func newInitCommand() *cobra.Command {
@@ -84,7 +84,21 @@ func readLayout(cmd *cobra.Command, files []string) (*api.InitRequest, error) {
 	return layout.Proto(), nil
 }
 
+// sendInit creates a cluster, after a dry run that says what it would not survive.
 func sendInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit time.Duration) (*api.InitResponse, error) {
+	req.DryRun = true
+	planned, err := callInit(cmd, cluster, req, limit)
+	if err != nil || planned.GetExisted() {
+		return planned, err
+	}
+	if err := warnFirst(cmd, planned.GetWarning()); err != nil {
+		return nil, err
+	}
+	req.DryRun = false
+	return callInit(cmd, cluster, req, limit)
+}
+
+func callInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit time.Duration) (*api.InitResponse, error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit)
 	defer cancel()

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/keys"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 type keyValue struct {
@@ -115,7 +115,7 @@ func newDeleteCommand() *cobra.Command {
 		Long: `Delete a key, or every key of a prefix or span, and print how many there were.
 A delete across ranges goes range by range, and is not atomic.`,
 		Example: `  leasekeeper delete --addr 127.0.0.1:7001 greeting
-  leasekeeper delete --prefix 'east/{00000042}/e/'`,
+  leasekeeper delete --prefix 'shop/{42}/drafts/'`,
 		Args: arguments(0, 1),
 	}
 	cluster := addClusterFlags(cmd, certs.Client)

@@ -15,13 +15,15 @@ import (
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/batch"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/server"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/storage/state/statetest"
 )
 
 // step is one command line and what it must do. Its arguments are separated by
@@ -75,7 +77,9 @@ type loneRange struct {
 func (*loneRange) Working() bool   { return true }
 func (*loneRange) Now() clock.Wall { return clock.System{}.Now().Wall }
 
-func (r *loneRange) Submit(req *api.Request, done func(*api.Response)) {
+func (*loneRange) Admission() *admission.Controller { return admission.New(admission.Config{}) }
+
+func (r *loneRange) Serve(req *api.Request, _ *admission.Ticket, done func(*api.Response)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	resp, err := r.run(req)
@@ -94,17 +98,7 @@ func (r *loneRange) run(req *api.Request) (*api.Response, error) {
 	case !shape.Writes:
 		return r.engine.Read(req, r.at.Desc)
 	}
-	encoded, err := req.MarshalVT()
-	if err != nil {
-		return nil, err
-	}
-	r.at.Applied.Index++
-	w := r.engine.NewWriter()
-	resp, err := w.Apply(encoded, &r.at, true)
-	if err != nil {
-		return nil, err
-	}
-	return resp, w.Commit()
+	return statetest.Write(r.engine, &r.at, req, clock.System{}.Now().Wall)
 }
 
 func serveKeys(t *testing.T, refuse api.Code) {
@@ -223,7 +217,7 @@ func TestAPostAppliesOnceAndOnlyAboveItsFloor(t *testing.T) {
 	serveKeys(t, 0)
 	runSteps(t,
 		step{args: "txn", stdin: post, code: exitNo, err: "nothing was changed"},
-		step{args: "txn|--then|add {m}/balance +300|--json", out: `{"succeeded":true,"revision":2,"results":[{"op":"add {m}/balance +300","sum":300}]}` + "\n"},
+		step{args: "txn|--then|add {m}/balance +300|--json", out: `{"succeeded":true,"revision":1,"results":[{"op":"add {m}/balance +300","sum":"300"}]}` + "\n"},
 		step{args: "txn", stdin: post, out: posted},
 		step{args: "txn", stdin: post, code: exitNo, out: "get {m}/id/a1 -> 1 key\n  {m}/id/a1  {\"seq\":1}\n", err: "a condition failed: missing {m}/id/a1"},
 		step{args: "get {m}/e/001", out: "café 1\n"},

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
 func newLabCommand() *cobra.Command {
@@ -16,8 +16,7 @@ func newLabCommand() *cobra.Command {
 		newLabUpCommand(),
 		newLabStatusCommand(),
 		newLabFaultCommand(),
-		labCommand("heal", "End every fault but kill", "",
-			func(cmd *cobra.Command, l *lab.Lab) error { return l.Heal(cmd.Context()) }),
+		newLabHealCommand(),
 		labNodeCommand("start", "Start a dead node on whatever its directory holds", (*lab.Lab).Start),
 		labNodeCommand("stop", "Send a node SIGTERM, and wait while it hands over its leases", (*lab.Lab).Stop),
 		labNodeCommand("wipe", "Kill a node and empty its directory", (*lab.Lab).Wipe),

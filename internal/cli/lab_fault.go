@@ -2,10 +2,11 @@ package cli
 
 import (
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
 func newLabFaultCommand() *cobra.Command {
@@ -14,12 +15,16 @@ func newLabFaultCommand() *cobra.Command {
 		newFaultCommand(lab.PowerLoss, "Lose what was written and not synced, and die", ""),
 		newFaultCommand(lab.Pause, "Send SIGSTOP", ""),
 		newFaultCommand(lab.Freeze, "Send SIGSTOP, and stop the monotonic clock as a paused virtual machine does", ""),
+		newFaultCommand(lab.FreezeMachine, "Send SIGSTOP, and stop both clocks, so that the node cannot tell", ""),
+		newFaultCommand(lab.Throttle, "Let a node run for only part of each period", " --run 15ms --every 200ms"),
 		newFaultCommand(lab.Isolate, "Silently drop all traffic with other nodes, or with other regions", ""),
 		newFaultCommand(lab.Cut, "Silently drop what one node sends to another", " --to 4"),
+		newFaultCommand(lab.HalfOpen, "Silently drop all traffic on the present connections with other nodes, and let new ones work", ""),
 		newFaultCommand(lab.Delay, "Delay what is sent to other nodes, or to other regions", " --by 200ms"),
 		newFaultCommand(lab.SlowLink, "Limit what a node receives from all other nodes", " --rate 10MB/s"),
 		newFaultCommand(lab.StallDisk, "Block the disk's reads, writes and syncs", ""),
 		newFaultCommand(lab.SlowDisk, "Delay each sync", " --by 300ms"),
+		newFaultCommand(lab.LowDisk, "Report no free space, and let writes succeed", ""),
 		newFaultCommand(lab.FullDisk, "Fail writes with ENOSPC, and report no free space", ""),
 		newFaultCommand(lab.Skew, "Offset the wall clock", " --by=-250ms"),
 	)
@@ -51,16 +56,44 @@ func newFaultCommand(kind lab.Kind, short, example string) *cobra.Command {
 	})
 	cmd.Use = strings.TrimPrefix(cmd.Use, "fault ")
 	from.addFlags(cmd, "node", "region", "to fail")
+	cmd.MarkFlagsOneRequired("node", "region")
 	switch kind {
 	case lab.Cut:
 		to.addFlags(cmd, "to", "to-region", "that no longer hears them")
+		cmd.MarkFlagsOneRequired("to", "to-region")
 	case lab.Delay, lab.SlowDisk, lab.Skew:
 		cmd.Flags().DurationVar(&fault.By, "by", 0, "by how much")
 		require(cmd, "by")
+	case lab.Throttle:
+		cmd.Flags().DurationVar(&fault.By, "run", 15*time.Millisecond, "how long it runs in each period")
+		cmd.Flags().DurationVar(&fault.Every, "every", 200*time.Millisecond, "the period")
 	case lab.SlowLink:
 		cmd.Flags().Var(&rate, "rate", "bytes a second")
 		require(cmd, "rate")
 	}
+	return cmd
+}
+
+func newLabHealCommand() *cobra.Command {
+	var (
+		kind  string
+		nodes labNodes
+	)
+	cmd := labCommand("heal", "End every fault but kill, or only those named", " --kind freeze-machine --node 3",
+		func(cmd *cobra.Command, l *lab.Lab) error {
+			c, err := l.Cluster()
+			if err != nil {
+				return err
+			}
+			ids, err := nodes.resolve(c)
+			if err != nil {
+				return err
+			}
+			return l.HealOnly(cmd.Context(), lab.Kind(kind), ids...)
+		})
+	cmd.Flags().StringVar(&kind, "kind", "", "the kind of fault to end (default all)")
+	explicit(cmd.Flags(), "kind")
+	nodes.addFlags(cmd, "node", "region", "to heal")
 	return cmd
 }
 
@@ -74,7 +107,6 @@ func (n *labNodes) addFlags(cmd *cobra.Command, byNumber, byRegion, role string)
 	cmd.Flags().IntSliceVar(&n.ids, byNumber, nil, "the node "+role+", or several with commas")
 	cmd.Flags().StringVar(&n.region, byRegion, "", "the region "+role)
 	explicit(cmd.Flags(), byNumber, byRegion)
-	cmd.MarkFlagsOneRequired(byNumber, byRegion)
 	cmd.MarkFlagsMutuallyExclusive(byNumber, byRegion)
 }
 

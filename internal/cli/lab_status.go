@@ -7,8 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
+
+// faultRow gives a fault's duration as a string. A clock that is skewed by four months
+// is off by more than 2^53 nanoseconds, and a reader of JSON may round such a number.
+type faultRow struct {
+	lab.Fault
+	By time.Duration `json:"by_ns,omitempty,string"`
+}
 
 func newLabStatusCommand() *cobra.Command {
 	var over time.Duration
@@ -30,8 +37,11 @@ func newLabStatusCommand() *cobra.Command {
 			}
 			result := struct {
 				Nodes  []lab.NodeStatus `json:"nodes"`
-				Faults []lab.Fault      `json:"faults,omitempty"`
-			}{nodes, c.Faults}
+				Faults []faultRow       `json:"faults,omitempty"`
+			}{Nodes: nodes}
+			for _, f := range c.Faults {
+				result.Faults = append(result.Faults, faultRow{f, f.By})
+			}
 			return printResult(cmd, result, func(w io.Writer) {
 				printLabNodes(w, nodes)
 				printFaults(w, c.Faults)

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -147,12 +147,16 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 	wait := cmd.Flags().Bool("wait", true, "wait until it is done")
 	cmd.Flags().DurationVar(&maxWait, "max-wait", maxWait, "how long to wait, or 0 for as long as it takes")
 	return nodeCommand(cmd, func(cmd *cobra.Command, cluster *cluster, node uint32) error {
-		marked, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark})
+		planned, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark, DryRun: true})
 		if err != nil {
 			return err
 		}
-		if marked.GetWarning() != "" {
-			cmd.PrintErrln("warning:", safeLines(marked.GetWarning()))
+		if err := warnFirst(cmd, planned.GetWarning()); err != nil {
+			return err
+		}
+		marked, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark})
+		if err != nil {
+			return err
 		}
 		outcome := "is " + markNames[marked.GetMark()]
 		if *wait {
@@ -199,8 +203,9 @@ func newDecommissionCommand() *cobra.Command {
 		Use:   "decommission NODE",
 		Short: "Move a live or dead node's replicas away for good",
 		Long: `Move a live or dead node's replicas to other nodes, and wait until no range
-needs it. It is refused if too few nodes would be left. 'node recommission'
-calls it off.`,
+needs it. It is refused if too few nodes would be left. If the cluster could then
+not lose a region it says so first, and on a terminal asks whether to go on.
+'node recommission' calls it off.`,
 		Example: "  leasekeeper node decommission --addr 127.0.0.1:7001 4",
 	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted")
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 )
 
 func newPlacementCommand() *cobra.Command {

@@ -1,14 +1,18 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/backup"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
 )
+
+const restoreParallel = 16
 
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -22,16 +26,18 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
   leasekeeper restore --check /backups/monday`,
 		Args: arguments(1, 1),
 	}
-	flags := addCopyFlags(cmd, 0)
+	flags := addCopyFlags(cmd, restoreParallel, "how many ranges to copy at once")
 	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
-	explicit(cmd.Flags(), "check", "no-placement")
+	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will read as absent")
+	explicit(cmd.Flags(), "check", "no-placement", "partial")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
 			return err
 		}
+		opts.Parallel = cmp.Or(opts.Parallel, restoreParallel)
 		began := time.Now()
 		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
 			return backup.Verify(cmd.Context(), args[0], opts.Parallel, p)
@@ -39,9 +45,19 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
+		printCaveats(cmd, source.Manifest)
 		if *check {
 			result := newBackupResult(source.Manifest, source.Cluster, began)
-			return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "%v is whole\n", result) })
+			return printResult(cmd, result, func(w io.Writer) {
+				if len(result.Missing) > 0 {
+					fmt.Fprintf(w, "%v is undamaged\n", result)
+				} else {
+					fmt.Fprintf(w, "%v is whole\n", result)
+				}
+			})
+		}
+		if len(source.Missing) > 0 && !*partial {
+			return errors.New("nothing was changed. The missing keys would read as absent, so a ledger there would show a balance of 0 and take old posts again: add --partial to restore it all the same")
 		}
 
 		layout := source.Layout()

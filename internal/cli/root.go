@@ -48,7 +48,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "leasekeeper:", safeLines(err.Error()))
+	fmt.Fprintln(root.ErrOrStderr(), "leasekeeper:", safeLines(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code
 	}
@@ -72,6 +72,8 @@ func newRoot() *cobra.Command {
 		newCertCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newScrubCommand(),
+		newRecoverCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),

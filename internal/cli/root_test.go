@@ -45,7 +45,7 @@ func TestAMistypedCommandLineFails(t *testing.T) {
 		step{args: "get k --addr localhost", code: exitUsage, err: "is not HOST:PORT"},
 		step{args: "node drain four", code: exitUsage, err: "not a node's ID"},
 		step{args: "range show east/", code: exitUsage, err: "write --key 'east/'"},
-		step{args: "range list --only broken", code: exitUsage, err: "at-risk, away, no-lease, under-replicated"},
+		step{args: "range list --only broken", code: exitUsage, err: "at-risk, away, no-lease, region-bound"},
 		step{args: "placement set east/ ,", code: exitUsage, err: "at least one region"},
 	)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/keys"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 // addEscapedFlag gives cmd the --escaped flag that parseKey obeys. No argument

@@ -1,28 +1,30 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/allocator"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/lab/hooks"
-	"tallybrook.example/leasekeeper/internal/membership"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/node"
+	"tallybrook.example/leasekeeper/internal/testkit/lab/hooks"
 )
 
 func newStartCommand() *cobra.Command {
 	var (
 		cfg          node.Config
 		join         addrList
-		cache        = byteSize(512 << 20)
+		cache        byteSize
 		headroom     = byteSize(256 << 20)
 		memTable     byteSize
 		snapshotRate byteRate
+		logRetention byteSize
 		rangeSize    = byteSize(allocator.DefaultRangeBytes)
 		inLab        bool
 	)
@@ -37,17 +39,21 @@ for 'init' if they have none yet.`,
 		Example: `  leasekeeper start --dir n1 --region east --addr 127.0.0.1:7001 --http 127.0.0.1:7002 --join 127.0.0.1:7001,127.0.0.1:7004`,
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			outliveOutput()
 			cfg.Join, cfg.Log = join.list, cmd.ErrOrStderr()
 			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
+			cfg.LogRetentionBytes = int64(logRetention)
 			cfg.Limits.RangeBytes = int64(rangeSize)
+			pinned := disk.Pin(cfg.Dir)
+			cfg.FS = pinned
 			if inLab {
 				faults, err := hooks.Start(cfg.Dir, clock.System{})
 				if err != nil {
 					return fmt.Errorf("--lab is for the nodes of a lab: %w", err)
 				}
 				defer faults.Close()
-				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(vfs.Default), faults.Clock(), faults.WrapLink
+				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(pinned), faults.Clock(), faults.WrapLink
 			}
 			if os.Getenv("GOGC") == "" {
 				go paceGC(cmd.Context(), uint64(headroom))
@@ -55,7 +61,9 @@ for 'init' if they have none yet.`,
 			if os.Getenv("GOMAXPROCS") == "" {
 				addThreads()
 			}
-			return node.Run(cmd.Context(), cfg)
+			err := whileInPlace(cmd.Context(), pinned, cfg.Dir, func(ctx context.Context) error { return node.Run(ctx, cfg) })
+			cmd.Root().SetErr(impatientWriter{cfg.Log})
+			return err
 		},
 	}
 	flags := cmd.Flags()
@@ -68,10 +76,11 @@ for 'init' if they have none yet.`,
 	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")
 	flags.BoolVar(&cfg.Moved, "moved", false, "declare that --dir was moved here from a node that has not run since, and is no old copy")
-	flags.Var(&cache, "cache", "memory for the state engine's caches")
-	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 32MiB)")
+	flags.Var(&cache, "cache", "memory for the state engine's caches (default 3/8 of the machine's or container's)")
+	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 1/12 of --cache, from 32MiB to 256MiB)")
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
 	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default 64MB/s)")
+	flags.Var(&logRetention, "log-retention", "the log that the node keeps for peers that are away (default 1GiB)")
 	flags.Var(&rangeSize, "range-size", "the size at which a range splits")
 	flags.IntVar(&cfg.Limits.SplitLoad, "split-load", allocator.DefaultSplitLoad, "the requests a second at which a range splits, if they last")
 	flags.DurationVar(&cfg.Limits.DeadAfter, "dead-after", membership.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt")

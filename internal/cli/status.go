@@ -5,12 +5,14 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin/explain"
-	"tallybrook.example/leasekeeper/internal/certs"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
 )
 
 type clusterStatus struct {
@@ -21,6 +23,15 @@ type clusterStatus struct {
 	User     rangeCounts    `json:"user_ranges"`
 	System   rangeCounts    `json:"system_ranges"`
 	Nodes    []nodeRow      `json:"nodes"`
+	// Missing has the first spans of keys of which no node that answered has a replica.
+	Missing []missingKeys `json:"missing_keys,omitempty"`
+}
+
+type missingKeys struct {
+	System bool `json:"system"`
+	Start  blob `json:"start"`
+	// End is empty for the end of the space.
+	End blob `json:"end"`
 }
 
 // regionStatus sums up the nodes that answered.
@@ -41,13 +52,14 @@ type rangeCounts struct {
 	Away            uint64 `json:"away"`
 	UnderReplicated uint64 `json:"under_replicated"`
 	AtRisk          uint64 `json:"at_risk"`
+	RegionBound     uint64 `json:"region_bound"`
 }
 
 func newRangeCounts(c *api.RangeCounts) rangeCounts {
 	return rangeCounts{
 		Total: c.GetTotal(), Leased: c.GetLeased(), NoLease: explain.NoLease.Count(c),
 		AtHome: c.GetAtHome(), Away: explain.Away.Count(c),
-		UnderReplicated: c.GetUnderReplicated(), AtRisk: c.GetAtRisk(),
+		UnderReplicated: c.GetUnderReplicated(), AtRisk: c.GetAtRisk(), RegionBound: c.GetRegionBound(),
 	}
 }
 
@@ -57,7 +69,11 @@ func newStatusCommand() *cobra.Command {
 		Short: "Sum up the cluster's nodes, ranges and leases",
 		Long: `Sum up the cluster's nodes, ranges and leases. It asks the nodes themselves, so
 it answers while the system ranges are down. AT RISK counts ranges that one more
-failure would make unavailable.`,
+failure would make unavailable, and those that have no majority now.
+
+With --check it succeeds only if all is well: every node is up, every key is in a
+range with five sound replicas and a lease at home, and a cluster in three regions
+or more could lose any one.`,
 		Example: `  leasekeeper status --addr 127.0.0.1:7001
   leasekeeper status --check --json`,
 		Args: arguments(0, 0),
@@ -118,14 +134,32 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	if marked > 0 {
 		s.problemf("%s drained or leaving: see 'leasekeeper node list'", count(marked, "node"))
 	}
+	s.addMissingKeys(resp)
 	s.addRangeProblems(resp.GetSystem(), "system range", " --system")
 	s.addRangeProblems(resp.GetUser(), "user range", "")
+	for _, finding := range resp.GetFindings() {
+		s.problemf("%s", strings.TrimSpace(describeGroups([]*api.RangeGroup{finding})))
+	}
 	s.Healthy = len(s.Problems) == 0
 	return s
 }
 
 func (s *clusterStatus) problemf(format string, args ...any) {
 	s.Problems = append(s.Problems, fmt.Sprintf(format, args...))
+}
+
+func (s *clusterStatus) addMissingKeys(resp *api.StatusResponse) {
+	for _, m := range resp.GetMissing() {
+		missing, space := missingKeys{m.GetSpace() == api.Space_SPACE_SYSTEM, m.GetStart(), m.GetEnd()}, "user"
+		if missing.System {
+			space = "system"
+		}
+		s.Missing = append(s.Missing, missing)
+		s.problemf("no node that answered has a copy of the %s keys %v", space, keys.Span{Start: m.GetStart(), End: m.GetEnd()})
+	}
+	if more := resp.GetMissingCount() - uint64(len(s.Missing)); more > 0 {
+		s.problemf("the same is true of %s of keys", count(more, "more span"))
+	}
 }
 
 func (s *clusterStatus) addRangeProblems(c *api.RangeCounts, noun, flag string) {

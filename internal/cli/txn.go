@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 const txnHelp = `Run conditions and operations atomically, within one key group. They come from
@@ -17,6 +17,7 @@ FILE, from standard input, or from --if, --then and --else, one to a flag.
 
   if    exists KEY | missing KEY
         value KEY =|!=|<|> VALUE                    (compared as bytes)
+        integer KEY =|!=|<|> NUMBER                 (a missing key is 0)
         version|create-revision|mod-revision KEY =|!=|<|> NUMBER
   then  get KEY | put KEY VALUE | delete KEY | delete-prefix PREFIX
         scan PREFIX [reverse] [limit NUMBER]
@@ -28,7 +29,8 @@ and \xff, and 'single quotes' take everything as it is. In a later get or put,
 ${NAME} is an add's sum, and ${NAME:20} pads it with zeros to 20 digits.
 
 Exits 3 if a condition failed, after running else, or if an add broke its bound,
-which undoes everything.`
+which undoes everything. Neither records a refusal unless else writes one, so
+after exit status 4 an earlier attempt may still apply.`
 
 func newTxnCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -121,7 +123,7 @@ type opResult struct {
 	Op      string     `json:"op"`
 	KVs     []keyValue `json:"kvs,omitzero"`
 	Resume  blob       `json:"resume,omitempty"`
-	Sum     *int64     `json:"sum,omitempty"`
+	Sum     *int64     `json:"sum,omitempty,string"` // A reader of JSON may round a number past 2^53.
 	Deleted *int64     `json:"deleted,omitempty"`
 }
 

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/textfile"
+	"tallybrook.example/leasekeeper/internal/base/textfile"
 )
 
 // txn is a batch, with the words to report its result in.
@@ -115,7 +115,7 @@ var (
 		"=": client.Equal, "==": client.Equal, "!=": client.NotEqual, "<": client.Less, ">": client.Greater,
 	}
 	numericConditions = map[string]func(string, client.Comparison, int64) client.Condition{
-		"version": client.Version, "create-revision": client.CreateRevision, "mod-revision": client.ModRevision,
+		"integer": client.Integer, "version": client.Version, "create-revision": client.CreateRevision, "mod-revision": client.ModRevision,
 	}
 )
 
@@ -133,7 +133,7 @@ func (p *clause) condition() client.Condition {
 		p.form += " =|!=|<|> NUMBER"
 		return numeric(p.literal(), p.comparison(), p.integer())
 	}
-	p.failf("%s is not a condition: use exists, missing, value, version, create-revision or mod-revision, and 'then' before the operations", p.texts[0])
+	p.failf("%s is not a condition: use exists, missing, value, integer, version, create-revision or mod-revision, and 'then' before the operations", p.texts[0])
 	return client.Condition{}
 }
 

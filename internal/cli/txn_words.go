@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"errors"
-	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
-	"unicode"
-	"unicode/utf8"
+
+	"tallybrook.example/leasekeeper/internal/base/textfile"
 )
 
 // word is one word of a transaction's line.
@@ -24,70 +22,36 @@ type hole struct {
 	offset, width int
 }
 
-var (
-	placeholder = regexp.MustCompile(`\$\{([^{}:]*)(?::([0-9]{1,2}))?\}`)
-	// A quote counts only at the start of a word, so {"a":1} keeps its own.
-	doubleQuoted = regexp.MustCompile(`^"(?:[^"\\]|\\.)*"`)
-	singleQuoted = regexp.MustCompile(`^'[^']*'`)
-)
+var placeholder = regexp.MustCompile(`\$\{([^{}:]*)(?::([0-9]{1,2}))?\}`)
 
 // splitWords cuts a line into words, up to any comment.
 func splitWords(line string) ([]word, error) {
-	if !utf8.ValidString(line) {
-		return nil, errors.New(`it is not UTF-8: save the file as UTF-8, and write other bytes as "\xHH"`)
+	written, err := textfile.Words(line)
+	if err != nil {
+		return nil, err
 	}
-	var words []word
-	for {
-		line = strings.TrimLeftFunc(line, unicode.IsSpace)
-		if line == "" || line[0] == '#' {
-			return words, nil
-		}
-		w, rest, err := cutWord(line)
-		if err != nil {
+	words := make([]word, len(written))
+	for i, w := range written {
+		if words[i], err = expand(w); err != nil {
 			return nil, err
 		}
-		if next, _ := utf8.DecodeRuneInString(rest); rest != "" && !unicode.IsSpace(next) {
-			return nil, fmt.Errorf("a space must follow the closing quote, not %s", blob(rest))
-		}
-		words, line = append(words, w), rest
 	}
+	return words, nil
 }
 
-func cutWord(line string) (w word, rest string, err error) {
-	if raw := singleQuoted.FindString(line); raw != "" {
-		return word{text: raw[1 : len(raw)-1], quoted: true}, line[len(raw):], nil
+// expand takes the placeholders out of a word that is not in single quotes, and
+// then reads its escapes.
+func expand(written textfile.Word) (word, error) {
+	w := word{quoted: written.Quote != 0}
+	if written.Quote == '\'' {
+		w.text = written.Raw
+		return w, nil
 	}
-	if raw := doubleQuoted.FindString(line); raw != "" {
-		if w, err = expand(raw[1:len(raw)-1], true); err != nil {
-			err = fmt.Errorf(`%s has a bad escape: write \\ for a backslash, or use single quotes`, raw)
-		}
-		return w, line[len(raw):], err
-	}
-	raw := line
-	if end := strings.IndexFunc(line, unicode.IsSpace); end >= 0 {
-		raw = line[:end]
-	}
-	switch first, _ := utf8.DecodeRuneInString(raw); {
-	case first == '"' || first == '\'':
-		return w, "", fmt.Errorf("the quote before %s is not closed on this line", blob(raw[1:]))
-	case unicode.Is(unicode.Quotation_Mark, first):
-		return w, "", fmt.Errorf(`%s starts with a typographic quote: use " or ', around it too if it is meant`, raw)
-	case strings.ContainsFunc(raw, func(r rune) bool { return !strconv.IsPrint(r) }):
-		return w, "", fmt.Errorf("%s has an invisible character: remove it, or quote the word", blob(raw))
-	}
-	w, err = expand(raw, false)
-	return w, line[len(raw):], err
-}
-
-// expand takes the placeholders out of raw, and reads its escapes if it was quoted.
-func expand(raw string, quoted bool) (w word, err error) {
-	w.quoted = quoted
-	holes := placeholder.FindAllStringSubmatch(raw, -1)
-	for i, literal := range placeholder.Split(raw, -1) {
-		if quoted {
-			if literal, err = unescape(literal); err != nil {
-				return w, err
-			}
+	holes := placeholder.FindAllStringSubmatch(written.Raw, -1)
+	for i, raw := range placeholder.Split(written.Raw, -1) {
+		literal, err := textfile.Word{Raw: raw, Quote: written.Quote}.Text()
+		if err != nil {
+			return w, err
 		}
 		w.text += literal
 		if i < len(holes) {

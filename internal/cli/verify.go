@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/internal/lab"
-	"tallybrook.example/leasekeeper/internal/verify"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/verify"
 )
 
 func newVerifyCommand() *cobra.Command {

@@ -10,6 +10,8 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,9 +19,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/lab"
-	"tallybrook.example/leasekeeper/internal/workload"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab/hooks"
+	"tallybrook.example/leasekeeper/internal/testkit/workload"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -29,6 +32,8 @@ const (
 	// workloadHeadroom is the garbage that a load generator may keep, in order to
 	// spend its CPU on requests.
 	workloadHeadroom = 512 << 20
+	// garbagePerRequest is about what profile day leaves. The generator keeps two seconds of it.
+	garbagePerRequest = 8 << 10
 )
 
 func newWorkloadCommand() *cobra.Command {
@@ -40,13 +45,15 @@ func newWorkloadCommand() *cobra.Command {
 type ledgerTarget struct {
 	*cluster
 	dir string
+	// from is the lab's region that the client is in, or empty for no delay to any node.
+	from string
 }
 
 func addLedgerTargetFlags(cmd *cobra.Command) *ledgerTarget {
 	t := &ledgerTarget{cluster: addClusterFlags(cmd, certs.Client)}
 	cmd.Flags().StringVar(&t.dir, "dir", "", "a lab's directory, instead of --addr")
 	// An operator's shell has LEASEKEEPER_ADDR set to the real ledger, and a node's
-	// machine has it at the default address. Neither may get made-up posts by accident.
+	// machine has it at the default address. Neither may get a test's load by accident.
 	explicit(cmd.Flags(), "addr", "dir")
 	cmd.Flag("addr").DefValue = ""
 	cmd.MarkFlagsOneRequired("addr", "dir")
@@ -64,8 +71,28 @@ func (t *ledgerTarget) with(cmd *cobra.Command, use func(*ledger.Ledger, *lab.Cl
 		}
 		t.addrs.list, t.certs = local.Addrs(), local.Certs
 	}
+	if t.from != "" {
+		if local == nil || !slices.Contains(lab.Regions[:], t.from) {
+			return usagef(cmd, "--from needs --dir, and one of %s", strings.Join(lab.Regions[:], ", "))
+		}
+		t.connect = hooks.ConnectFrom(local, t.from)
+	}
 	t.busy = true
 	return t.withClient(cmd.Context(), func(kv *client.Client) error { return use(ledger.New(kv), local) })
+}
+
+// withClients calls use with n ledgers: first, and others that each have a new client.
+func (t *ledgerTarget) withClients(ctx context.Context, n int, first *ledger.Ledger, use func(workload.Clients) error) error {
+	open := workload.Clients{first}
+	for len(open) < n {
+		kv, err := t.dial(ctx)
+		if err != nil {
+			return err
+		}
+		defer kv.Close()
+		open = append(open, ledger.New(kv))
+	}
+	return use(open)
 }
 
 func newWorkloadLedgerCommand() *cobra.Command {
@@ -80,9 +107,10 @@ by Zipf 0.99. Night is 25%, 70% and 5%, nearly flat. Afterwards, or at Ctrl-C, e
 merchant that was touched is reconciled. Exits 1 on any wrong answer or failed
 request.
 
-This posts made-up entries to merchants' real keys, so do not aim it at a ledger
-that is in use. For that reason --addr or --dir must be on the command line.
-Nothing else may post to its merchants while it runs.
+It never touches a real merchant's keys. It keeps accounts of its own in the same
+ranges, such as east/{00000042~load/{00000042}, and leaves them there. It does use
+the cluster's CPU and disk, so --addr or --dir must be on the command line. No other
+run may use the same merchants meanwhile, unless all have --shared.
 
 To use several load machines, give each the same --rate and --seed and its own
 --shard, and pass their --json results to 'workload merge'.`,
@@ -95,19 +123,22 @@ To use several load machines, give each the same --rate and --seed and its own
 	flags := cmd.Flags()
 	profile := flags.String("profile", workload.Day.Name, "day or night")
 	save := flags.String("save", "", "write the acknowledged posts to this new file, for 'workload check'")
+	clients := flags.Int("clients", 1, "how many clients share the requests, each with its own connections")
 	flags.IntVar(&cfg.Merchants, "merchants", 0, "how many merchants there are (default with --dir: the lab's)")
 	flags.Float64Var(&cfg.Rate, "rate", 1000, "requests a second, of all shards together")
 	flags.DurationVar(&cfg.Duration, "duration", 30*time.Second, "how long to send; 0 for until Ctrl-C")
 	flags.DurationVar(&cfg.Warmup, "warmup", 0, "first send for this long, checking answers but not timing them")
 	flags.Uint64Var(&cfg.Seed, "seed", 0, "decides arrivals, calls and merchants (default: a new one)")
 	flags.StringVar(&cfg.Region, "region", "", "send only to the merchants homed in this region")
+	flags.StringVar(&target.from, "from", "", "put the client in this region of the lab, with its round trips to the others")
 	flags.StringSliceVar(&cfg.Regions, "regions", lab.Regions[:], "the regions that merchants are dealt to, in equal blocks")
 	flags.Var((*shardFlag)(&cfg.Shard), "shard", "send only to share I of N of the merchants, counted from 0")
 	flags.Float64Var(&cfg.Hot, "hot", 0, "the share of requests, from 0 to 1, that go to one merchant")
+	flags.BoolVar(&cfg.Shared, "shared", false, "let other runs post to the same merchants, and do not bound a balance by the posts sent")
 	flags.IntVar(&cfg.Preload, "preload", 0, "first bring each merchant up to this many entries")
 	flags.IntVar(&cfg.MaxInFlight, "max-in-flight", workload.DefaultMaxInFlight, "the most requests under way; the rest wait their turn")
 	target.timeout, flags.Lookup("timeout").DefValue = workload.DefaultTimeout, workload.DefaultTimeout.String()
-	explicit(flags, "merchants", "region", "regions", "shard", "save")
+	explicit(flags, "merchants", "from", "region", "regions", "shard", "save")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if cfg.Profile, err = workload.ProfileNamed(*profile); err != nil {
@@ -116,8 +147,11 @@ To use several load machines, give each the same --rate and --seed and its own
 		if cfg.Merchants == 0 && target.dir == "" {
 			return usagef(cmd, "say how many merchants there are with --merchants, or name a lab with --dir")
 		}
+		if *clients < 1 {
+			return usagef(cmd, "--clients must be at least 1, not %d", *clients)
+		}
 		if !flags.Changed("seed") {
-			cfg.Seed = rand.Uint64N(1 << 53) // exact in any reader of JSON
+			cfg.Seed = rand.Uint64()
 		}
 		cfg.Timeout = target.timeout
 		return target.with(cmd, func(l *ledger.Ledger, local *lab.Cluster) error {
@@ -127,8 +161,9 @@ To use several load machines, give each the same --rate and --seed and its own
 			if err := cfg.Validate(); err != nil {
 				return usagef(cmd, "%w", err)
 			}
+			run := func(all workload.Clients) error { return runWorkload(cmd, all, cfg) }
 			if *save == "" {
-				return runWorkload(cmd, l, cfg)
+				return target.withClients(cmd.Context(), *clients, l, run)
 			}
 			file, err := os.OpenFile(*save, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 			if errors.Is(err, fs.ErrExist) {
@@ -137,17 +172,20 @@ To use several load machines, give each the same --rate and --seed and its own
 				return err
 			}
 			cfg.Acknowledged = file
-			return errors.Join(runWorkload(cmd, l, cfg), file.Sync(), file.Close())
+			return errors.Join(target.withClients(cmd.Context(), *clients, l, run), file.Sync(), file.Close())
 		})
 	}
 	return cmd
 }
 
-func runWorkload(cmd *cobra.Command, l *ledger.Ledger, cfg workload.Config) error {
+func runWorkload(cmd *cobra.Command, l workload.Ledger, cfg workload.Config) error {
 	// Ctrl-C ends the traffic and not the checks. A second one kills the process.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
 	defer cancel()
-	go paceGC(ctx, workloadHeadroom)
+	// The ballast is never touched, and only makes collections rarer. It must be there from the
+	// start: a generator that falls behind has more stacks to scan, and then falls further behind.
+	garbage := 2 * garbagePerRequest * cfg.Rate / float64(max(cfg.Shard.Count, 1))
+	defer runtime.KeepAlive(make([]byte, int(min(garbage, workloadHeadroom))))
 	run, err := workload.Start(ctx, l, cfg)
 	if err != nil {
 		return err

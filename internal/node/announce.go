@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,68 +13,108 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/peerpb"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/system"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
 )
 
 const (
-	gossipEvery   = 250 * time.Millisecond
-	gossipTimeout = time.Second
+	announceEvery = 250 * time.Millisecond
+	// The pause between rounds of gossip doubles while they do not help.
+	minGossipPause, maxGossipPause = 100 * time.Millisecond, 2 * time.Second
+	gossipTimeout                  = time.Second
+	// maxGossip is how many of the --join addresses one round asks.
+	maxGossip = 8
 )
 
-func (m *member) address() *api.NodeAddress {
-	return &api.NodeAddress{Id: uint32(m.id.Node), Addr: m.advertise, Region: m.id.Region}
+// misrecorded reports whether the node's record has another address, or says that it is gone.
+func (m *member) misrecorded() bool {
+	self, _ := m.tracker.View().Node(m.id.Node)
+	return self.Addr != m.advertise || self.Gone()
 }
 
-// announce corrects the node's record if its address has changed, or its cache is
-// lost. Until that succeeds, it asks the --join nodes where everybody is.
+// announce keeps the node's record true, and the node in touch with its cluster.
 func (m *member) announce(ctx context.Context) {
-	if self, _ := m.tracker.View().Node(m.id.Node); self.Addr == m.advertise {
-		return
-	}
-	ctx, announced := context.WithCancel(ctx)
 	var gossiping sync.WaitGroup
 	defer gossiping.Wait()
-	defer announced()
-	for _, addr := range slices.DeleteFunc(slices.Clone(m.cfg.Join), func(addr string) bool { return addr == m.advertise }) {
-		gossiping.Go(func() {
-			system.Repeat(ctx, m.log, "asking "+addr+" for addresses", gossipEvery, func(ctx context.Context) error { return m.gossipWith(ctx, addr) })
-		})
-	}
-	system.Repeat(ctx, m.log, "recording this node's address", gossipEvery, func(ctx context.Context) error {
-		if m.dir.Identity().Copied {
-			return errors.New("the data directory is a copy that peers have yet to prove current")
+	gossiping.Go(func() { m.gossip(ctx) })
+	system.Repeat(ctx, m.log, "recording this node's address", announceEvery, func(ctx context.Context) error {
+		// Until peers have had their say, this may be an old copy of a node that runs elsewhere.
+		if !m.misrecorded() || !m.store.Status().Vetted {
+			return nil
+		}
+		if err := m.lobby.formation.CheckOwnAddress(ctx); err != nil {
+			return err
 		}
 		_, err := m.tracker.Register(ctx, membership.Applicant{Directory: m.id.Directory, Addr: m.advertise, Region: m.id.Region})
-		if errors.Is(err, membership.ErrGone) {
-			m.fail(err)
-		} else if err == nil {
-			announced()
-		}
 		return err
 	})
 }
 
+// gossip asks the --join nodes where everybody is, for as long as the node's own list
+// is wrong, incomplete or out of reach. It also does while its start waits for silent peers.
+// Those may all have been replaced, by nodes that can prove this directory old.
+func (m *member) gossip(ctx context.Context) {
+	others := slices.DeleteFunc(slices.Clone(m.cfg.Join), func(addr string) bool { return addr == m.advertise })
+	began := time.Now()
+	for pause, running := minGossipPause, true; running; running = system.Pause(ctx, pause) {
+		unanswered := time.Since(began) >= announceEvery && !m.store.Status().Vetted
+		if !unanswered && !m.misrecorded() && !m.tracker.Stale() && !lacksAddresses(m.tracker.View()) {
+			pause = announceEvery
+			continue
+		}
+		pause = min(pause*3/2, maxGossipPause)
+		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		var asking sync.WaitGroup
+		for _, addr := range others[:min(len(others), maxGossip)] {
+			asking.Go(func() {
+				if err := m.gossipWith(ctx, addr); err != nil {
+					m.log.Debug("cannot ask for addresses", "addr", addr, "error", err)
+				}
+			})
+		}
+		asking.Wait()
+	}
+}
+
+func lacksAddresses(view *membership.View) bool {
+	return slices.ContainsFunc(view.Nodes, func(n membership.Node) bool { return n.Addr == "" && n.Staying() })
+}
+
+// gossipWith first asks who is at addr, so that the two can then check each other as
+// members do.
 func (m *member) gossipWith(ctx context.Context, addr string) error {
-	conn, err := m.endpoint.Stranger(addr)
+	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
+	defer cancel()
+	hello, err := m.lobby.formation.Probe(ctx, addr)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
-	defer cancel()
-	resp, err := peerpb.NewFormationClient(conn).Gossip(ctx, &peerpb.GossipRequest{Cluster: m.id.Cluster, Self: m.address()})
+	peer := ranges.NodeID(hello.Node)
+	if hello.Cluster != m.id.Cluster || peer == 0 || peer == m.id.Node {
+		return errors.New("it is not another member of this cluster")
+	}
+	conn, err := m.transport.ConnAt(peer, hello.Self.GetAddr())
 	if err != nil {
 		return err
+	}
+	req := &peerpb.GossipRequest{Self: &api.NodeAddress{Id: uint32(m.id.Node), Addr: m.advertise}}
+	if view := m.tracker.View(); !lacksAddresses(view) {
+		req.Version = view.Version
+	}
+	resp, err := peerpb.NewFormationClient(conn).Gossip(ctx, req)
+	if err != nil {
+		return m.transport.Heed(err)
 	}
 	view, err := membership.DecodeView(resp.View)
 	if err != nil {
 		return fmt.Errorf("its view of the cluster: %w", err)
 	}
-	m.tracker.Learn(view.System, slices.DeleteFunc(addresses(view), func(a *api.NodeAddress) bool { return ranges.NodeID(a.Id) == m.id.Node }))
-	for _, a := range append(resp.Moved, resp.Self) {
-		m.book.heard(ranges.NodeID(a.GetId()), a.GetAddr())
+	m.tracker.Merge(view)
+	m.book.heard(peer, hello.Self.GetAddr())
+	for _, a := range resp.Moved {
+		m.book.note(ranges.NodeID(a.GetId()), a.GetAddr(), false)
 	}
 	return nil
 }
@@ -84,27 +125,25 @@ type memberFormation struct {
 	*member
 }
 
-func (f memberFormation) sameCluster(cluster string) error {
-	if cluster != f.id.Cluster {
-		return status.Errorf(codes.FailedPrecondition, "%s is in cluster %q, and the caller in %q", f.advertise, f.id.Cluster, cluster)
-	}
-	return nil
-}
-
 func (f memberFormation) Gossip(_ context.Context, req *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
-	if err := f.sameCluster(req.Cluster); err != nil {
-		return nil, err
-	}
 	f.book.heard(ranges.NodeID(req.Self.GetId()), req.Self.GetAddr())
-	return &peerpb.GossipResponse{Self: f.address(), View: f.tracker.View().Encode(), Moved: f.book.moves()}, nil
+	view := *f.tracker.View()
+	if req.Version >= view.Version {
+		view.Nodes = nil
+	}
+	return &peerpb.GossipResponse{View: view.Encode(), Moved: f.book.moves()}, nil
 }
 
 func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*peerpb.JoinResponse, error) {
-	if err := f.sameCluster(req.Cluster); err != nil {
+	if req.Cluster != f.id.Cluster {
+		return nil, status.Errorf(codes.FailedPrecondition, "%s is in cluster %q, and the caller in %q", f.advertise, f.id.Cluster, req.Cluster)
+	}
+	replaces := ranges.NodeID(req.Replaces)
+	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(replaces)); err != nil {
 		return nil, err
 	}
 	node, err := f.tracker.Register(ctx, membership.Applicant{
-		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: ranges.NodeID(req.Replaces),
+		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: replaces,
 	})
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())

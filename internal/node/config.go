@@ -18,10 +18,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tallybrook.example/leasekeeper/internal/allocator"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/placement"
-	"tallybrook.example/leasekeeper/internal/transport"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/memory"
+	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 // Config is all that a node is told. Dir, Addr and Region are required.
@@ -47,11 +48,14 @@ type Config struct {
 	// that has not run since, and so is not an old copy.
 	Moved bool
 
-	// CacheBytes and MemTableBytes size the state engine. Zero is its default.
+	// CacheBytes and MemTableBytes size the state engine. Zero suits the memory that
+	// the process may use.
 	CacheBytes, MemTableBytes int64
 	// SnapshotBytesPerSecond limits all the snapshots that the node sends. Zero
 	// is 64 MB/s.
 	SnapshotBytesPerSecond int
+	// LogRetentionBytes is the log that the node keeps for peers that are away. Zero is 1 GiB.
+	LogRetentionBytes int64
 
 	// Limits say when ranges split, and when a silent node counts as dead.
 	Limits allocator.Limits
@@ -93,6 +97,9 @@ func (c *Config) settle() error {
 	}
 	if c.SnapshotBytesPerSecond < 0 || c.CacheBytes < 0 || c.MemTableBytes < 0 {
 		return errors.New("sizes and rates cannot be negative")
+	}
+	if err := c.sizeCache(memory.Limit()); err != nil {
+		return err
 	}
 	if c.Certs != "" && c.Insecure {
 		return errors.New("give --certs or --insecure, not both")

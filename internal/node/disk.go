@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
-	"tallybrook.example/leasekeeper/internal/system"
 )
 
 const (
@@ -20,6 +21,9 @@ const (
 	minReserve, maxReserve = 512 << 20, 2 << 30
 	// reclaimEvery spaces a full node's attempts to free space.
 	reclaimEvery = 5 * time.Second
+	// roundsToTidy is how many of those periods a node that has room lets pass.
+	roundsToTidy = 4
+	sweepEvery   = 250 * time.Millisecond
 )
 
 // diskWatch looks after a member's data directory: its free space, and the evidence
@@ -32,8 +36,8 @@ type diskWatch struct {
 	engine *state.Engine
 	log    *slog.Logger
 
-	// full is what tend last told the store, and is tend's alone.
-	full bool
+	// full is what tend last told the store. It and hasBallast are tend's alone.
+	full, hasBallast bool
 }
 
 func (w *diskWatch) tend(ctx context.Context) {
@@ -59,29 +63,45 @@ func (w *diskWatch) recordProof() error {
 
 func (w *diskWatch) checkSpace() error {
 	usage, err := w.fs.GetDiskUsage(w.path)
-	if err == nil && w.full != nearlyFull(usage.AvailBytes, usage.TotalBytes, w.full) {
+	if err != nil {
+		return err
+	}
+	w.store.Admission().SetDiskSize(usage.TotalBytes)
+	if w.full != nearlyFull(usage.AvailBytes, usage.TotalBytes, w.full) {
 		w.full = !w.full
 		w.store.SetDiskFull(w.full)
 		w.log.Warn("free disk space has crossed the reserve", "full", w.full, "free_bytes", usage.AvailBytes)
 	}
-	if w.full {
-		// Old files must not keep a rebuilt node from taking its replicas back.
-		err = errors.Join(err, w.fs.RemoveAll(w.dir.SetAsidePath()))
-	}
-	return err
+	return w.keepBallast(usage)
 }
 
-// reclaim lets deletes free space on a full node. It has no deadline, since one
-// compaction may take minutes.
+// reclaim lets deletes free space: where that is cheap, and on a full node everywhere. It has
+// no deadline, since one compaction may take minutes.
 func (w *diskWatch) reclaim(ctx context.Context) {
-	for system.Pause(ctx, reclaimEvery) {
+	var sweeping sync.WaitGroup
+	defer sweeping.Wait()
+	sweeping.Go(func() { w.sweep(ctx) })
+	for round := 1; system.Pause(ctx, reclaimEvery); round++ {
 		// With no room to compact, its flushes would only pile up until writes stall.
 		usage, err := w.fs.GetDiskUsage(w.path)
-		if err == nil && w.store.Status().DiskFull && usage.AvailBytes >= logReserve(usage.TotalBytes) {
+		switch {
+		case err != nil || usage.AvailBytes < logReserve(usage.TotalBytes):
+		case w.store.Status().DiskFull:
 			err = w.engine.Reclaim(ctx)
+		case round%roundsToTidy == 0:
+			err = w.engine.Tidy(ctx)
 		}
 		if err != nil && ctx.Err() == nil {
 			w.log.Warn("cannot free the space of deleted keys", "error", err)
+		}
+	}
+}
+
+// sweep clears away the deleted keys that requests keep stepping over.
+func (w *diskWatch) sweep(ctx context.Context) {
+	for system.Pause(ctx, sweepEvery) {
+		if err := w.engine.Sweep(ctx); err != nil && ctx.Err() == nil {
+			w.log.Warn("cannot clear away deleted keys", "error", err)
 		}
 	}
 }

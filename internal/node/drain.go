@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/store"
-	"tallybrook.example/leasekeeper/internal/system"
 )
 
 const (

@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"errors"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/allocator"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/system"
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 // saveEvery spaces the writes of the cached view.
@@ -18,10 +21,6 @@ func (m *member) obeyView(ctx, stop context.Context) {
 	for stopping := stop.Done(); ; {
 		view, outdated := m.tracker.Watch()
 		self, _ := view.Node(m.id.Node)
-		if self.Gone() {
-			m.fail(membership.ErrGone)
-			return
-		}
 		m.store.SetPlacement(view.Rules.Table)
 		m.store.SetDraining(self.Draining || self.Decommissioning || stopping == nil)
 		select {
@@ -55,6 +54,36 @@ func (m *member) saveViews(ctx context.Context) {
 	}
 }
 
+// freeSetAside deletes the files of a node that the directory used to be, if the disk is
+// nearly full and every range has removed that node. Until then a range may be recovered
+// from them, and no lack of room is a reason to lose them.
+func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
+	system.Repeat(ctx, m.log, "freeing data that was set aside", reclaimEvery, func(ctx context.Context) error {
+		if !m.store.Status().DiskFull {
+			return nil
+		}
+		return m.deleteUnneeded(ctx, cluster.Remaining)
+	})
+}
+
+func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error)) error {
+	stores, err := p.dir.SetAside()
+	for _, s := range stores {
+		left, err := remaining(ctx, &api.NodeRef{NodeId: uint32(s.Node)})
+		if err != nil {
+			return err
+		}
+		if left.Unknown || left.Replicas > 0 {
+			continue
+		}
+		p.log.Warn("deleting data that was set aside, since the disk is nearly full and no range needs it", "node", s.Node)
+		if err := errors.Join(p.cfg.FS.RemoveAll(s.State), p.cfg.FS.RemoveAll(s.Log)); err != nil {
+			return err
+		}
+	}
+	return err
+}
+
 // beat reports to the liveness range.
 func (m *member) beat(ctx context.Context) {
 	// An unproved copy does no work, so its replicas should count as lost.
@@ -66,6 +95,10 @@ func (m *member) beat(ctx context.Context) {
 	heart := membership.Heart{Node: m.id.Node, Do: m.router.Do, Clock: m.cfg.Clock, Vitals: func() membership.Vitals {
 		status := m.store.Status()
 		vitals := membership.Vitals{Replicas: status.Replicas, Leases: status.Leases, Load: float64(status.Load), Full: status.DiskFull}
+		// Without a margin above the reserve, a node that had shed replicas would be filled again.
+		if usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir); err == nil {
+			vitals.Tight = usage.AvailBytes < 2*diskReserve(usage.TotalBytes)
+		}
 		for _, peer := range status.Peers {
 			vitals.Peers = append(vitals.Peers, peer.Node)
 		}
@@ -83,7 +116,7 @@ func (m *member) beat(ctx context.Context) {
 // allocate splits and moves the ranges that the node holds.
 func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
-		Node: m.id.Node, Limits: m.cfg.Limits, Store: m.store, Engine: m.engine, Sampler: &m.sampler,
+		Node: m.id.Node, Limits: m.cfg.Limits, Store: m.store, Engine: m.engine, Sampler: &m.sampler, Places: m.store.Admission().Places,
 		View: m.tracker.View, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)

@@ -2,52 +2,74 @@ package node
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/bootstrap"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/node/formation"
-	"tallybrook.example/leasekeeper/internal/peerpb"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/cluster/formation"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
 )
 
-// findCluster returns once the directory has a node ID, with its view of the cluster.
-func (p *process) findCluster(ctx context.Context, l *lobby) (*membership.View, error) {
+// findCluster returns once the directory has a node ID that it may use, with its view
+// of the cluster. A directory that has lost what its node acknowledged, as loss or a
+// peer's proof says, asks for a new ID. Its files stay where they are until a working
+// cluster has granted one, so nothing moves if most nodes do this at once.
+func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membership.View, error) {
 	id := p.dir.Identity()
 	view := p.cachedView(id.Cluster)
 	cfg := formation.Config{
 		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region},
 		Join: slices.Clone(p.cfg.Join), Cluster: id.Cluster, Replaces: uint32(id.Replaces),
-		Promise: p.savePlan, Dial: p.endpoint.Stranger, Clock: p.cfg.Clock, Logger: p.log,
+		Promise: p.savePlan, Dial: p.endpoint.Stranger, Afresh: p.endpoint.Afresh, Clock: p.cfg.Clock,
 	}
-	for _, peer := range addresses(view) {
-		cfg.Join = append(cfg.Join, peer.Addr)
-	}
+	phase := "joining its cluster as a new node"
 	var err error
-	if id.Cluster == "" {
+	switch {
+	case id.Old != "":
+		loss = errors.New(id.Old)
+	case id.Node != 0 && loss == nil:
+		l.open(formation.New(cfg))
+		return p.resume(ctx, l.formation, view)
+	case id.Cluster == "":
+		phase = "waiting for 'leasekeeper init', or to find a running cluster through --join"
 		if cfg.Promised, err = p.savedPlan(); err != nil {
 			return nil, err
 		}
+	case !id.Copied:
+		// These are the addresses that the directory itself learned, and no copy's.
+		for _, peer := range addresses(view) {
+			cfg.Join = append(cfg.Join, peer.Addr)
+		}
 	}
-	l.formation = formation.New(cfg)
-	close(l.opened)
-	if id.Node != 0 {
-		return view, nil
+	if loss != nil {
+		cfg.Self.Directory, cfg.Replaces = rand.Text(), uint32(id.Node)
+		phase = fmt.Sprintf("%s, since it can no longer be node %d (%v)", phase, id.Node, loss)
+		p.log.Error("this directory can no longer be the node that it was, and will join as a new one", "node", id.Node, "why", loss)
 	}
-
-	phase := "waiting for 'leasekeeper init', or to find a running cluster through --join"
-	if id.Cluster != "" {
-		phase = "joining its cluster as a new node"
+	cfg.Held = func(why error) {
+		p.enter(fmt.Sprintf("%s, and cannot join yet: %v", phase, why))
+		p.log.Warn("cannot join a cluster yet", "error", why)
 	}
+	l.open(formation.New(cfg))
 	p.enter(phase)
 	p.log.Info(phase)
+	p.setWaiting(true)
 	outcome, err := l.formation.Wait(ctx)
+	p.setWaiting(false)
 	if err != nil {
 		return nil, err
+	}
+	if loss != nil {
+		p.log.Warn("setting old data aside", "node", id.Node, "old_files", p.dir.SetAsidePath())
+		if err := p.dir.Retire(cfg.Self.Directory); err != nil {
+			return nil, fmt.Errorf("setting old data aside: %w", err)
+		}
 	}
 	node := ranges.NodeID(outcome.Joined.GetNode())
 	if outcome.Plan != nil {
@@ -62,6 +84,28 @@ func (p *process) findCluster(ctx context.Context, l *lobby) (*membership.View, 
 		return nil, err
 	}
 	return view, p.dir.Assign(outcome.Cluster, node)
+}
+
+func (p *process) setWaiting(waiting bool) {
+	p.files.Lock()
+	defer p.files.Unlock()
+	p.waiting = waiting
+}
+
+// resume returns the view with which the directory goes on as its node, unless that
+// node is running from another directory.
+func (p *process) resume(ctx context.Context, f *formation.Node, view *membership.View) (*membership.View, error) {
+	id := p.dir.Identity()
+	if was, _ := view.Node(id.Node); was.Addr != p.advertise && f.Runs(ctx, id.Cluster, uint32(id.Node), was.Addr) {
+		return nil, formation.CopyError(uint32(id.Node), was.Addr)
+	}
+	if !id.Copied && !p.cfg.Moved {
+		return view, nil
+	}
+	// A copy finds its cluster through --join and its callers alone. Its cache would lead
+	// a staging copy into the cluster that it was copied from.
+	view, p.cfg.Moved = view.WithoutAddresses(), false
+	return view, p.dir.Write(datadir.CacheFile, view.Encode())
 }
 
 // found creates the node's share of a new cluster.

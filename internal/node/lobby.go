@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -11,12 +12,12 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
-	"tallybrook.example/leasekeeper/internal/bootstrap"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/node/formation"
-	"tallybrook.example/leasekeeper/internal/peerpb"
-	"tallybrook.example/leasekeeper/internal/transport"
+	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/cluster/formation"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 // lobbyGrace lets an Init that is under way finish after the node starts serving.
@@ -28,6 +29,7 @@ type lobby struct {
 	api.UnimplementedAdminServer
 	peerpb.UnimplementedFormationServer
 	servers *transport.Servers
+	process *process
 
 	// formation is set before opened is closed.
 	formation *formation.Node
@@ -37,9 +39,11 @@ type lobby struct {
 }
 
 func (p *process) openLobby() *lobby {
-	l := &lobby{opened: make(chan struct{}), serving: make(chan struct{})}
+	// A start can last as long as the disk is stalled, and clients should use another node meanwhile.
+	p.endpoint.TurnNewAway(true)
+	l := &lobby{process: p, opened: make(chan struct{}), serving: make(chan struct{})}
 	l.servers = p.endpoint.NewServers(l.called, transport.Guard(func(_ context.Context, method string) error {
-		if method == api.Admin_Init_FullMethodName || strings.HasPrefix(method, "/grpc.") {
+		if method == api.Admin_Init_FullMethodName || strings.HasPrefix(method, "/grpc.") || strings.HasPrefix(method, "/"+api.Recovery_ServiceDesc.ServiceName+"/") {
 			return nil
 		}
 		return status.Errorf(codes.Unavailable, "the node at %s is %s", p.advertise, *p.phase.Load())
@@ -48,11 +52,20 @@ func (p *process) openLobby() *lobby {
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, l, probe)
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})
+	api.RegisterRecoveryServer(l.servers.Clients, p.recoveryWhileWaiting(l))
 	peerpb.RegisterFormationServer(l.servers.Nodes, l)
 	api.RegisterKVServer(l.servers.Nodes, api.UnimplementedKVServer{})
 	api.RegisterAdminLocalServer(l.servers.Nodes, api.UnimplementedAdminLocalServer{})
 	l.servers.Start()
 	return l
+}
+
+// open lets the lobby answer for the directory. A node that has never had a cluster takes every
+// client, since one of them may create it, and the others are best told why they must wait.
+func (l *lobby) open(f *formation.Node) {
+	l.process.endpoint.TurnNewAway(l.process.dir.Identity().Cluster != "")
+	l.formation = f
+	close(l.opened)
 }
 
 // leave makes way for a member's servers.
@@ -72,10 +85,10 @@ func await(ctx context.Context, event <-chan struct{}) error {
 	}
 }
 
-func (l *lobby) called(member string) {
+func (l *lobby) called(cluster, member string) {
 	select {
 	case <-l.opened:
-		l.formation.Called(member)
+		l.formation.Called(cluster, member)
 	default:
 	}
 }
@@ -101,6 +114,9 @@ func (l *lobby) Begin(ctx context.Context, req *peerpb.BeginRequest) (*peerpb.Do
 	return l.formation.Begin(ctx, req)
 }
 
+// errDryRun ends an init once its plan has been checked, before any node is offered it.
+var errDryRun = errors.New("the init was a dry run")
+
 func (l *lobby) Init(stream api.Admin_InitServer) error {
 	ctx := stream.Context()
 	req, err := admin.ReceiveInit(stream)
@@ -119,17 +135,24 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		if plan, err = bootstrap.NewPlan(cluster, nodes, bootstrap.LayoutFromProto(req)); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
+		if req.GetDryRun() {
+			return nil, errDryRun
+		}
 		return plan.Encode(), nil
 	})
-	if err != nil {
+	if errors.Is(err, errDryRun) {
+		return stream.SendAndClose(&api.InitResponse{Warning: admin.InitWarning(plan.Nodes())})
+	} else if err != nil {
 		return err
+	}
+	// That the cluster has begun is durable only once some node has taken its ID.
+	if l.formation.Founds(cluster) {
+		if err := await(ctx, l.serving); err != nil {
+			return err
+		}
 	}
 	if !created {
 		return stream.SendAndClose(&api.InitResponse{Existed: true, ClusterId: cluster})
-	}
-	// That the cluster has begun is durable only once some node has taken its ID.
-	if err := await(ctx, l.serving); err != nil {
-		return err
 	}
 	return stream.SendAndClose(&api.InitResponse{ClusterId: cluster, Nodes: uint32(len(plan.Nodes())), UserRanges: uint64(plan.UserRanges())})
 }

@@ -9,16 +9,17 @@ import (
 	"google.golang.org/grpc/health"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/allocator"
-	"tallybrook.example/leasekeeper/internal/console"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/directory"
-	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/router"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/cluster/directory"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/console"
+	"tallybrook.example/leasekeeper/internal/ops/scrub"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
-	"tallybrook.example/leasekeeper/internal/transport"
 )
 
 // callGrace is how long a stopping node lets calls in progress finish. Streams
@@ -40,6 +41,7 @@ type member struct {
 	book      *addressBook
 	directory *directory.Directory
 	sampler   allocator.Sampler
+	scrubber  *scrub.Scrubber
 	probe     *health.Server
 
 	// fail ends run with its first non-nil argument.
@@ -47,10 +49,13 @@ type member struct {
 }
 
 // network narrows the transport's snapshots to the store's.
-type network struct{ *transport.Transport }
+type network struct {
+	*transport.Transport
+	member *member
+}
 
 func (n network) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
-	n.Transport.SendSnapshot(to, snap, done)
+	n.Transport.SendSnapshot(to, yielding{snap, n.member.store.Admission()}, done)
 }
 
 func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error) {
@@ -65,24 +70,33 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 	m.rangeIDs = membership.NewRangeIDs(do)
 	m.book = &addressBook{view: m.tracker.View, moved: map[ranges.NodeID]move{}}
 	m.transport = transport.New(p.endpoint, transport.Config{
-		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard,
+		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard, Party: m.party, ProvedOld: m.provedOld, MisledBy: m.misledBy,
 		SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
 	})
 	m.store, err = store.New(store.Config{
-		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied,
+		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
-		Clock: p.cfg.Clock, Network: network{m.transport}, Logger: p.log,
+		Clock: p.cfg.Clock, Network: network{m.transport, m}, Logger: p.log,
+		Retention: store.Retention{Extended: store.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})
+	if err == nil {
+		err = m.stand()
+	}
 	if err != nil {
 		return nil, errors.Join(err, m.transport.Close(), m.engine.Close())
 	}
-	m.directory = directory.New(directory.Config{
-		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Clock: p.cfg.Clock, Logger: p.log,
-	})
 	m.router = router.New(router.Config{
-		Locate: m.directory.Locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(),
+		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(),
 	})
+	m.directory = directory.New(directory.Config{
+		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Routes: m.router, Clock: p.cfg.Clock, Logger: p.log,
+	})
+	m.scrubber = m.newScrubber()
 	return m, nil
+}
+
+func (m *member) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	return m.directory.Locate(ctx, req)
 }
 
 func (m *member) askToLocate(ctx context.Context, node ranges.NodeID, req *api.LocateRequest) (*api.LocateResponse, error) {
@@ -112,18 +126,20 @@ func (m *member) run(stop context.Context) error {
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
-		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.reportHealth, disk.tend, disk.reclaim,
+		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
+		m.countConflicts, m.barLost,
 	} {
 		work.Go(func() { duty(ctx) })
 	}
 	servers, operators := m.newServers()
+	work.Go(func() { m.freeSetAside(ctx, operators) })
 	servers.Start()
 	m.lobby.leave()
 	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))
 	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
 	if m.id.Copied {
 		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: " +
-			"if the node has not run since the copy, --moved skips the wait, but on an older copy it can lose acknowledged writes")
+			"it finds them through --join, and waits for all that are not decommissioned")
 	}
 
 	select {

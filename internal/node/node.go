@@ -6,30 +6,35 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/disk"
-	"tallybrook.example/leasekeeper/internal/membership"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/web"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
-	"tallybrook.example/leasekeeper/internal/transport"
-	"tallybrook.example/leasekeeper/internal/web"
 )
 
 // defaultStopTime bounds a whole stop. A stalled disk can hold up the rest for ever, and
 // nothing that was acknowledged depends on a clean exit.
 const defaultStopTime = drainTime + callGrace + 2*time.Second
 
+// reopenEvery keeps damage that a new start does not cure from spinning the node.
+const reopenEvery = time.Second
+
 // process is what outlives a node's identity.
 type process struct {
 	cfg       Config
 	log       *slog.Logger
+	limits    limits
 	advertise string
 	endpoint  *transport.Endpoint
 	web       *web.Server
@@ -37,6 +42,10 @@ type process struct {
 	keyring *certs.Keyring
 	// dir is set once, before any goroutine that uses it starts.
 	dir *datadir.Dir
+	// waiting means that the node is looking for a cluster, with its log and state closed.
+	// It changes only under files, so whoever holds that may use them meanwhile.
+	files   sync.Mutex
+	waiting bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 }
@@ -52,6 +61,9 @@ func Run(ctx context.Context, cfg Config) error {
 	p.web = web.New(p.log)
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
+	if err := p.fitLimits(); err != nil {
+		return err
+	}
 	p.enter("opening the data directory")
 	if cfg.Certs != "" {
 		watching, stop := context.WithCancel(ctx)
@@ -88,10 +100,10 @@ func (p *process) listen() error {
 		if err != nil {
 			return err
 		}
-		if p.keyring != nil {
-			p.web.StartTLS(listener, p.keyring)
+		if bounded := transport.Bound(listener, p.limits.http); p.keyring != nil {
+			p.web.StartTLS(bounded, p.keyring)
 		} else {
-			p.web.Start(listener)
+			p.web.Start(bounded)
 		}
 	}
 	listener, err := p.cfg.listen("--addr", p.cfg.Addr)
@@ -99,7 +111,9 @@ func (p *process) listen() error {
 		return err
 	}
 	if p.advertise, err = p.cfg.advertised(listener.Addr()); err == nil {
-		p.endpoint, err = transport.NewEndpoint(listener, p.endpointOptions())
+		opts := p.endpointOptions()
+		opts.MaxClients = p.limits.clients
+		p.endpoint, err = transport.NewEndpoint(listener, opts)
 	}
 	if err != nil {
 		listener.Close()
@@ -117,54 +131,76 @@ func (p *process) enter(phase string) {
 func (p *process) run(ctx context.Context) (err error) {
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
+	p.dropBallast()
 	p.dir, err = datadir.Open(datadir.Options{FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Moved: p.cfg.Moved})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
+	var loss error
 	for {
-		err := p.live(ctx, lobby)
-		switch {
-		case err == nil || errors.Is(err, context.Canceled):
+		began := time.Now()
+		err := p.live(ctx, lobby, loss)
+		if err == nil || errors.Is(err, context.Canceled) {
 			p.log.Info("stopped")
 			return nil
-		case !lostForGood(err):
-			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}
-		p.log.Error("this directory can no longer be the node that it was, and will join as a new one",
-			"node", p.dir.Identity().Node, "why", err, "old_files", p.dir.SetAsidePath())
-		p.enter("setting old data aside")
 		lobby.close()
 		lobby = p.openLobby()
-		if err := p.dir.Retire(); err != nil {
-			return fmt.Errorf("setting aside the data in %s: %w", p.cfg.Dir, err)
+		loss = nil
+		switch {
+		case errors.Is(err, errUnusable):
+			loss = err
+		case errors.Is(err, store.ErrOldDisk):
+			err = p.dir.MarkOld(err.Error())
+			if err != nil {
+				return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
+			}
+		case errors.Is(err, state.ErrReopen) || damaged(err):
+			p.log.Warn("opening the store again", "why", err)
+			p.enter("opening its store again")
+			if !system.Pause(ctx, reopenEvery-time.Since(began)) {
+				return nil
+			}
+		default:
+			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
+		}
+		if err := p.dir.NextProcess(p.cfg.Clock.Now().Wall); err != nil {
+			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}
 	}
 }
 
-// lostForGood reports whether err shows that the directory has lost what the node
-// acknowledged. A failing disk does not, and would fail a new node as well.
-func lostForGood(err error) bool {
-	for _, proof := range []error{store.ErrOldDisk, raftlog.ErrCorrupt, state.ErrCorrupt, datadir.ErrLostFiles, membership.ErrGone} {
-		if errors.Is(err, proof) {
+// errUnusable marks files that cannot be opened as the node that they were. That is
+// found anew at each start and never recorded, so putting the files right undoes it.
+var errUnusable = errors.New("the files cannot be opened")
+
+// damaged reports whether err is about what the files hold. A failing disk is not, and
+// would fail a new node as well.
+func damaged(err error) bool {
+	for _, kind := range []error{store.ErrOldDisk, raftlog.ErrCorrupt, state.ErrCorrupt, datadir.ErrLostFiles} {
+		if errors.Is(err, kind) {
 			return true
 		}
 	}
 	return pebble.IsCorruptionError(err)
 }
 
-// live runs one identity, from finding its cluster to its end.
-func (p *process) live(ctx context.Context, lobby *lobby) error {
-	view, err := p.findCluster(ctx, lobby)
+// live runs one identity, from finding its cluster to its end. loss says why the
+// directory's files cannot be opened, if that has been found.
+func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
+	view, err := p.findCluster(ctx, lobby, loss)
 	if err != nil {
 		return err
 	}
 	p.enter("loading replicas")
-	if err := p.dir.Check(); err != nil {
-		return err
+	var m *member
+	if err = p.dir.Check(); err == nil {
+		m, err = p.newMember(view, lobby)
 	}
-	m, err := p.newMember(view, lobby)
-	if err != nil {
+	if damaged(err) {
+		return fmt.Errorf("%w: %w", errUnusable, err)
+	} else if err != nil {
 		return err
 	}
 	return m.run(ctx)
@@ -176,7 +212,7 @@ func (p *process) openEngine() (*state.Engine, error) {
 		return nil, err
 	}
 	return state.Open(state.Options{
-		FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.MemTableBytes,
-		SpareBytes: logReserve(usage.TotalBytes), Logger: p.log,
+		FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.memTableBytes(usage.TotalBytes),
+		MaxOpenFiles: p.limits.tables, SpareBytes: logReserve(usage.TotalBytes), Logger: p.log,
 	})
 }

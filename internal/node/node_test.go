@@ -20,9 +20,9 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
-	"tallybrook.example/leasekeeper/internal/lab"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
 func must(t *testing.T, err error) {
@@ -219,7 +219,10 @@ func TestADirectoryComesBackAsWhatItIs(t *testing.T) {
 			for _, path := range paths {
 				data, err := os.ReadFile(path)
 				must(n.t, err)
-				copy(data[min(64, len(data)):], "not what was written")
+				// One bad write that nothing needs any more would be passed over.
+				for at := 64; at < len(data); at += 256 {
+					copy(data[at:], "not what was written")
+				}
 				must(n.t, os.WriteFile(path, data, 0o600))
 			}
 		}
@@ -236,7 +239,8 @@ func TestADirectoryComesBackAsWhatItIs(t *testing.T) {
 		{"wiped", remove("."), rebuilt},
 		{"without its log", remove("log"), rebuilt},
 		{"with a damaged log", scribble("log/*"), rebuilt},
-		{"with damaged state", scribble("state/*.sst"), rebuilt},
+		{"with damaged tables", scribble("state/*.sst"), "damaged"},
+		{"with a damaged manifest", scribble("state/MANIFEST-*"), rebuilt},
 		{"without its cache", remove("cache"), "cannot read the cached list"},
 		{"a current copy", func(n *testNode) { n.cfg.Dir = copyDir(n) }, "proved the copied data directory current"},
 		{"an old copy", func(n *testNode) {

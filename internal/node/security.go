@@ -11,13 +11,13 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/transport"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/transport"
 )
 
 // openToClients lists the services that a client's certificate may call. All
 // others need an admin's, so a new service is closed until it is named here.
-var openToClients = []string{"/leasekeeper.v1.KV/", "/etcdserverpb.", "/grpc.health.", "/grpc.reflection."}
+var openToClients = []string{"/leasekeeper.v1.KV/", "/leasekeeper.v1.Ledger/", "/etcdserverpb.", "/grpc.health.", "/grpc.reflection."}
 
 // loadKeyring reads the certificates, and keeps them current until ctx ends.
 func (p *process) loadKeyring(ctx context.Context) error {

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -20,12 +21,14 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/admin"
-	"tallybrook.example/leasekeeper/internal/certs"
-	"tallybrook.example/leasekeeper/internal/peerpb"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/rpc"
-	"tallybrook.example/leasekeeper/internal/transport"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 func value[T any](v T, err error) T {
@@ -65,7 +68,10 @@ func page(security *tls.Config, url string) string {
 func asPeer(t *testing.T, security rpc.Security, cluster, to string) *transport.Transport {
 	listener := value(net.Listen("tcp", "127.0.0.1:0"))
 	e := value(transport.NewEndpoint(listener, transport.Options{Advertise: listener.Addr().String(), DialNodes: security, Logger: slog.New(slog.DiscardHandler)}))
-	peer := transport.New(e, transport.Config{Cluster: cluster, Node: 99, Resolve: func(ranges.NodeID) string { return to }})
+	peer := transport.New(e, transport.Config{
+		Cluster: cluster, Node: 99, Resolve: func(ranges.NodeID) string { return to },
+		Party: func(ranges.NodeID) health.Party { return health.Party{} },
+	})
 	t.Cleanup(func() { _, _ = peer.Close(), e.Close() })
 	return peer
 }
@@ -113,10 +119,25 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 			return mentions(page(as[role](), https+path), "200 OK")
 		}
 	}
+	answersHandshake := func(lane byte) func(certs.Role) error {
+		return func(role certs.Role) error {
+			raw := value(net.Dial("tcp", n.cfg.Addr))
+			value(raw.Write([]byte{0, lane, 0}))
+			conn, err := framed.Client(ctx, raw, as[role].Config(), n.cfg.Addr)
+			if err != nil {
+				return err
+			}
+			defer conn.Close()
+			return errors.Join(conn.Send([]byte("any handshake")), second(conn.Receive(nil, 1<<10)))
+		}
+	}
 	for name, c := range map[string]struct {
 		least certs.Role
 		try   func(certs.Role) error
 	}{
+		"the ledger": {certs.Client, func(role certs.Role) error {
+			return second(api.NewLedgerClient(value(pools[role].Conn(n.cfg.Addr))).Balance(ctx, &api.BalanceRequest{Merchant: &api.Merchant{Region: "east"}}))
+		}},
 		"locating users' keys": {certs.Client, func(role certs.Role) error {
 			return second(api.NewKVClient(value(pools[role].Conn(n.cfg.Addr))).Locate(ctx, &api.LocateRequest{}))
 		}},
@@ -132,16 +153,18 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 			return second(api.NewKVClient(value(asPeer(t, as[role], cluster, n.cfg.Addr).Conn(id))).Locate(ctx, system))
 		}},
 		"Raft's service": {certs.Node, func(role certs.Role) error {
-			stream, err := peerpb.NewPeerClient(value(asPeer(t, as[role], cluster, n.cfg.Addr).Conn(id))).Stream(ctx)
+			stream, err := peerpb.NewPeerClient(value(asPeer(t, as[role], cluster, n.cfg.Addr).Conn(id))).Snapshot(ctx)
 			if err != nil {
 				return err
 			}
-			// The handler ends with the caller's own EOF, which shows that it ran.
-			if _, err := stream.CloseAndRecv(); status.Convert(err).Message() != io.EOF.Error() {
+			// Only the store aborts a snapshot, which shows that this one reached it.
+			if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Aborted {
 				return err
 			}
 			return nil
 		}},
+		"frames":     {certs.Node, answersHandshake(2)},
+		"heartbeats": {certs.Node, answersHandshake(3)},
 	} {
 		for role := range pools {
 			if err := c.try(role); (err == nil) != (role >= c.least) {

@@ -13,24 +13,27 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/admin"
-	"tallybrook.example/leasekeeper/internal/allocator"
-	"tallybrook.example/leasekeeper/internal/backup"
-	"tallybrook.example/leasekeeper/internal/datadir"
-	"tallybrook.example/leasekeeper/internal/etcdkv"
-	"tallybrook.example/leasekeeper/internal/peerpb"
-	"tallybrook.example/leasekeeper/internal/server"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
+	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/store"
-	"tallybrook.example/leasekeeper/internal/system"
-	"tallybrook.example/leasekeeper/internal/transport"
 )
 
 const healthEvery = 500 * time.Millisecond
 
 // registerPublic adds all that clients and operators may call.
 func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
-	api.RegisterKVServer(s, kv)
-	etcdkv.Register(s, kv, id.Cluster, id.Node)
+	registerKV(s, id, kv)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(s, probe)
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
@@ -40,14 +43,20 @@ func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin 
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Locate, Closed: m.closed, Overloaded: m.store.CountOverload})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), Router: m.router, Locate: m.directory.Known, System: true, Overloaded: m.store.CountOverload})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
+	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
 	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
-	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{Cluster: m.id.Cluster, Members: m.tracker, Export: m.store.Export, Do: m.router.Do}))
+	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers) }
+	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
+		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
+	}))
+	api.RegisterScrubServer(s.Clients, m.scrubber)
+	api.RegisterScrubServer(s.Nodes, m.scrubber)
+	api.RegisterRecoveryServer(s.Clients, m.recovery())
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})
@@ -79,18 +88,22 @@ func (m *member) closed() string {
 // shownStore is the store as probes and operators see it.
 type shownStore struct {
 	*store.Store
-	closed func() string
+	closed   func() string
+	scrubber *scrub.Scrubber
 }
 
 func (s shownStore) Status() store.Status {
 	status := s.Store.Status()
+	status.Diverged = s.scrubber.Diverged()
 	if why := s.closed(); why != "" {
 		status.NotReady = why
 	}
 	return status
 }
 
-func (m *member) shown() shownStore { return shownStore{m.store, m.closed} }
+func (s shownStore) Scrubbed() scrub.Status { return s.scrubber.Status() }
+
+func (m *member) shown() shownStore { return shownStore{m.store, m.closed, m.scrubber} }
 
 // sampledStore is the store as requests reach it, in view of the allocator.
 type sampledStore struct {
@@ -98,9 +111,9 @@ type sampledStore struct {
 	sampler *allocator.Sampler
 }
 
-func (s sampledStore) Submit(req *api.Request, done func(*api.Response)) {
+func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response)) {
 	s.sampler.Observe(req)
-	s.Store.Submit(req, done)
+	s.Store.Serve(req, ticket, done)
 }
 
 func (m *member) sampled() sampledStore { return sampledStore{m.store, &m.sampler} }

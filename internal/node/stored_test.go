@@ -14,7 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/admin"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 var storeAs = flag.String("store", "", "write a cluster's directories to this file under testdata")
@@ -60,13 +60,13 @@ func listing(t *testing.T, kv *client.Client) string {
 	return text.String()
 }
 
-// Each file under testdata is what some release left on five nodes' disks.
+// Each of these files is what some release left on five nodes' disks.
 func TestStoredDirectoriesAreServed(t *testing.T) {
 	if *storeAs != "" {
 		storeCluster(t, filepath.Join("testdata", *storeAs))
 	}
 	t.Parallel()
-	archives, _ := filepath.Glob("testdata/*.zip")
+	archives, _ := filepath.Glob("testdata/format-*.zip")
 	if len(archives) == 0 {
 		t.Fatal("no cluster is stored")
 	}
@@ -75,12 +75,17 @@ func TestStoredDirectoriesAreServed(t *testing.T) {
 	}
 }
 
-func serveStored(t *testing.T, path string) {
+func unzip(t *testing.T, path string) (dir string) {
 	archive, err := zip.OpenReader(path)
 	must(t, err)
 	defer archive.Close()
-	dir := t.TempDir()
+	dir = t.TempDir()
 	must(t, os.CopyFS(dir, archive))
+	return dir
+}
+
+func serveStored(t *testing.T, path string) {
+	dir := unzip(t, path)
 	want, err := os.ReadFile(filepath.Join(dir, "keys"))
 	must(t, err)
 

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // None of these errors leaves anything changed.
@@ -65,7 +65,7 @@ func (s *Store) Split(id ranges.ID, key []byte, right ranges.ID, done func(error
 		// before this node hears that it committed.
 		r.tenure.changingRange, r.tenure.kept = true, left
 		r.publishGrant()
-		r.propose(&replica.Command{Kind: replica.Split, Data: key, Right: right}, consensus.Announced, proposal{done: done})
+		r.propose(&replica.Command{Kind: replica.Split, Data: key, Right: right, Over: r.closePipeline()}, consensus.Announced, proposal{done: done})
 		s.counters.Splits++
 		return nil
 	})
@@ -119,17 +119,6 @@ func (s *Store) Transfer(id ranges.ID, to ranges.NodeID, done func(error)) {
 		}
 		return nil
 	})
-}
-
-// Forget destroys the local replica of proof's range if proof, which must be a
-// descriptor that the range has had, shows that it was removed. A replica that was
-// away may have nobody left to tell it so.
-func (s *Store) Forget(proof *ranges.Descriptor) {
-	s.inbox.post(func() {
-		if r := s.replicas[proof.ID]; r != nil && s.self.vetted && proof.Removed(r.self) {
-			s.destroy(r)
-		}
-	}, nil)
 }
 
 // Changed is signalled when this node acquires a lease, or a range that it leads

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
 // One commit takes at most this much, so that a long backlog still shows progress
@@ -15,9 +15,6 @@ import (
 const (
 	maxCommitTasks = 1024
 	maxCommitBytes = 4 << 20
-	// A short request can store 64 MiB, and Pebble panics at a batch of 4 GB. So a
-	// commit is also cut once its changes pass this.
-	maxCommitGrowth = 8 << 20
 )
 
 // applier feeds committed entries to the engine, in order within each key space
@@ -82,24 +79,25 @@ type task struct {
 	state replica.State
 	// replica is set if the range's progress must be saved in the same commit.
 	replica *localReplica
-	// superseded means that a later task will save it, unless the commit is cut first.
+	// superseded means that a later task in the same commit will save it.
 	superseded bool
-	// A write has request, and respond if it was proposed here.
+	// A write has effects. If it was proposed here it also has proposed, and respond
+	// unless its caller has been let go.
+	effects  state.Effects
+	proposed *evaluated
+	respond  respondFunc
+	// request is a write of format 1, which is committed by itself since its size is unknown.
 	request []byte
-	respond respondFunc
-	// lookups are given for a write with no respond. For one with it they are
-	// found, and sharer then sends them on.
-	lookups state.Lookups
-	sharer  *localReplica
 	// run may make other changes.
 	run func(*state.Writer)
 	// alone runs between two commits, when the engine has exactly the tasks before it.
 	alone func()
-
-	response *api.Response
 }
 
-func (t *task) size() int { return len(t.request) + writeOverhead/8 }
+func (t *task) size() int { return len(t.effects) + len(t.request) + writeOverhead/8 }
+
+// endsCommit reports whether no later task may share t's commit.
+func (t *task) endsCommit() bool { return t.alone != nil || t.request != nil }
 
 func (a *applier) add(t task) ticket {
 	q := &a.queues[t.state.Desc.Space]
@@ -150,7 +148,7 @@ func (a *applier) next() (taken [2]uint64, bytes int) {
 	a.commits++
 	for i := len(a.batch) - 1; i >= 0; i-- {
 		switch t := &a.batch[i]; {
-		case t.alone != nil:
+		case t.endsCommit():
 			a.commits++
 			fallthrough
 		case t.replica != nil && t.replica.savedIn != a.commits:
@@ -172,11 +170,6 @@ func (s *Store) startApply() {
 	s.self.disk.Applying(s.now.Mono)
 	batch := a.batch
 	s.work(ApplyLane, func() error { return s.commit(batch) }, func() {
-		for i := range batch {
-			if t := &batch[i]; t.sharer != nil {
-				t.sharer.shareLookups(t.state.Applied, t.lookups)
-			}
-		}
 		clear(batch)
 		a.busy, a.bytes = false, a.bytes-bytes
 		s.self.disk.Applying(0)
@@ -203,70 +196,52 @@ func (q *queue) finish(n uint64) {
 
 // commit runs on a worker. It answers the writes itself, to save them a turn.
 func (s *Store) commit(tasks []task) error {
-	for len(tasks) > 0 {
-		n, err := write(s.applier.writer, tasks)
-		if err != nil {
-			for i := range tasks {
-				tasks[i].abandon(err)
-			}
-			return err
+	if err := write(s.applier.writer, tasks); err != nil {
+		for i := range tasks {
+			tasks[i].abandon(err)
 		}
-		for i := range tasks[:n] {
-			if t := &tasks[i]; t.respond != nil {
-				t.response.RangeId, t.response.LeaseSequence, t.response.NodeId = uint64(t.state.Desc.ID), uint64(t.state.Lease.Sequence), uint32(s.cfg.Node)
-				t.respond(t.response)
-				t.response = nil
-			}
+		return err
+	}
+	for i := range tasks {
+		t := &tasks[i]
+		if t.proposed == nil {
+			continue
 		}
-		tasks = tasks[n:]
+		t.proposed.pipeline.markStored(t.proposed.Number)
+		if resp := t.proposed.Response; t.respond != nil {
+			resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(t.state.Desc.ID), uint64(t.state.Lease.Sequence), uint32(s.cfg.Node)
+			t.respond(resp)
+		}
 	}
 	return nil
 }
 
-// write commits the first n of tasks.
-func write(w *state.Writer, tasks []task) (n int, err error) {
+func write(w *state.Writer, tasks []task) error {
 	for i := range tasks {
 		t := &tasks[i]
 		switch {
-		case t.respond != nil:
-			t.response, err = w.Apply(t.request, &t.state, true)
-			t.lookups = w.Lookups()
 		case t.request != nil:
-			err = w.Replay(t.request, &t.state, t.lookups)
+			if err := w.Replay(t.request, &t.state); err != nil {
+				return err
+			}
 		case t.run != nil:
 			t.run(w)
-		}
-		if err != nil {
-			return 0, err
+		default:
+			w.Store(t.effects)
 		}
 		if t.replica != nil && !t.superseded {
 			w.SaveProgress(&t.state)
 		}
-		if t.alone != nil {
+		if t.endsCommit() {
 			if err := w.Commit(); err != nil {
-				return 0, err
+				return err
 			}
+		}
+		if t.alone != nil {
 			t.alone()
 		}
-		if w.Size() > maxCommitGrowth {
-			saveSuperseded(w, tasks[:i+1])
-			return i + 1, w.Commit()
-		}
 	}
-	return len(tasks), w.Commit()
-}
-
-// saveSuperseded saves the progress that tasks had left to later ones.
-func saveSuperseded(w *state.Writer, tasks []task) {
-	seen := make(map[*localReplica]bool)
-	for i := len(tasks) - 1; i >= 0; i-- {
-		if t := &tasks[i]; t.replica != nil && !seen[t.replica] {
-			seen[t.replica] = true
-			if t.superseded {
-				w.SaveProgress(&t.state)
-			}
-		}
-	}
+	return w.Commit()
 }
 
 func (t *task) abandon(why error) {

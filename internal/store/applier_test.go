@@ -11,7 +11,7 @@ import (
 // A short request can store megabytes: here its result, which is kept under its ID.
 // A backlog of them must not become one batch, since Pebble panics at 4 GB.
 func TestBacklogOfLargeResultsIsCommittedInParts(t *testing.T) {
-	const writes, valueBytes = 40, 1 << 20
+	const writes, valueBytes = 30, 1 << 20
 	c, holder := newCluster(t, voters(3)...)
 	id := func(serial uint64) *api.RequestID {
 		return &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), serial)}
@@ -35,7 +35,7 @@ func TestBacklogOfLargeResultsIsCommittedInParts(t *testing.T) {
 			answered++
 			sum, revision := stored()
 			switch later := sum - resp.Result.Results[0].Number; {
-			case later < 0 || later > maxCommitGrowth/valueBytes:
+			case later < 0 || later > maxCommitBytes/valueBytes:
 				t.Fatalf("write %d was answered with %d writes committed", answered, sum)
 			case revision != resp.Revision+later:
 				t.Fatalf("the engine has the write of entry %d, and its progress is entry %d", resp.Revision+later, revision)

@@ -3,8 +3,8 @@ package store
 import (
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // A node that was away is owed entries by all its peers at once, and each can read
@@ -19,6 +19,9 @@ const (
 	// loadOverhead makes many small loads count for what they cost.
 	loadOverhead = 512
 	maxLoads     = 8
+	// A follower that stays busy is still sent entries in one beat of busyBeats, or it
+	// would never catch up on a cluster that is always busy.
+	busyBeats = 10
 )
 
 // catchUps sends followers the entries that their leaders have only on the disk.
@@ -34,6 +37,8 @@ type catchUps struct {
 type linkCatchUps struct {
 	queue            []*lack
 	allowance, spent int
+	// paused counts the beats that have gone without, for a busy follower's sake.
+	paused int
 }
 
 // lack is a follower that waits for entries. Its tenure lists it until they have been sent.
@@ -87,8 +92,13 @@ func (c *linkCatchUps) refill(busyHere, busyThere bool) {
 	case usedUp:
 		c.allowance = min(max(c.allowance+c.allowance/4, minAllowance), maxAllowance)
 	}
-	if busyThere {
+	if !busyThere {
+		return
+	}
+	if c.paused++; c.paused < busyBeats {
 		c.spent = max(c.spent, c.allowance)
+	} else {
+		c.paused = 0
 	}
 }
 
@@ -131,6 +141,7 @@ func (s *Store) startLoad(k *lack) {
 	s.work(ChoreLane, load.Run, func() {
 		s.catchUps.loads--
 		unlist()
+		k.replica.skipBadEntries(load)
 		k.link.catchUps.spent += load.Finish() + loadOverhead
 	})
 }

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 func TestCatchUpAllowance(t *testing.T) {
@@ -51,17 +51,33 @@ func fallBehind(c *cluster, holder *node, away ...*node) {
 	}
 }
 
+// pretendedBacklog makes a node busy.
+const pretendedBacklog = admission.BusyBacklog + 1
+
+// pretendBusy also puts off the one beat in ten in which the holder would send it entries.
+func (n *node) pretendBusy(holder *node) {
+	n.applier.bytes += pretendedBacklog
+	holder.links.find(n.cfg.Node).catchUps.paused = -1000
+}
+
 func (n *node) applied() uint64 { return n.replicas[theRange].state.Applied.Index }
 
-func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
+func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseNeededOrDue(t *testing.T) {
 	for name, relieve := range map[string]func(c *cluster, busy *node){
-		"at ease": func(_ *cluster, busy *node) { busy.starvation.refusedAt = 0 },
-		"needed":  func(c *cluster, busy *node) { c.other(busy).stalled[LogLane] = true },
+		"at ease": func(_ *cluster, busy *node) { busy.applier.bytes -= pretendedBacklog },
+		"its turn": func(c *cluster, busy *node) {
+			for _, n := range c.nodes {
+				if l := n.links.find(busy.cfg.Node); l != nil {
+					l.catchUps.paused = 0
+				}
+			}
+		},
+		"needed": func(c *cluster, busy *node) { c.other(busy).stalled[LogLane] = true },
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, holder := newCluster(t, voters(3)...)
 			busy := c.other(holder)
-			busy.starvation.refusedAt = clock.Never
+			busy.pretendBusy(holder)
 			fallBehind(c, holder, busy)
 			written := holder.applied()
 			c.advance(4 * followerCheck)
@@ -80,7 +96,7 @@ func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseOrNeeded(t *testing.T) {
 func TestFollowerThatLacksCommittedEntriesDoesNotCampaign(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	busy := c.other(holder)
-	busy.starvation.refusedAt = clock.Never
+	busy.pretendBusy(holder)
 	fallBehind(c, holder, busy)
 	before := busy.counters.Campaigns
 	c.advance(15 * time.Second)

@@ -1,13 +1,11 @@
 package store
 
 import (
-	"math"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
 
 // Retention says how much of its log a node keeps.
@@ -34,11 +32,27 @@ var defaultRetention = Retention{
 	Growth:   LogSize{Bytes: 64 << 20, Entries: 200_000},
 }
 
+// retentionFor lets a write buffer of the given size nearly fill between two checkpoints,
+// each of which flushes it. A write takes about a third more room there than in the log.
+// If extendedBytes is not zero, it replaces the default, and no other limit is above it.
+func retentionFor(memTableBytes, extendedBytes int64) Retention {
+	r := defaultRetention
+	r.Growth.Bytes = max(r.Growth.Bytes, memTableBytes*2/3)
+	if extendedBytes != 0 {
+		r.Usual.Bytes, r.Extended.Bytes, r.Growth.Bytes = min(r.Usual.Bytes, extendedBytes), extendedBytes, min(r.Growth.Bytes, extendedBytes)
+	}
+	r.Segment.SegmentBytes = 8 << 20
+	r.Segment.Spares = int(r.Growth.Bytes / r.Segment.SegmentBytes)
+	return r
+}
+
 const (
 	// extendedFor is how long retention stays extended after its cause has gone.
 	extendedFor = 30 * time.Second
 	// tidyEvery is the least time between checkpoints that only free space.
 	tidyEvery = 10 * time.Second
+	// fullDiskGrowth replaces Retention.Growth on a full disk. It is two segments.
+	fullDiskGrowth = 16 << 20
 	// maxShrink is how much smaller one checkpoint leaves the log than the last did.
 	// Syncs share the disk with the deletions, which took 0.8 s for 1 GiB on ext4.
 	maxShrink = 96 << 20
@@ -48,7 +62,9 @@ const (
 // the Raft log. Each node does so by itself, with no entry in any range's log.
 type checkpoints struct {
 	running bool
-	lastAt  clock.Mono
+	// wanted asks for one, though the log has not grown.
+	wanted bool
+	lastAt clock.Mono
 	// least is the smallest that the log has been since the last one.
 	least         LogSize
 	extendedUntil clock.Mono
@@ -60,7 +76,7 @@ type checkpoints struct {
 
 func (s *Store) keep() LogSize {
 	c, now := &s.checkpoints, s.now.Mono
-	needed := len(s.snapshots.wanted) > 0
+	needed := len(s.snapshots.wanted)+len(s.repairs.damaged) > 0
 	for _, l := range s.links {
 		needed = needed || l.shared > 0 && (l.Condition() == health.Silent || l.behind(now))
 	}
@@ -76,29 +92,35 @@ func (s *Store) keep() LogSize {
 
 func (s *Store) startCheckpoint() {
 	c, keep, growth := &s.checkpoints, s.keep(), s.cfg.Retention.Growth
+	if s.self.diskFull {
+		// A log that has stopped growing would otherwise keep the space that the node needs to take writes again.
+		growth.Bytes = min(growth.Bytes, fullDiskGrowth)
+	}
 	bytes, entries := s.log.Size()
 	c.least = LogSize{min(c.least.Bytes, bytes), min(c.least.Entries, entries)}
 	grown := bytes-c.least.Bytes > growth.Bytes || entries-c.least.Entries > growth.Entries
-	untidy := len(c.buried) > 0 || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
+	untidy := c.wanted || len(c.buried) > 0 || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
 	if c.running || !grown && (!untidy || s.now.Mono.Sub(c.lastAt) < tidyEvery) {
 		return
 	}
 	c.running, c.lastAt, c.least = true, s.now.Mono, LogSize{bytes, entries}
 	buried, all := c.buried, s.index.all()
-	c.buried = nil
+	c.buried, c.wanted = nil, false
 
-	saved, mark := make([]uint64, len(all)), clock.Wall(math.MaxInt64)
+	saved := make([]uint64, len(all))
 	for i, e := range all {
-		r := e.replica
-		r.saveProgress()
-		saved[i], mark = r.saved, min(mark, r.state.Mark)
+		e.replica.saveProgress()
+		saved[i] = e.replica.saved
 	}
-	// A snapshot may bring an older mark than any here.
-	if len(all) > 0 && len(s.snapshots.incoming) == 0 {
-		all[0].replica.enqueue(task{run: func(w *state.Writer) { w.ForgetIDs(mark) }})
+	flush := func() error {
+		// Keeping IDs for longer costs only space, so a failure here must not stop the node.
+		if err := s.cfg.Engine.ForgetIDs(clock.Time{Wall: s.Now(), Mono: s.cfg.Clock.Now().Mono}); err != nil {
+			s.cfg.Logger.Warn("cannot forget old request IDs", "error", err)
+		}
+		return s.cfg.Engine.Flush()
 	}
 	s.applier.afterAll(func() {
-		s.work(ChoreLane, s.cfg.Engine.Flush, func() {
+		s.work(ChoreLane, flush, func() {
 			for i, e := range all {
 				e.replica.durable = saved[i]
 			}
@@ -115,12 +137,7 @@ func (s *Store) finishCheckpoint(buried []raftlog.Key) {
 	if !s.self.diskFull {
 		keep.Bytes = max(keep.Bytes, s.checkpoints.left-maxShrink)
 	}
-	s.log.Truncate(keep.Bytes, keep.Entries, func(key raftlog.Key) uint64 {
-		if r := s.replicas[key.Range]; r != nil && r.self == key.Replica {
-			return r.durable
-		}
-		return 0
-	})
+	s.log.Truncate(keep.Bytes, keep.Entries, s.truncatable())
 	s.checkpoints.left, _ = s.log.Size()
 	s.checkpoints.running = false
 	s.counters.Checkpoints++

@@ -3,6 +3,7 @@ package store
 import (
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,10 +12,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
 const (
@@ -26,9 +27,11 @@ const (
 // cluster is a few stores that share one range, for tests that must look inside one
 // or hold up one lane of its disk. Package sim tests all the rest.
 type cluster struct {
-	t     testing.TB
-	now   clock.Time
-	nodes []*node
+	t testing.TB
+	// clockMu guards now against the goroutines that call a store from outside its loop.
+	clockMu sync.Mutex
+	now     clock.Time
+	nodes   []*node
 	// overhear, if set, is shown every frame.
 	overhear func(from, to ranges.NodeID, frame []byte)
 }
@@ -37,29 +40,37 @@ type cluster struct {
 type node struct {
 	*Store
 	cluster *cluster
-	jobs    [ChoreLane + 1][]func()
-	stalled [ChoreLane + 1]bool
-	// muted loses all that the node sends.
-	muted bool
+	jobs    [EvaluateLane + 1][]func()
+	stalled [EvaluateLane + 1]bool
+	// muted loses all that the node sends, and deaf all that it is sent.
+	muted, deaf bool
+	disk        *vfs.MemFS
 	// onRead, if set, is called before the next read of a file.
 	onRead atomic.Pointer[func()]
 }
 
 // newCluster returns once the range has a holder, which it returns too. Node i has replica i.
 func newCluster(t testing.TB, roles ...api.Role) (*cluster, *node) {
+	return newClusterFrom(t, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
+}
+
+// newClusterFrom has each replica start at first. It calls fill before it opens each node's engine.
+func newClusterFrom(t testing.TB, first replica.State, fill func(*node), roles ...api.Role) (*cluster, *node) {
 	c := &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}
 	desc := &ranges.Descriptor{ID: theRange, NextReplica: ranges.ReplicaID(len(roles) + 1)}
 	for i, role := range roles {
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Role: role})
 	}
 	for _, member := range desc.Replicas {
-		n := &node{cluster: c}
-		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(n.watchDisk))
+		n := &node{cluster: c, disk: vfs.NewCrashableMem()}
+		fill(n)
+		fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.watchDisk))
 		engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 		c.must(err)
 		w := engine.NewWriter()
 		w.SaveDescriptor(desc)
-		w.SaveProgress(&replica.State{Desc: desc, Applied: replica.Origin})
+		first.Desc = desc
+		w.SaveProgress(&first)
 		c.must(w.Commit())
 		n.Store, err = New(Config{
 			Node: member.Node, Process: 1, FS: fs, LogDir: "log", Engine: engine,
@@ -89,7 +100,11 @@ func (c *cluster) must(err error) {
 	}
 }
 
-func (c *cluster) Now() clock.Time { return c.now }
+func (c *cluster) Now() clock.Time {
+	c.clockMu.Lock()
+	defer c.clockMu.Unlock()
+	return c.now
+}
 
 func (n *node) watchDisk(op errorfs.Op) error {
 	if op.Kind == errorfs.OpFileReadAt {
@@ -107,10 +122,12 @@ func (n *node) Send(to ranges.NodeID, frame []byte) {
 	if c.overhear != nil {
 		c.overhear(n.cfg.Node, to, frame)
 	}
-	if int(to) <= len(c.nodes) && !n.muted {
+	if int(to) <= len(c.nodes) && !n.muted && !c.nodes[to-1].deaf {
 		c.nodes[to-1].Deliver(n.cfg.Node, frame)
 	}
 }
+
+func (n *node) SendHeartbeat(to ranges.NodeID, frame []byte) { n.Send(to, frame) }
 
 func (n *node) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) { done(ErrStopped) }
 
@@ -118,7 +135,9 @@ func (n *node) serving() bool { return len(n.Leases()) > 0 }
 
 // turn stops at the first store that fails.
 func (c *cluster) turn() error {
+	c.clockMu.Lock()
 	c.now = c.now.Add(step)
+	c.clockMu.Unlock()
 	for _, n := range c.nodes {
 		for lane, jobs := range n.jobs {
 			if !n.stalled[lane] {

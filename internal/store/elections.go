@@ -3,9 +3,9 @@ package store
 import (
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 const (
@@ -51,7 +51,7 @@ const heavyLoad = 1000
 
 // electionLag is the node's lag, unless there are requests left to refuse first.
 func (s *Store) electionLag() time.Duration {
-	if s.self.work.rate >= heavyLoad && s.starvation.strain(s.now.Mono) < health.Strained {
+	if s.self.work.rate >= heavyLoad && s.admission.Starvation(s.now.Mono) < health.Strained {
 		return 0
 	}
 	return s.self.lag.latest
@@ -96,11 +96,18 @@ func (e *elections) due(now clock.Mono) clock.Mono {
 	return clock.Never
 }
 
-func (r *localReplica) campaign() {
+func (r *localReplica) campaign(rank int) {
 	s, k := r.store, &r.keeping
 	k.restraint = s.now.Mono.Add(keeper.Backoff(k.campaigns, s.random.Float64()) + s.self.lag.patience())
 	k.campaigns++
-	r.group.Campaign()
+	r.takeover.standsIn = r.group.Standing().Term + 1
+	r.unshelve() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
+	// Only the best-placed follower does so, or two that timed out together would split the vote.
+	if rank == 0 && k.campaigns == 1 && r.leaderSuspected() {
+		r.group.Stand()
+	} else {
+		r.group.Campaign()
+	}
 	if !r.state.Desc.System() {
 		s.elections.left--
 	}

@@ -1,48 +1,67 @@
 package store
 
 import (
-	"fmt"
-
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/vouch"
-	"tallybrook.example/leasekeeper/internal/wire"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // A frame is one byte that says whether it is urgent, a health.Header, a
-// vouch.Note, and any number of messages.
+// vouch.Note, and any number of messages. The two kinds for the time hold a timeFrame instead.
 const (
 	routineFrame byte = iota
 	urgentFrame
+	timeRequestFrame
+	timeReplyFrame
+	// heartbeatFrame is followed by a message of package heartbeat.
+	heartbeatFrame
+	// pieceFrame is an urgent one that has a piece of a parcel before its messages.
+	pieceFrame
 )
 
 // Deliver takes a frame from another node. One that nobody waits for does not
 // wake the loop, so an idle node wakes for its own beats only.
 func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
-	if len(frame) > 0 && from != s.cfg.Node {
-		s.inbox.addFrame(arrival{from, frame[1:], s.cfg.Clock.Now().Mono}, frame[0] == urgentFrame)
+	switch {
+	case len(frame) == 0 || from == s.cfg.Node:
+	case frame[0] == timeRequestFrame || frame[0] == timeReplyFrame:
+		s.deliverTime(from, frame[0], frame[1:])
+	case frame[0] == heartbeatFrame:
+		if s.heartbeats.Receive(from, frame[1:]) != nil {
+			s.inbox.post(func() { s.counters.BadFrames++ }, nil)
+		}
+	default:
+		s.inbox.addFrame(arrival{from, frame, s.cfg.Clock.Now().Mono}, frame[0] != routineFrame)
 	}
 }
 
 func (s *Store) receive(a arrival) {
-	r := wire.NewReader(a.frame)
+	r := wire.NewReader(a.frame[1:])
 	var header health.Header
 	var note vouch.Note
 	if header.Decode(&r) != nil || note.Decode(&r) != nil {
 		s.counters.BadFrames++
 		return
 	}
-	l := s.links.obtain(a.from)
-	if !s.hear(l, &header, a) || !s.self.vetted {
+	l := s.link(a.from)
+	if !s.hear(l, &header, a) || !s.takesPart() {
 		return
 	}
 	s.hearNote(l, &header, &note)
+	if a.frame[0] == pieceFrame {
+		s.receivePiece(l, &r)
+	}
+	s.receiveMessages(l, &r)
+}
+
+func (s *Store) receiveMessages(l *link, r *wire.Reader) {
 	var m consensus.Message
 	for r.More() && s.failure == nil {
-		if m.Decode(&r) != nil {
+		if m.Decode(r) != nil {
 			s.counters.BadFrames++
 			return
 		}
@@ -52,33 +71,21 @@ func (s *Store) receive(a arrival) {
 
 // hear takes in a frame's header, and reports whether to heed its messages.
 func (s *Store) hear(l *link, h *health.Header, a arrival) bool {
-	if health.RolledBack(s.cfg.Process, s.self.startPosition, h.Witness) {
-		s.fail(fmt.Errorf("%w: its log ended at write %d, and node %d saw write %d", ErrOldDisk, s.self.startPosition, l.node, h.Witness.Position))
-		return false
-	}
 	if h.Flags&health.Sharing != 0 {
 		l.wantedAt = s.now.Mono
 	}
-	witness := s.log.Witness(l.node)
-	if health.RolledBack(h.Process, h.Started, witness) {
-		// Our next frame tells it so.
-		if h.Process > witness.Process && l.rolledBack != h.Process {
-			l.rolledBack = h.Process
-			s.cfg.Logger.Warn("ignoring a peer whose disk is older than it was", "peer", l.node)
-		}
+	if !s.bothCurrent(l, h) {
 		return false
 	}
-
 	earlier := l.Latest.Process
 	if !l.Hear(h, a.at, s.cfg.Process) {
 		return false
 	}
-	if h.Synced > witness.Position {
-		s.log.SetWitness(l.node, raftlog.Witness{Process: h.Process, Position: h.Synced})
-	}
+	s.witness(l, h)
 	if h.EchoProcess == s.cfg.Process {
 		l.out.echoed(h.Echo, a.at)
 		l.measureLag()
+		l.out.parcels.echoed(h.Echo, l.RoundTrip, l.bestTrip)
 	}
 	if earlier != 0 && earlier != h.Process {
 		s.peerRestarted(l)
@@ -87,25 +94,25 @@ func (s *Store) hear(l *link, h *health.Header, a arrival) bool {
 }
 
 func (s *Store) dispatch(m *consensus.Message, from *link) {
+	if m.Kind == consensus.Aside {
+		s.receiveAside(m, from)
+		return
+	}
 	r := s.replicas[m.Range]
 	if r == nil {
 		// The split that makes it may have committed earlier in this very frame.
 		s.host.Process()
 		r = s.replicas[m.Range]
 	}
-	if r != nil && m.To > r.self {
-		s.destroy(r) // A node gets a new replica only after its old one has left.
-		r = nil
-	}
 	switch {
 	case m.To <= s.tombstones[m.Range]:
 		from.answer(m, consensus.Gone)
-	case r == nil:
+	case r == nil || m.To > r.self:
 		if !s.snapshots.installing(m.Range) {
 			from.answer(m, consensus.Absent)
 		}
 	case m.To < r.self:
-	case m.Kind == consensus.Append && !r.state.Desc.System() && s.backlog() > maxFollowerBacklog:
+	case m.Kind == consensus.Append && !r.state.Desc.System() && s.backlog() > admission.MaxFollowerBacklog:
 	default:
 		r.receive(m, from)
 	}
@@ -119,11 +126,10 @@ func (s *Store) sendFrames() (next clock.Mono) {
 	}
 	next = clock.Never
 	for _, l := range s.links {
-		l.out.prompt = l.out.prompt || l.vouching.reply.Due(s.vouching.until) <= s.now.Mono
 		for owed := beat; owed || l.out.due(s.now.Mono) <= s.now.Mono; owed = false {
 			s.sendFrame(l)
 		}
-		next = min(next, l.out.due(s.now.Mono), l.vouching.reply.Due(s.vouching.until))
+		next = min(next, l.out.due(s.now.Mono))
 	}
 	return next
 }
@@ -144,16 +150,30 @@ func (s *Store) sendFrame(l *link) {
 	if s.self.diskFull {
 		h.Flags |= health.Full
 	}
+	if s.cfg.Copied && !s.self.vetted {
+		h.Flags |= health.Unproved
+	}
 	if l.behind(s.now.Mono) {
 		h.Flags |= health.Behind
 	}
+	if l.heartbeats.Flowing(s.now.Mono) {
+		h.Flags |= health.Quick
+	}
+	if l.outlier {
+		h.Flags |= health.Lagging
+	}
 	kind := routineFrame
-	if l.out.haste != consensus.Lazy || l.out.prompt || l.far() {
+	if l.out.pieceDue(s.now.Mono) <= s.now.Mono {
+		kind = pieceFrame
+	} else if l.out.haste != consensus.Lazy || l.out.prompt || l.far() {
 		kind = urgentFrame
 	}
 	var scratch [192]byte
-	note := s.note(l)
-	frame := l.out.frame(note.Encode(h.Encode(append(scratch[:0], kind))), s.now.Mono)
+	header := l.heartbeats.AppendNote(h.Encode(append(scratch[:0], kind)), l.Latest.Process, s.now.Mono)
+	if kind == pieceFrame {
+		header = s.appendPiece(header, l)
+	}
+	frame := l.out.frame(header, s.now.Mono)
 	s.counters.Frames++
 	s.counters.FrameBytes += uint64(len(frame))
 	s.cfg.Network.Send(l.node, frame)

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // overhearWrite returns the frames that the holder and another node send each other

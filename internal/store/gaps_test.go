@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"testing"
 
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 func TestMoreGapsThanABeatVisitsAreEachCountedOnce(t *testing.T) {

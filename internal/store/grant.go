@@ -2,11 +2,13 @@ package store
 
 import (
 	"sync/atomic"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
 )
 
 // door is the part of a replica that request goroutines use.
@@ -27,49 +29,104 @@ type grant struct {
 	vouchers *vouchers
 }
 
-func (g *grant) valid(now clock.Time) bool {
-	return g != nil && now.Before(g.until) && g.vouchers.majority(g.desc, now)
+// valid judges the grant by this machine's clocks alone. That is enough to take a write,
+// which the log decides, but a frozen machine passes it, so no read may rest on it.
+func (g *grant) valid(now clock.Time) bool { return g.validBy(now, stamp.Stamp{}) }
+
+func (g *grant) validBy(now clock.Time, by stamp.Stamp) bool {
+	return g != nil && by.Later(now).Before(g.until) && g.vouchers.stampedMajority(g.desc, now, by)
 }
 
-// stillGrants is the check that follows a read which began under before.
-func (d *door) stillGrants(before *grant, c clock.Clock) bool {
-	after := d.grant.Load()
-	return after.valid(c.Now()) && after.sequence == before.sequence && after.desc == before.desc
-}
-
-// read returns nil unless this node may answer q.
+// confirms is the check that follows a read which began under before.
 //
-// It checks the grant on both sides of the read. The one before shows that the
-// engine has every write acknowledged so far. The one after, with a fresh clock,
-// shows that no other node can have served meanwhile, and that no snapshot, split
-// or removal has touched the keys, however long the goroutine was held up.
-func (s *Store) read(q *request) *api.Response {
+// It loads the grant twice. The loop drops a voucher from the grant before it takes a
+// promise that names the range, so an unchanged grant shows that no such promise was counted.
+func (d *door) confirms(before *grant, now clock.Time, by stamp.Stamp) bool {
+	after := d.grant.Load()
+	if !after.validBy(now, by) || after.sequence != before.sequence || after.desc != before.desc {
+		return false
+	}
+	again := d.grant.Load()
+	return again != nil && again.vouchers == after.vouchers
+}
+
+// SampleClock reads this process's clock, for a caller that will stamp its reads.
+func (s *Store) SampleClock() *api.ClockSample {
+	return &api.ClockSample{NodeId: uint32(s.cfg.Node), Process: uint64(s.cfg.Process), Nanos: int64(s.cfg.Clock.Now().Mono)}
+}
+
+// stampOf returns the request's stamp, which is not valid unless it is of this process's clock.
+func (s *Store) stampOf(req *api.Request) stamp.Stamp {
+	sample := req.GetStamp().GetSample()
+	if sample.GetNodeId() != uint32(s.cfg.Node) || sample.GetProcess() != uint64(s.cfg.Process) {
+		return stamp.Stamp{}
+	}
+	return stamp.Stamp{Sampled: clock.Mono(sample.GetNanos()), Elapsed: time.Duration(req.Stamp.ElapsedNanos)}
+}
+
+// finishedRead is a read that has run under the grant before, and has yet to be answered.
+type finishedRead struct {
+	request
+	resp   *api.Response
+	door   *door
+	before *grant
+	watch  stopwatch
+}
+
+// read reports whether this node has taken q on. It then answers q or routes it afresh,
+// now or once a peer's clock has been read.
+//
+// It checks the grant on both sides of the read. The one before shows that the engine has
+// every write that this node has acknowledged. The one after shows that no snapshot, split
+// or removal has touched the keys, however long the goroutine was held up. With a stamp, it
+// also shows that no other node had taken over when the read began, even if this machine has
+// been frozen.
+func (s *Store) read(q *request) bool {
 	e, ok := s.index.published.Load().find(q.GetSpace(), q.shape.Key, q.shape.Before)
 	if !ok {
-		return nil
+		return false
 	}
 	door := &e.replica.door
 	before := door.grant.Load()
 	if !before.valid(s.cfg.Clock.Now()) || !q.shape.In(before.desc.Span) {
-		return nil
+		return false
 	}
 	watch := s.timeRead(s.board.readsStarted.Add(1))
 	if door.grant.Load() == nil {
 		// The store may have stopped, too soon to wait for this read.
 		s.board.readsFinished.Add(1)
-		return nil
+		return false
 	}
-	resp, err := s.cfg.Engine.Read(q.Request, before.desc)
+	resp, err := s.cfg.Engine.ReadPaced(q.Request, before.desc, q.ticket)
 	s.board.readsFinished.Add(1)
+	if s.interrupted(q, err) {
+		return true
+	}
 	if err != nil {
-		s.inbox.post(func() { s.fail(err) }, nil)
-		return refusal(api.Code_CODE_UNAVAILABLE, e.desc, err.Error())
+		s.ReportDamage(q.GetSpace(), before.desc.Span, err)
+		q.done(refusal(api.Code_CODE_UNAVAILABLE, e.desc, err.Error()))
+		return true
 	}
-	if !door.stillGrants(before, s.cfg.Clock) {
-		return nil
+
+	q.ran(resp, 0)
+	read := finishedRead{request: *q, resp: resp, door: door, before: before, watch: watch}
+	switch now, by := s.cfg.Clock.Now(), s.stampOf(q.Request); {
+	case by.Valid() && door.confirms(before, now, by):
+		s.answerRead(&read)
+	case !door.confirms(before, now, stamp.Stamp{}):
+		return false
+	case before.vouchers.alone(before.desc):
+		s.answerRead(&read)
+	default:
+		s.hold(read)
 	}
-	door.requests.Add(1)
-	s.noteRead(watch, before.desc.ID, q.shape.Key)
-	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(before.desc.ID), uint64(before.sequence), uint32(s.cfg.Node)
-	return resp
+	return true
+}
+
+func (s *Store) answerRead(read *finishedRead) {
+	desc, resp := read.before.desc, read.resp
+	read.door.requests.Add(1)
+	s.noteRead(read.watch, desc.ID, read.shape.Key)
+	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(desc.ID), uint64(read.before.sequence), uint32(s.cfg.Node)
+	read.done(resp)
 }

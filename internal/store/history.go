@@ -3,9 +3,9 @@ package store
 import (
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
 const (
@@ -61,9 +61,7 @@ func (r *localReplica) acquisitionCause() string {
 		return "this node restarted or was elected again"
 	case r.yielded:
 		return "the last holder answered that it had given up"
-	case r.store.now.Mono < old.Lapses(r.leaseSeen):
-		return "a majority had stopped vouching for the last holder"
 	default:
-		return "the last holder's lease expired"
+		return "a majority had stopped vouching for the last holder"
 	}
 }

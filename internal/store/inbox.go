@@ -3,16 +3,13 @@ package store
 import (
 	"sync"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-const (
-	// Past these the loop is too far behind. Frames are then lost, which Raft
-	// repairs, and requests are refused.
-	maxInboxFrameBytes = 128 << 20
-	maxInboxRequests   = 20_000
-)
+// Past maxInboxFrameBytes the loop is too far behind. Frames are then lost, which Raft
+// repairs. Requests need no limit here, since each holds a ticket.
+const maxInboxFrameBytes = 128 << 20
 
 // inbox is how other goroutines reach the loop.
 type inbox struct {
@@ -33,6 +30,8 @@ type mail struct {
 	frames   []arrival
 	requests []request
 	calls    []call
+	// evaluated is in the order of evaluation, for each pipeline.
+	evaluated []*evaluated
 }
 
 type arrival struct {
@@ -60,8 +59,19 @@ func (in *inbox) addFrame(a arrival, urgent bool) {
 
 func (in *inbox) addRequest(q request) (accepted bool) {
 	in.mu.Lock()
-	if accepted = !in.closed && (len(in.waiting.requests) < maxInboxRequests || q.system()); accepted {
+	if accepted = !in.closed; accepted {
 		in.waiting.requests = append(in.waiting.requests, q)
+	}
+	in.mu.Unlock()
+	signal(in.wake)
+	return accepted
+}
+
+// addEvaluated has no limit of its own, since an evaluated write can no longer be refused.
+func (in *inbox) addEvaluated(e *evaluated) (accepted bool) {
+	in.mu.Lock()
+	if accepted = !in.closed; accepted {
+		in.waiting.evaluated = append(in.waiting.evaluated, e)
 	}
 	in.mu.Unlock()
 	signal(in.wake)
@@ -94,7 +104,8 @@ func (in *inbox) take() *mail {
 	clear(old.frames)
 	clear(old.requests)
 	clear(old.calls)
-	spare := mail{old.frames[:0], old.requests[:0], old.calls[:0]}
+	clear(old.evaluated)
+	spare := mail{old.frames[:0], old.requests[:0], old.calls[:0], old.evaluated[:0]}
 
 	in.mu.Lock()
 	defer in.mu.Unlock()

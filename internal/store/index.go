@@ -2,13 +2,14 @@ package store
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // index finds a local replica by key. Replicas never overlap.
@@ -26,15 +27,32 @@ type entries []entry
 type entry struct {
 	desc    *ranges.Descriptor
 	replica *localReplica
+	// head is that of the range's start. With it a search seldom has to leave the index.
+	head head
+}
+
+// head is the space and the first bytes of a key, padded with zeros. Two heads that differ
+// are in the order of their keys.
+type head [3]uint64
+
+func headOf(space api.Space, key []byte) (h head) {
+	var padded [8 * len(h)]byte
+	padded[0] = byte(space)
+	copy(padded[1:], key)
+	for i := range h {
+		h[i] = binary.BigEndian.Uint64(padded[8*i:])
+	}
+	return h
 }
 
 // search returns the position of the first entry that starts at or after key.
 func (es entries) search(space api.Space, key []byte) (i int, exact bool) {
-	return slices.BinarySearchFunc(es, key, func(e entry, key []byte) int {
-		if e.desc.Space != space {
-			return cmp.Compare(e.desc.Space, space)
+	h := headOf(space, key)
+	return sort.Find(len(es), func(i int) int {
+		if order := slices.Compare(h[:], es[i].head[:]); order != 0 {
+			return order
 		}
-		return bytes.Compare(e.desc.Span.Start, key)
+		return bytes.Compare(key, es[i].desc.Span.Start)
 	})
 }
 
@@ -56,16 +74,17 @@ func (es entries) find(space api.Space, key []byte, before bool) (entry, bool) {
 	return es[i-1], es[i-1].desc.Span.Contains(key)
 }
 
-// overlapping returns another range's entry that shares a key with desc.
-func (es entries) overlapping(desc *ranges.Descriptor) (entry, bool) {
-	i, _ := es.search(desc.Space, desc.Span.Start)
-	// Only the entry before, desc's own and the one after that can be the first.
-	for _, e := range es[max(i-1, 0):min(i+2, len(es))] {
-		if e.desc.ID != desc.ID && overlap(e.desc, desc) {
-			return e, true
-		}
+// overlapping returns a copy of the entries that share a key with desc.
+func (es entries) overlapping(desc *ranges.Descriptor) entries {
+	first, _ := es.search(desc.Space, desc.Span.Start)
+	if first > 0 && overlap(es[first-1].desc, desc) {
+		first--
 	}
-	return entry{}, false
+	end := first
+	for end < len(es) && overlap(es[end].desc, desc) {
+		end++
+	}
+	return slices.Clone(es[first:end])
 }
 
 func overlap(a, b *ranges.Descriptor) bool { return a.Space == b.Space && a.Span.Overlaps(b.Span) }
@@ -87,7 +106,7 @@ func (x *index) edit(r *localReplica) int {
 
 func (x *index) add(r *localReplica) {
 	i := x.edit(r)
-	x.current = slices.Insert(x.current, i, entry{r.state.Desc, r})
+	x.current = slices.Insert(x.current, i, entry{r.state.Desc, r, headOf(r.state.Desc.Space, r.state.Desc.Span.Start)})
 }
 
 func (x *index) update(r *localReplica) {

@@ -2,12 +2,13 @@ package store
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/keys"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 const userSpace, systemSpace = api.Space_SPACE_USER, api.Space_SPACE_SYSTEM
@@ -64,18 +65,22 @@ func TestOverlapping(t *testing.T) {
 	for _, c := range []struct {
 		name     string
 		snapshot *localReplica
-		want     ranges.ID
+		want     []ranges.ID
 	}{
-		{"fills a gap", spanning(9, userSpace, "f", "m"), 0},
-		{"one key too far", spanning(9, userSpace, "f", "m\x00"), 3},
-		{"a right half whose parent has not split here", spanning(9, userSpace, "c", "d"), 1},
-		{"swallows several", spanning(9, userSpace, "", ""), 1},
-		{"its own replica", spanning(1, userSpace, "b", "c"), 0},
-		{"from before its own split", spanning(1, userSpace, "b", "f"), 2},
-		{"the same keys in the other space", spanning(9, systemSpace, "m", ""), 0},
+		{"fills a gap", spanning(9, userSpace, "f", "m"), nil},
+		{"one key too far", spanning(9, userSpace, "f", "m\x00"), []ranges.ID{3}},
+		{"a right half whose parent has not split here", spanning(9, userSpace, "c", "d"), []ranges.ID{1}},
+		{"swallows several", spanning(9, userSpace, "", ""), []ranges.ID{1, 2, 3}},
+		{"its own replica", spanning(1, userSpace, "b", "c"), []ranges.ID{1}},
+		{"from before its own split", spanning(1, userSpace, "b", "f"), []ranges.ID{1, 2}},
+		{"the same keys in the other space", spanning(9, systemSpace, "m", ""), nil},
 	} {
-		if e, found := gappy().index.current.overlapping(c.snapshot.state.Desc); found != (c.want != 0) || found && e.desc.ID != c.want {
-			t.Errorf("%s: got %+v", c.name, e.desc)
+		var got []ranges.ID
+		for _, e := range gappy().index.current.overlapping(c.snapshot.state.Desc) {
+			got = append(got, e.desc.ID)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
 		}
 	}
 }
@@ -94,5 +99,26 @@ func TestReadersSeeNoChangeUntilItIsPublished(t *testing.T) {
 	s.index.publish()
 	if !slices.Equal(listed(s, userSpace), []ranges.ID{2, 3, 5}) || !slices.Equal(listed(s, systemSpace), []ranges.ID{4}) {
 		t.Errorf("readers see %v and %v", listed(s, userSpace), listed(s, systemSpace))
+	}
+}
+
+func TestSearchOrdersKeysThatShareAHead(t *testing.T) {
+	long := strings.Repeat("k", 8*len(head{})-1)
+	starts := []string{"", "\x00", "a", "a\x00", "a\x00\x00", "a\x01", long[1:], long, long + "\x00", long + "a", long + "b", "\xff"}
+	var all entries
+	for _, space := range []api.Space{api.Space_SPACE_USER, api.Space_SPACE_SYSTEM} {
+		for _, start := range starts {
+			desc := &ranges.Descriptor{Space: space, Span: keys.Span{Start: []byte(start)}}
+			all = append(all, entry{desc: desc, head: headOf(space, desc.Span.Start)})
+		}
+	}
+	for want, e := range all {
+		if got, exact := all.search(e.desc.Space, e.desc.Span.Start); got != want || !exact {
+			t.Errorf("%q is at %d: got %d, %t", e.desc.Span.Start, want, got, exact)
+		}
+		without := slices.Delete(slices.Clone(all), want, want+1)
+		if got, exact := without.search(e.desc.Space, e.desc.Span.Start); got != want || exact {
+			t.Errorf("%q belongs at %d: got %d, %t", e.desc.Span.Start, want, got, exact)
+		}
 	}
 }

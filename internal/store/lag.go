@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // A link's lag is what queues add to its round trip: in the network, and in both

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/heartbeat"
 )
 
 const (
@@ -23,9 +25,15 @@ const (
 // link is this node's dealings with one peer.
 type link struct {
 	health.Peer
-	node     ranges.NodeID
-	out      outbox
-	vouching linkVouching
+	node ranges.NodeID
+	// region is known if the nodes share a range. outlier means that the peer is slower than the rest of it.
+	region     string
+	outlier    bool
+	out        outbox
+	gathering  gathering
+	heartbeats *heartbeat.Link
+	// streak is the peer's latest for this process, or nil.
+	streak   *vouch.Streak
 	catchUps linkCatchUps
 
 	// shared counts the local replicas whose range has a replica there.
@@ -80,7 +88,7 @@ func (l *link) behind(now clock.Mono) bool {
 func (l *link) enqueue(m *consensus.Message, system bool) bool {
 	// Entries would only pile up at a node that cannot write them. Everything else
 	// goes even to a silent one, which may still hear us.
-	if (m.Kind == consensus.Append || m.Kind == consensus.Aside) && l.Condition() == health.Silent {
+	if m.Kind == consensus.Append && l.Condition() == health.Silent {
 		return false
 	}
 	return l.out.add(m, system)
@@ -88,7 +96,7 @@ func (l *link) enqueue(m *consensus.Message, system bool) bool {
 
 // answer replies to a message that no replica here can take.
 func (l *link) answer(m *consensus.Message, kind consensus.Kind) {
-	if m.Kind == consensus.Append || m.Kind == consensus.Ping || m.Kind == consensus.PreVote {
+	if m.AwaitsAnswer() {
 		notice := m.Notice(kind)
 		l.enqueue(&notice, false)
 	}
@@ -109,20 +117,23 @@ func (ls links) find(node ranges.NodeID) *link {
 	return nil
 }
 
-func (ls *links) obtain(node ranges.NodeID) *link {
-	i, ok := ls.search(node)
+// link returns the link to node, which it makes if there is none.
+func (s *Store) link(node ranges.NodeID) *link {
+	i, ok := s.links.search(node)
 	if !ok {
-		*ls = slices.Insert(*ls, i, &link{node: node, out: outbox{window: startWindow}})
+		l := &link{node: node, out: outbox{window: startWindow}, heartbeats: s.heartbeats.Add(node)}
+		l.QuickQuiet = time.Duration(clock.Never)
+		s.links = slices.Insert(s.links, i, l)
 	}
-	return (*ls)[i]
+	return s.links[i]
 }
 
 // share adds delta to the count of ranges shared with each of desc's other nodes.
 func (s *Store) share(desc *ranges.Descriptor, delta int) {
 	for _, member := range desc.Replicas {
 		if member.Node != s.cfg.Node {
-			l := s.links.obtain(member.Node)
-			l.shared, l.wantedAt = l.shared+delta, s.now.Mono
+			l := s.link(member.Node)
+			l.shared, l.wantedAt, l.region = l.shared+delta, s.now.Mono, member.Region
 		}
 	}
 }
@@ -133,11 +144,12 @@ func (l *link) wanted(now clock.Mono) bool { return l.shared > 0 || now.Sub(l.wa
 func (s *Store) pruneLinks() {
 	now := s.now.Mono
 	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
-		return !l.wanted(now) && l.vouching.giver.Idle(now)
+		return !l.wanted(now) && s.heartbeats.Remove(l.heartbeats, now)
 	})
 	s.schedule.givenLoad = 0
 	for _, l := range s.links {
 		l.ageGifts(now)
+		l.gathering.expire(now)
 		s.schedule.givenLoad += l.given.Load
 	}
 }

@@ -3,11 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // beatSyncWait is how long a beat's frames wait for its sync, so that they can
@@ -37,6 +38,9 @@ func (s *Store) Run(ctx context.Context) error {
 		s.cfg.Workers = workers
 		defer workers.stop()
 	}
+	beating, stopBeating := context.WithCancel(ctx)
+	defer stopBeating()
+	go s.runHeartbeats(beating)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for roundEnds := time.Now(); ; {
@@ -70,7 +74,7 @@ func (s *Store) Run(ctx context.Context) error {
 
 // awaitReads follows Stop, after which no more reach the engine.
 func (s *Store) awaitReads() {
-	for s.board.readsFinished.Load() != s.board.readsStarted.Load() {
+	for s.board.readsFinished.Load() != s.board.readsStarted.Load() || s.board.evaluationsFinished.Load() != s.board.evaluationsStarted.Load() {
 		time.Sleep(time.Millisecond)
 	}
 }
@@ -96,6 +100,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	}
 	// The requests below may need a lease that this applies.
 	s.host.Process()
+	s.proposeWrites(mail.evaluated)
 	for _, q := range mail.requests {
 		s.route(q)
 	}
@@ -105,9 +110,10 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	if s.now.Mono >= s.pulse.next {
 		s.beat()
 	}
-	wake := s.judge()
+	wake := min(s.judge(), s.tendCuts())
 	s.review()
 
+	s.reportBacklog()
 	s.startReads()
 	s.startCatchUps()
 	s.startSnapshots()
@@ -134,18 +140,22 @@ func (s *Store) beat() {
 	s.pulse.framesAt = s.now.Mono.Add(beatSyncWait)
 
 	s.examineSelf()
+	s.watchLosses()
 	s.pruneLinks()
 	s.publishStatus()
 	if !s.self.vetted {
 		// No write may move the log's position until peers have judged it.
+		s.pulse.syncOwed = s.self.claiming
 		return
 	}
 	s.pulse.syncOwed = true
+	s.startHeartbeats()
 	s.schedule.budget.Refill(s.self.leases)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	s.refillCatchUps()
 	s.retryParked()
-	s.checkFollowers()
+	s.pollWitnesses()
+	s.tendRepairs()
 	s.applier.shelves.beat()
 	s.startCheckpoint()
 }
@@ -153,7 +163,7 @@ func (s *Store) beat() {
 // startSync returns when to try again, if it is too soon after the last one.
 func (s *Store) startSync() clock.Mono {
 	forBeat := s.pulse.syncOwed
-	if s.host.Writing() || !s.self.vetted || !forBeat && !s.host.SyncUrgent() {
+	if s.host.Writing() || !s.self.vetted && !s.self.claiming || !forBeat && !s.host.SyncUrgent() {
 		return clock.Never
 	}
 	if next := s.pulse.syncedAt.Add(s.pulse.round - minRound/8); s.now.Mono < next {
@@ -161,9 +171,13 @@ func (s *Store) startSync() clock.Mono {
 	}
 	s.pulse.syncOwed, s.pulse.syncedAt = false, s.now.Mono
 	write, started := s.host.StartSync(), s.now.Mono
-	s.work(LogLane, write.Run, func() {
+	s.board.syncingSince.Store(int64(s.cfg.Clock.Now().Mono))
+	s.work(LogLane, func() error {
+		defer s.board.syncingSince.Store(0)
+		return write.Run()
+	}, func() {
 		s.host.FinishSync(write)
-		if sweep := s.log.StartSweep(); sweep != nil {
+		if sweep := s.log.StartSweep(s.self.diskFull); sweep != nil {
 			s.work(ChoreLane, sweep.Run, func() {})
 		}
 		s.self.disk.Synced(started, s.now.Mono)
@@ -179,18 +193,23 @@ func (s *Store) startSync() clock.Mono {
 // Stop gives up every lease, answers every request and closes the log. It is for
 // callers that do not use Run.
 func (s *Store) Stop() error {
+	defer s.admission.Close()
 	left := s.inbox.close()
 	for _, e := range s.index.all() {
 		s.close(e.replica)
 	}
 	s.index.publish()
+	s.witnesses.stop()
 	s.self.stopped = true
 	s.publishStatus()
 
-	for _, r := range s.admission.waiting {
+	for _, r := range s.parking.waiting {
 		left.requests = append(left.requests, r.parked...)
 	}
-	for _, q := range append(left.requests, s.admission.reads...) {
+	for _, e := range slices.Concat(left.evaluated, s.cuts.writes, s.stalledWrites) {
+		left.requests = append(left.requests, e.request)
+	}
+	for _, q := range append(left.requests, s.parking.reads...) {
 		q.done(refusal(api.Code_CODE_UNAVAILABLE, nil, ErrStopped.Error()))
 	}
 	for _, c := range left.calls {
@@ -199,6 +218,7 @@ func (s *Store) Stop() error {
 		}
 	}
 	s.applier.abandon()
+	s.repairs.abandon()
 	s.snapshots.abandon()
 	return s.log.Close()
 }

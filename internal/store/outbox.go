@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 //
 // User ranges' messages wait here, not in the network, while too many are on
 // their way. A heartbeat or a system range's message then never queues behind
-// more than the link can carry in a fraction of a second.
+// more than the link can carry in a fraction of a second. Large messages go as parcels.
 type outbox struct {
 	system []byte
 	// full holds whole chunks of user ranges' messages, which go before filling.
@@ -45,9 +45,31 @@ type outbox struct {
 	gap    time.Duration
 	sentAt clock.Mono
 
-	window  int
-	flights []flight
-	flying  int
+	window int
+	flights
+	// sent counts the bytes that have left full and filling.
+	sent    uint64
+	parcels parcels
+}
+
+// flights is what a window has let through, oldest first.
+type flights struct {
+	list   []flight
+	flying int
+}
+
+func (f *flights) add(now clock.Mono, bytes int) {
+	f.list, f.flying = append(f.list, flight{now, bytes}), f.flying+bytes
+}
+
+// land removes those sent up to then, and returns their bytes.
+func (f *flights) land(sent clock.Mono) (landed int) {
+	n := 0
+	for ; n < len(f.list) && f.list[n].sent <= sent; n++ {
+		landed += f.list[n].bytes
+	}
+	f.list, f.flying = slices.Delete(f.list, 0, n), f.flying-landed
+	return landed
 }
 
 // flight is a frame that the peer has not echoed.
@@ -57,14 +79,32 @@ type flight struct {
 }
 
 func (o *outbox) add(m *consensus.Message, system bool) bool {
-	if system {
+	full := func(queued, limit int) bool { return queued > 2*limit || queued > limit && m.Kind == consensus.Append }
+	switch {
+	case system:
 		o.system = m.Encode(o.system)
-	} else {
-		if o.queued > 2*maxQueuedBytes || o.queued > maxQueuedBytes && m.Kind == consensus.Append {
+	case followsParcels(m.Kind) && o.parcels.of(m.Range) != nil:
+		if full(o.parcels.queued, maxParcelBytes) {
 			return false
 		}
+		o.parcels.add(m.Range, m.Encode(nil), 0)
+		return true
+	case full(o.queued, maxQueuedBytes):
+		return false
+	default:
 		before := len(o.filling)
-		o.filling = m.Encode(o.filling)
+		if o.filling = m.Encode(o.filling); len(o.filling)-before > largeMessage {
+			large := o.filling[before:]
+			o.filling = slices.Clone(o.filling[:before])
+			if full(o.parcels.queued, maxParcelBytes) {
+				return false
+			}
+			o.parcels.add(m.Range, large, o.sent+uint64(o.queued))
+			if o.queued > 0 {
+				o.haste = consensus.Urgent // The parcel waits for what is here.
+			}
+			return true
+		}
 		o.queued += len(o.filling) - before
 		if len(o.filling) >= chunkBytes {
 			o.full, o.filling = append(o.full, o.filling), nil
@@ -75,10 +115,14 @@ func (o *outbox) add(m *consensus.Message, system bool) bool {
 }
 
 // congested reports whether the peer gets messages later than they are sent.
-func (o *outbox) congested() bool { return o.queued > o.window }
+func (o *outbox) congested() bool { return o.queued > o.window || o.parcels.queued > maxParcelBytes/2 }
 
 // due returns when the next frame should go, if that is before the next beat.
-func (o *outbox) due(now clock.Mono) clock.Mono {
+func (o *outbox) due(now clock.Mono) clock.Mono { return min(o.messagesDue(now), o.pieceDue(now)) }
+
+func (o *outbox) pieceDue(now clock.Mono) clock.Mono { return o.parcels.due(o.sent, now) }
+
+func (o *outbox) messagesDue(now clock.Mono) clock.Mono {
 	switch open := o.queued > 0 && o.flying < o.window; {
 	case o.prompt, open && len(o.full) > 0:
 		return now
@@ -105,8 +149,8 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 	frame := slices.Concat(header, o.system, user)
 	o.sentAt = now
 	if len(user) > 0 {
-		o.flights = append(o.flights, flight{now, len(user)})
-		o.queued, o.flying = o.queued-len(user), o.flying+len(user)
+		o.flights.add(now, len(user))
+		o.queued, o.sent = o.queued-len(user), o.sent+uint64(len(user))
 	}
 	o.system, o.prompt = o.system[:0], false
 	if o.queued == 0 {
@@ -117,14 +161,11 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 
 // echoed notes that the peer has had, or never will have, the frames sent up to then.
 func (o *outbox) echoed(sent, now clock.Mono) {
-	if len(o.flights) == 0 || o.flights[0].sent > sent {
+	if len(o.list) == 0 || o.list[0].sent > sent {
 		return
 	}
-	late, limited, landed, n := now.Sub(o.flights[0].sent) > slowEcho, 2*o.flying >= o.window, 0, 0
-	for ; n < len(o.flights) && o.flights[n].sent <= sent; n++ {
-		landed += o.flights[n].bytes
-	}
-	o.flights, o.flying = slices.Delete(o.flights, 0, n), o.flying-landed
+	late, limited := now.Sub(o.list[0].sent) > slowEcho, 2*o.flying >= o.window
+	landed := o.land(sent)
 	switch {
 	case late:
 		o.window = max(o.window-landed/2, chunkBytes)

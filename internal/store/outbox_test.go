@@ -7,10 +7,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/wire"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 const then = clock.Mono(time.Hour)
@@ -45,7 +45,7 @@ func TestOutboxDue(t *testing.T) {
 		{"urgent, with it full", startWindow, bulky(1, 0, consensus.Urgent), false, clock.Never},
 		{"a system range's ignores the window", startWindow, bulky(1, 0, consensus.Urgent), true, then},
 	} {
-		o := outbox{window: startWindow, flying: c.flying}
+		o := outbox{window: startWindow, flights: flights{flying: c.flying}}
 		o.add(c.message, c.system)
 		if o.due(then) != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, o.due(then), c.want)
@@ -102,7 +102,7 @@ func TestWindow(t *testing.T) {
 		{"has a ceiling", maxWindow, maxWindow, then, 0, maxWindow},
 		{"and a floor", chunkBytes, chunkBytes, then, time.Hour, chunkBytes},
 	} {
-		o := outbox{window: c.window, flying: c.flying, flights: []flight{{then, c.flying}}}
+		o := outbox{window: c.window, flights: flights{[]flight{{then, c.flying}}, c.flying}}
 		o.echoed(c.echo, then.Add(c.after))
 		if o.window != c.want || (o.flying == 0) != (c.echo == then) {
 			t.Errorf("%s: it is %d, with %d flying", c.name, o.window, o.flying)

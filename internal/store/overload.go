@@ -1,89 +1,118 @@
 package store
 
 import (
-	"fmt"
+	"errors"
 	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// A node's strain has two measures: how much waits for its log and its engine, and
-// its starvation. It gives up work in steps, so that what
-// keeps leases alive goes last. Renewals share each range's log with the writes, so
-// it is the leaders that must hold back, before a majority has to drop anything.
+// The store measures its own queues, and the admission controller decides what follows.
 const (
-	// Past busyBacklog it takes no leases, which it could not serve until then, and
-	// its peers pause its catching up.
-	busyBacklog = 2 << 20
-	// Past strainedBacklog a range refuses writes unless it has a
-	// majority without such nodes.
-	strainedBacklog = 6 << 20
-	// Past maxHolderBacklog it refuses writes to the ranges that it holds. It does so
-	// too once they would wait maxHolderWait to be applied, which outlasts a hiccup.
-	maxHolderBacklog = 16 << 20
-	maxHolderWait    = 500 * time.Millisecond
-	// Past maxFollowerBacklog it drops user ranges' appends. Their leaders go on
-	// without it, and send them again once it answers a ping.
-	maxFollowerBacklog = 32 << 20
-
-	// A holder also refuses writes while maxProposedBytes have yet to commit. Each
-	// counts at least writeOverhead, which makes it 8,000 of the smallest: what the
-	// busiest range is owed after a failover.
-	maxProposedBytes = 32 << 20
-	writeOverhead    = 4 << 10
+	// A round that ends starvedRound late had more work than longer rounds can save.
+	starvedRound = 20 * time.Millisecond
+	// With more threads than cores the loop can be on time while its frames or its
+	// applier wait this long.
+	starvedFrames, starvedApplier = 150 * time.Millisecond, 300 * time.Millisecond
+	// bulkSync is several times what a ledger's peak brings to one sync. From there on, a sync
+	// and the flushes that follow it can take as long as the shortest timeout.
+	bulkSync = 1 << 20
 )
+
+// Admission returns the controller through which the node's requests must come to Serve.
+func (s *Store) Admission() *admission.Controller { return s.admission }
+
+// endRound follows a round that ended late by so much. The next begins within idle.
+func (s *Store) endRound(late, idle time.Duration) {
+	now := s.cfg.Clock.Now().Mono
+	s.pulse.round = nextRound(s.pulse.round, late)
+	// Rounds that have grown tell a queue for the CPU from a slow network or disk,
+	// which holding reads back would not help.
+	short := s.shortOfCPU()
+	queued := short && (s.self.lag.latest > starvedFrames || s.applier.wait(now) > starvedApplier)
+	s.admission.EndRound(admission.Round{Ended: now, Next: idle + s.pulse.round, KeptUp: late <= starvedRound && !queued, ShortOfCPU: short})
+}
+
+func (s *Store) shortOfCPU() bool { return s.pulse.round > 2*minRound }
 
 func (s *Store) backlog() int { return s.log.Buffered() + s.applier.bytes }
 
+// strain is the greater of what the node's backlog and its want of CPU show.
 func (s *Store) strain() health.Strain {
-	byBacklog := health.AtEase
-	switch backlog := s.backlog(); {
-	case backlog > strainedBacklog:
-		byBacklog = health.Strained
-	case backlog > busyBacklog:
-		byBacklog = health.Busy
-	}
-	return max(byBacklog, s.starvation.strain(s.now.Mono))
+	return max(admission.Backlog{Bytes: s.backlog()}.Strain(), s.admission.Starvation(s.now.Mono))
 }
 
-// admit returns the refusal of a write that the range should not take on, or nil.
-func (r *localReplica) admit(q *request) *api.Response {
-	s, desc := r.store, r.state.Desc
-	unstrained := func(member ranges.Replica) bool {
-		l := s.links.find(member.Node)
-		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
+// reportBacklog runs in each turn.
+func (s *Store) reportBacklog() {
+	// Only a sync that can start counts. What gathers behind a stalled one must not excuse the stall.
+	if !s.host.Writing() && s.log.Buffered() >= bulkSync {
+		s.heartbeats.NoteOverload(s.now.Mono)
 	}
+	live, busy := 0, 0
+	for _, l := range s.links {
+		if l.Condition() != health.Silent {
+			if live++; l.Latest.Strain >= health.Busy {
+				busy++
+			}
+		}
+	}
+	s.admission.SetBacklog(admission.Backlog{Bytes: s.backlog(), Age: s.applier.wait(s.now.Mono), PeersBusy: busy > 0 && 2*busy >= live})
+}
+
+func (r *localReplica) followersKeepUp() bool {
+	return r.state.Desc.Majority(func(member ranges.Replica) bool {
+		l := r.store.links.find(member.Node)
+		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
+	})
+}
+
+// admit returns why the range should not take on a write, or nil.
+func (r *localReplica) admit(q *request) *admission.Refusal {
+	s := r.store
 	hasRoom := func(member ranges.Replica) bool {
 		l := s.links.find(member.Node)
 		return member.Votes() && l != nil && l.Latest.Flags&health.Full == 0 && l.Condition() != health.Silent
 	}
-	var why string
 	switch {
 	case q.system():
 		return nil
-	case s.self.diskFull && q.shape.Grows && slices.ContainsFunc(desc.Replicas, hasRoom):
-		why = fmt.Sprintf("the disk of node %d is nearly full, and the lease has yet to move to a node with room", s.cfg.Node)
+	case s.self.diskFull && q.shape.Grows && slices.ContainsFunc(r.state.Desc.Replicas, hasRoom):
+		return admission.LeaseLeavingFullDisk
 	case s.self.diskFull && q.shape.Grows:
-		return refusal(api.Code_CODE_DISK_FULL, desc, fmt.Sprintf("the disk of node %d is nearly full", s.cfg.Node))
-	case s.admission.proposedBytes > maxProposedBytes:
-		why = fmt.Sprintf("node %d has over %d MiB of writes in flight", s.cfg.Node, maxProposedBytes>>20)
-	case s.backlog() > maxHolderBacklog || s.applier.wait(s.now.Mono) > maxHolderWait:
-		why = fmt.Sprintf("node %d has over %d MiB or %v of writes to apply", s.cfg.Node, maxHolderBacklog>>20, maxHolderWait)
-	case !desc.Majority(unstrained):
-		why = fmt.Sprintf("most replicas of range %d are short of CPU, or have over %d MiB of writes to apply", desc.ID, strainedBacklog>>20)
-	default:
-		return nil
+		return admission.DiskFull
+	case r.outrunsRepair():
+		return admission.OutrunsRepair
+	case !r.followersKeepUp():
+		return admission.FollowersBehind
 	}
-	return s.overloaded(why)
+	return nil
 }
 
-func (s *Store) overloaded(why string) *api.Response {
-	s.CountOverload()
-	return refusal(api.Code_CODE_OVERLOADED, nil, why)
+// interrupted reports whether err is from q's ticket, and has then disposed of q.
+func (s *Store) interrupted(q *request, err error) bool {
+	if err == nil {
+		return false
+	}
+	if errors.Is(err, admission.ErrLong) {
+		q.ticket.Lengthen()
+		return true
+	}
+	why, refused := errors.AsType[*admission.Refusal](err)
+	if refused {
+		q.done(s.admission.Refuse(why))
+	}
+	return refused
 }
 
-// CountOverload counts a request that the node refused for load.
-func (s *Store) CountOverload() { s.board.overloads.Add(1) }
+// ran tells q's ticket of its result, which is worth measuring only if it may be large.
+func (q *request) ran(resp *api.Response, logged int) {
+	size := 0
+	if q.ticket.Long() {
+		size = resp.SizeVT()
+	}
+	q.ticket.Ran(size, logged)
+}

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 func TestNodeWithAFullDiskGivesItsLeaseAway(t *testing.T) {
@@ -29,5 +29,26 @@ func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
 		if got := (*answer).Error; got.GetCode() != want {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+}
+
+func TestFullDiskStillGivesARepeatItsFirstResult(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	add := func(nonce byte) *api.Response {
+		id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli() / 60_000 * 60_000, Nonce: append(make([]byte, 15), nonce)}
+		answer := holder.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}})
+		c.await("an answer", func() bool { return *answer != nil })
+		return *answer
+	}
+	first := add(1)
+	for _, n := range c.nodes {
+		n.SetDiskFull(true)
+	}
+	c.advance(2 * health.Beat)
+	if got := add(2); got.Error.GetCode() != api.Code_CODE_DISK_FULL {
+		t.Errorf("a new write got %v", got)
+	}
+	if got := add(1); got.Error != nil || got.Result.Results[0].Number != first.Result.Results[0].Number {
+		t.Errorf("a repeat got %v, and the first %v", got, first)
 	}
 }

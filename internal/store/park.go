@@ -6,21 +6,26 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-const (
-	// maxPark is how long a request waits here for its range to have a holder.
-	maxPark   = time.Second
-	maxParked = 50_000
-)
+// maxPark is how long a request waits here for its range to have a holder.
+const maxPark = time.Second
 
-var parkFull = fmt.Sprintf("the node is at its limit of %d requests waiting for leases", maxParked)
+// parking has the requests that wait for a lease. Their tickets bound their memory.
+type parking struct {
+	parked int
+	// waiting lists the replicas that may have parked requests.
+	waiting []*localReplica
+	// reads have no tickets, and may now run. reading means that a worker has some.
+	reads   []request
+	reading bool
+}
 
 // park holds a request until its range has a holder, or refuses it.
 func (r *localReplica) park(q request) {
-	s, a, desc := r.store, &r.store.admission, r.state.Desc
+	s, a, desc := r.store, &r.store.parking, r.state.Desc
 	if q.deadline == 0 {
 		q.deadline = s.now.Mono.Add(maxPark)
 		r.door.requests.Add(1)
@@ -28,8 +33,6 @@ func (r *localReplica) park(q request) {
 	switch {
 	case s.now.Mono >= q.deadline || !r.hearsMajority():
 		q.done(refusal(api.Code_CODE_UNAVAILABLE, desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.cfg.Node, desc.ID, r.keeping.reason)))
-	case a.parked+len(a.reads) >= maxParked && !q.system():
-		q.done(s.overloaded(parkFull))
 	default:
 		if !r.waiting {
 			r.waiting, a.waiting = true, append(a.waiting, r)
@@ -37,6 +40,7 @@ func (r *localReplica) park(q request) {
 		if len(r.parked) == 0 {
 			r.parkedUnder = desc
 		}
+		q.ticket.Park()
 		r.parked = append(r.parked, q)
 		a.parked++
 	}
@@ -62,11 +66,11 @@ func (r *localReplica) unpark() {
 			parked, r.parked = parked[:i], parked[i:]
 		}
 	}
-	r.store.admission.parked -= len(parked)
+	r.store.parking.parked -= len(parked)
 	for _, q := range parked {
-		before := r.store.admission.parked
+		before := r.store.parking.parked
 		r.store.route(q)
-		if r.store.admission.parked == before {
+		if r.store.parking.parked == before {
 			r.noteWait(&q)
 		}
 	}
@@ -75,7 +79,7 @@ func (r *localReplica) unpark() {
 // retryParked catches what no event announces: a deadline, or a leader that is
 // heard again.
 func (s *Store) retryParked() {
-	a := &s.admission
+	a := &s.parking
 	for _, r := range slices.Clone(a.waiting) {
 		r.unpark()
 	}
@@ -85,9 +89,19 @@ func (s *Store) retryParked() {
 	})
 }
 
-// startReads hands a worker the reads that the loop has found it may serve.
+// readAgain takes a read that the loop has found it may serve. It waits for its turn once
+// more, so that the lists which a failover has parked do not run ahead of balances.
+func (s *Store) readAgain(q request) {
+	if q.ticket != nil {
+		q.ticket.Requeue()
+	} else {
+		s.parking.reads = append(s.parking.reads, q)
+	}
+}
+
+// startReads hands a worker the reads that have no tickets.
 func (s *Store) startReads() {
-	a := &s.admission
+	a := &s.parking
 	if a.reading || len(a.reads) == 0 {
 		return
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 func TestParkedWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
@@ -19,7 +19,9 @@ func TestParkedWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 	}
 	acquiring := func(n *node) bool { return n.replicas[theRange].acquiring() }
 	c.await("the acquisition to be proposed", func() bool { return slices.ContainsFunc(others, acquiring) })
-	if heir := others[slices.IndexFunc(others, acquiring)]; heir.counters.Writes != 1 {
-		t.Errorf("it has proposed %d writes, and has %d parked", heir.counters.Writes, heir.admission.parked)
+	heir := others[slices.IndexFunc(others, acquiring)]
+	heir.stalled[LogLane] = true // So that it cannot apply.
+	if c.advance(step); !acquiring(heir) || heir.counters.Writes != 1 {
+		t.Errorf("it has proposed %d writes, and has %d parked", heir.counters.Writes, heir.parking.parked)
 	}
 }

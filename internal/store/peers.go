@@ -3,10 +3,10 @@ package store
 import (
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 // news is the changes in peers' conditions that the replicas have not been told of.
@@ -16,6 +16,8 @@ import (
 type news struct {
 	changes []change
 	toldAt  clock.Mono
+	// returnedAt is when a peer last stopped being silent.
+	returnedAt clock.Mono
 }
 
 type change struct {
@@ -32,7 +34,7 @@ func (s *Store) peerChanged(l *link, was health.Condition) {
 		l.out.reset()
 		s.snapshots.forsakeAll(l.node)
 		l.quickSnapshots = false
-		s.cfg.Logger.Warn("peer fell silent", "peer", l.node)
+		s.cfg.Logger.Warn("peer fell silent", "peer", l.node, "timeout", l.heartbeats.Timeout())
 	case l.Condition() == health.Distant:
 		s.cfg.Logger.Warn("peer is heard too late to hold leases", "peer", l.node, "round_trip", l.RoundTrip)
 	case turned:
@@ -41,6 +43,9 @@ func (s *Store) peerChanged(l *link, was health.Condition) {
 		return
 	}
 	n := &s.news
+	if returned {
+		n.returnedAt = s.now.Mono
+	}
 	i := slices.IndexFunc(n.changes, func(c change) bool { return c.node == l.node })
 	if i < 0 {
 		i, n.changes = len(n.changes), append(n.changes, change{node: l.node})

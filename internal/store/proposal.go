@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/vouch"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
 )
 
 // ErrOutcomeUnknown means that a change is in the log, and may yet apply.
@@ -26,8 +26,8 @@ type proposal struct {
 	// at and epoch were read before the entry was proposed.
 	at    clock.Time
 	epoch vouch.Epoch
-	bytes int
-	// A write has respond, and a split or membership change has done.
+	// A write has write and respond, and a split or membership change has done.
+	write   *evaluated
 	respond respondFunc
 	done    func(error)
 	// stopwatch is set for a write that is sampled.
@@ -53,7 +53,6 @@ func (r *localReplica) addProposal(p proposal) {
 	p.at, p.epoch = r.store.now, r.store.vouching.epoch
 	r.tenure.proposedIn = p.epoch
 	r.proposals = append(r.proposals, p)
-	r.store.admission.proposedBytes += p.bytes
 	r.watchFollowers()
 }
 
@@ -61,7 +60,9 @@ func (r *localReplica) popProposal() proposal {
 	p := r.proposals[0]
 	r.proposals[0] = proposal{}
 	r.proposals = r.proposals[1:]
-	r.store.admission.proposedBytes -= p.bytes
+	if p.write != nil {
+		r.store.board.proposedBytes.Add(-p.write.size())
+	}
 	return p
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // quorum is the followers that a leader counts on for its writes: the nearest that
@@ -20,14 +20,14 @@ type quorum struct {
 
 // haste says how soon a write must reach a follower that is trip away.
 func (q *quorum) haste(follower ranges.ReplicaID, trip time.Duration) consensus.Haste {
-	switch margin := 2 * (soon + minRound); {
+	switch {
 	case len(q.members) == 0:
 		return consensus.Urgent
-	case trip < q.trip-margin:
-		return consensus.Soon // It has time in hand.
 	case slices.Contains(q.members, follower):
+		// The nearest has time in hand, but it is the likely successor, and would lose its
+		// election if the leader died with an entry that only the others had.
 		return consensus.Urgent
-	case trip <= q.trip+margin/2:
+	case trip <= q.trip+soon+minRound:
 		return consensus.Soon // It stands in for a member that is slow or has failed.
 	default:
 		return consensus.Lazy // It is needed only if two others fail.

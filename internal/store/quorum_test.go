@@ -4,11 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
-func TestOnlyTheFollowerThatDecidesAWriteGetsItAtOnce(t *testing.T) {
+func TestOnlyTheNearestFollowersGetAWriteAtOnce(t *testing.T) {
 	const ms = time.Millisecond
 	spread := quorum{members: []ranges.ReplicaID{2, 3}, trip: 30 * ms}
 	for _, c := range []struct {
@@ -18,7 +18,7 @@ func TestOnlyTheFollowerThatDecidesAWriteGetsItAtOnce(t *testing.T) {
 		trip     time.Duration
 		want     consensus.Haste
 	}{
-		{"at home", spread, 2, ms, consensus.Soon},
+		{"at home, where the successor is", spread, 2, ms, consensus.Urgent},
 		{"in the nearest region", spread, 3, 30 * ms, consensus.Urgent},
 		{"its stand-in", spread, 4, 31 * ms, consensus.Soon},
 		{"in the farthest region", spread, 5, 75 * ms, consensus.Lazy},

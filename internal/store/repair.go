@@ -4,11 +4,12 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 const (
@@ -29,6 +30,71 @@ type repairs struct {
 	// watched is in order of time.
 	watched []watch
 	scratch []consensus.Follower
+
+	// damaged lists the local replicas that wait to be refilled, and some that are closed.
+	damaged []*localReplica
+	// unnoted counts the reports of untrusted data that the engine has yet to take in.
+	// Until it has, it would give that data to a salvage.
+	unnoted int
+	// These are under way.
+	pins []*pin
+	sums []*summing
+	// sumBytes is what paced checksums may still read in this beat.
+	sumBytes             int
+	comparisons          []*comparison
+	salvages, pieceReads int
+	// pieceRequests counts those ever made.
+	pieceRequests uint64
+
+	// holding lists the replicas that hold their logs for a snapshot.
+	holding []*localReplica
+
+	sizes   Sizes
+	sizedAt clock.Mono
+}
+
+// upkeep is what a replica knows about its stored data.
+type upkeep struct {
+	births state.Births
+	// void has the right halves of the splits in its log that are known never to have happened.
+	void    []ranges.ID
+	sealing sealingPlace
+	// damage is nil unless the replica waits to be refilled.
+	damage *damage
+	// awaited has the pins at entries that it has yet to apply.
+	awaited []*pin
+	holds   holds
+}
+
+// endUpkeep follows the replica's closing.
+func (r *localReplica) endUpkeep() {
+	if r.damaged() && r.upkeep.damage.salvage != nil {
+		r.upkeep.damage.salvage.fail(errUnpinned)
+	}
+	r.failPins()
+}
+
+// tendRepairs runs on each beat.
+func (s *Store) tendRepairs() {
+	s.tendHolds()
+	s.checkFollowers()
+	s.tendDamaged()
+	s.paceSums()
+	s.tendSealing()
+	s.sumSizes()
+	for _, c := range slices.Clone(s.repairs.comparisons) {
+		c.advance()
+	}
+}
+
+// abandon follows the stopping of the store. The engine cannot be closed with pins open.
+func (q *repairs) abandon() {
+	for len(q.comparisons) > 0 {
+		q.comparisons[0].end(ErrStopped)
+	}
+	for len(q.pins) > 0 {
+		q.pins[0].release()
+	}
 }
 
 // watch says that by the time due, followers should have the entries through index.
@@ -48,7 +114,9 @@ type followers struct {
 	lacking []*lack
 	// absent says when each was first reported to have no replica.
 	absent map[ranges.ReplicaID]clock.Mono
-	quorum quorum
+	// damagedUntil says for how long each that has asked for a refill counts as damaged.
+	damagedUntil map[ranges.ReplicaID]clock.Mono
+	quorum       quorum
 }
 
 func (r *localReplica) watchFollowers() {
@@ -157,10 +225,11 @@ func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 	r.watchFollowers()
 }
 
-// caughtUp reports whether f has nearly all of a leader's log, and is keeping up.
+// caughtUp reports whether f has nearly all of a leader's log, is keeping up, and is not damaged.
 func (r *localReplica) caughtUp(f consensus.Follower) bool {
 	t := r.tenure
 	return f.Replicating && f.Match >= t.acquired && r.group.Last()-f.Match <= maxTakeOverLag &&
+		r.store.now.Mono >= t.followers.damagedUntil[f.Replica] &&
 		!slices.Contains(t.followers.behind, f.Replica) && r.store.node(r.member(f.Replica).Node).Condition >= health.Healthy
 }
 

@@ -3,18 +3,19 @@ package store
 import (
 	"fmt"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // localReplica joins one range's Raft group to its state machine. The loop owns
-// all of it but the door.
+// all of it but the door and writes.
 type localReplica struct {
-	door door
+	door   door
+	writes writes
 
 	store  *Store
 	self   ranges.ReplicaID
@@ -51,13 +52,14 @@ type localReplica struct {
 	parked    []request
 	// parkedUnder is the descriptor by which the first of them was routed.
 	parkedUnder *ranges.Descriptor
-	sharing     sharing
-	// waiting and asking mean that it is in admission.waiting and in vouching.waiting.
-	waiting, asking bool
+	// waiting means that it is in admission.waiting.
+	waiting bool
 
-	keeping keeping
-	gap     gap
-	history history
+	takeover takeover
+	keeping  keeping
+	upkeep   upkeep
+	gap      gap
+	history  history
 	// cause explains the next change of lease, if this node is behind it.
 	cause string
 }
@@ -78,6 +80,7 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 	if m.Backs() {
 		r.holdBack()
 	}
+	r.askWithVote(m)
 	link := r.store.links.find(r.member(m.To).Node)
 	if link == nil {
 		return false
@@ -97,15 +100,17 @@ func (r *localReplica) notify(to ranges.ReplicaID, kind consensus.Kind) {
 func (r *localReplica) receive(m *consensus.Message, from *link) {
 	desc, s := r.state.Desc, r.store
 	switch sender, known := desc.Replica(m.From); {
-	case m.Kind == consensus.Removed:
-		s.destroy(r)
-		return
 	case desc.Removed(m.From):
-		from.answer(m, consensus.Removed)
+		if m.AwaitsAnswer() {
+			r.tellRemoved(ranges.Replica{ID: m.From, Node: from.node})
+		}
 		return
 	case !known:
 		r.stranger = ranges.Replica{ID: m.From, Node: from.node}
 	case sender.Node != from.node:
+		return
+	}
+	if r.forked(m) {
 		return
 	}
 
@@ -115,32 +120,39 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		r.yielded = true
 		r.poke()
 	}
+	r.receiveTakeover(m)
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.group.Standing().Term &&
-		keeper.Shuns(r.keeping.restraint, from.Heard(), s.now.Mono):
-	case m.Kind == consensus.Aside:
-		r.receiveLookups(m)
+		keeper.Shuns(r.keeping.restraint, from.Quiet(s.now.Mono), s.now.Mono):
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
-	case m.Kind == consensus.TakeOver && !r.hearsMajority():
-		// Its campaign would depose the holder and then fail. The holder will call the move off.
+	case m.Kind == consensus.TakeOver && (!r.hearsMajority() || r.damaged()):
+		// Its campaign would depose the holder to no purpose. The holder will call the move off.
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
+		r.doubtLeader()
 		// A ping ends the campaign, so a leader that cannot serve must not send one.
 		if r.door.grant.Load().valid(s.now) {
 			r.group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
-		unopposed := r.tenure != nil && r.tenure.phase != keeper.Moving && !r.group.CanWin(m)
+		led := r.leadsOn()
+		unopposed := led && !r.group.CanWin(m)
+		outrun, restraint := r.group.Outruns(m), r.keeping.restraint
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
 		}
 		if unopposed && r.group.Standing().Leader == 0 {
 			r.reclaim()
+		} else if outrun {
+			// That candidate may well lose, so this replica need not hold back for a whole election.
+			r.keeping.restraint = max(restraint, s.now.Mono.Add(keeper.VoteTime))
+			// If it does, no log is longer than that of the leader that it deposed.
+			r.keeping.reclaiming = r.keeping.reclaiming || led && r.tenure == nil
 		}
 		if r.group.WillBack(m) {
 			r.holdBack() // Or its own turn could come before its answer has left, and split the vote.
 		}
-		if r.tenure != nil && r.tenure.phase == keeper.Elected {
+		if r.tenure != nil && r.state.Applied.Term < r.group.Standing().Term {
 			r.hastenSnapshot(m.From)
 		}
 	}
@@ -148,6 +160,11 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 
 // LeaderChanged implements consensus.Owner.
 func (r *localReplica) LeaderChanged(was consensus.Standing) {
+	if r.leadsOn() {
+		// A leader that is deposed learns its writes' fate only once it has been caught up, which
+		// waits behind the successor's other work. A retry there is answered sooner.
+		r.releaseWaiters()
+	}
 	r.endTenure()
 	r.since = r.store.now.Mono
 	r.door.leader.Store(uint32(r.leader().Node))
@@ -161,7 +178,6 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 		r.unshelve()
 		r.tenure = new(tenure)
 		r.watchFollowers()
-		r.askEarly()
 	}
 	r.poke()
 }
@@ -175,26 +191,31 @@ func (r *localReplica) Apply(e consensus.Entry) {
 	}
 	before := r.state
 	outcome := r.state.Apply(e.Position, &command)
+	r.pinAtMark(&before)
 	mine, proposed := r.takeProposal(e.Position)
 
+	if command.Kind == replica.Acquire && outcome.Refused != nil {
+		r.checkSuccession(command.Seen, before.Lease)
+	}
 	if outcome.Prolonged {
 		r.leaseSeen = max(r.leaseSeen, e.Appended)
+	}
+	if before.Format1 && !r.state.Format1 {
+		r.enqueue(task{}) // Reads report the saved revision, which must not be older than any that was reported.
 	}
 	if outcome.Refused == nil {
 		switch command.Kind {
 		case replica.Write:
-			if mine.stopwatch != nil {
-				mine.stopwatch.committed = r.store.now.Mono
-			}
-			r.applyWrite(command.Data, mine.respond, &before)
-			mine.respond = nil
+			r.applyWrite(command.Data, &mine, &before)
+		case replica.Request:
+			r.enqueue(task{request: command.Data})
 		case replica.Acquire, replica.Release:
 			r.leaseChanged()
 		case replica.Split:
 			r.applySplit(outcome.Right)
 		case replica.Reconfigure:
 			r.applyMembership(before.Desc)
-		case replica.Nothing, replica.Renew:
+		case replica.Nothing, replica.Renew, replica.Resize:
 		}
 	}
 	if t := r.tenure; t != nil && e.Term == r.group.Standing().Term {
@@ -207,20 +228,20 @@ func (r *localReplica) Apply(e consensus.Entry) {
 		}
 	}
 	mine.finish(r, outcome.Refused)
+	r.takePins()
 }
 
-func (r *localReplica) applyWrite(request []byte, respond respondFunc, before *replica.State) {
-	r.written += uint64(len(request))
-	if respond == nil {
+// applyWrite takes over answering mine, which is zero unless the write was proposed here.
+func (r *localReplica) applyWrite(effects state.Effects, mine *proposal, before *replica.State) {
+	r.written += uint64(len(effects))
+	if mine.write == nil {
 		r.door.requests.Add(1) // So that a follower knows which ranges are busy.
 	}
-	t := task{request: request, respond: respond}
-	if lookups := r.takeLookups(); respond == nil {
-		t.lookups = lookups
-	} else {
-		t.sharer = r
-		r.willShare()
+	if mine.stopwatch != nil {
+		mine.stopwatch.committed = r.store.now.Mono
 	}
+	t := task{effects: effects, proposed: mine.write, respond: mine.respond}
+	mine.respond = nil
 	if r.mayShelve(&t) {
 		r.shelve(t, before)
 	} else {
@@ -241,33 +262,6 @@ func (r *localReplica) submit(t *task) {
 	r.ticket = r.store.applier.add(*t)
 }
 
-func (r *localReplica) applySplit(right *replica.State) {
-	s, left := r.store, r.state.Desc
-	buried := r.self <= s.tombstones[right.Desc.ID]
-	r.enqueue(task{run: func(w *state.Writer) {
-		w.SaveDescriptor(left)
-		if !buried {
-			w.SaveDescriptor(right.Desc)
-			w.SaveProgress(right)
-		}
-	}})
-	r.descriptorChanged()
-	if buried {
-		// The right half has been here and gone. Only an old snapshot of its parent
-		// brings a node to its split again.
-		s.bury(right.Desc, r.self)
-		return
-	}
-	born, err := s.open(*right)
-	if err != nil {
-		s.fail(err)
-		return
-	}
-	// It must not serve before its parent's writes have reached the engine.
-	born.ticket = r.ticket
-	born.cause = causeSplit
-}
-
 func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	s, desc := r.store, r.state.Desc
 	if desc.Removed(r.self) {
@@ -275,7 +269,8 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 		if r.tenure != nil {
 			r.resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
-		s.destroy(r)
+		s.retire(r)
+		s.bury(desc)
 		return
 	}
 	r.group.SetMembership(desc)
@@ -289,8 +284,7 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	r.tenure.followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
 	for _, gone := range before.Replicas {
 		if desc.Removed(gone.ID) {
-			r.stranger = gone
-			r.notify(gone.ID, consensus.Removed)
+			r.tellRemoved(gone)
 		}
 	}
 	if added, ok := desc.Replica(before.NextReplica); ok {

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
 
 // reportsPerTurn keeps a turn to about a millisecond, however many replicas there are.
@@ -30,12 +30,15 @@ type Report struct {
 	// Serving means that this node would answer at this instant, and Preferred
 	// that this node is in the range's first preferred region, or that it has none.
 	Serving, Preferred bool
+	// Damaged means that the replica waits to be refilled.
+	Damaged bool
 	// Reason explains the keeper's latest decision.
 	Reason keeper.Reason
 	// Load is in requests a second. A follower sees only writes.
 	Load int
-	// Written counts the bytes of the writes applied since the replica was opened.
-	Written uint64
+	// Size is the bytes of its keys and values, and only a guess while Unmeasured is set.
+	Size       int64
+	Unmeasured bool
 	// Followers is set on a leader.
 	Followers []FollowerReport
 	// History is set by Store.Report alone.
@@ -121,7 +124,7 @@ func (r *localReplica) report() Report {
 		Desc: desc, Lease: r.state.Lease, Leader: r.leader().Node, LeaderFor: s.now.Mono.Sub(r.since),
 		Term: r.group.Standing().Term, Applied: r.state.Applied.Index,
 		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
-		Reason: r.keeping.reason, Load: r.keeping.load.rate, Written: r.written,
+		Reason: r.keeping.reason, Load: r.keeping.load.rate, Size: r.state.Size, Unmeasured: r.state.Unmeasured, Damaged: r.damaged(),
 	}
 	if r.state.Lease.Held() {
 		report.Holder = r.member(r.state.Lease.Holder.Replica).Node

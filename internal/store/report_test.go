@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 func TestReportPage(t *testing.T) {

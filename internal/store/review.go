@@ -3,12 +3,12 @@ package store
 import (
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/placement"
-	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // reviewPasses bounds how often one turn goes back for what it has just caused.
@@ -46,6 +46,8 @@ type keeping struct {
 	// queued means that it is in elections.queue.
 	queued bool
 	load   meter
+	// pieceAt is when a piece of a large message last left this leader, or came from it.
+	pieceAt clock.Mono
 }
 
 // Slot implements keeper.Scheduled.
@@ -124,7 +126,7 @@ func (r *localReplica) carryOut(d keeper.Decision) {
 	case keeper.Wait:
 		s.counters.countRefusal(d.Reason)
 	case keeper.Campaign:
-		r.campaign()
+		r.campaign(d.Rank)
 	case keeper.Ask:
 		r.ask()
 	case keeper.Acquire:
@@ -169,26 +171,31 @@ func (r *localReplica) facts() *keeper.Range {
 	facts := &s.schedule.facts
 	*facts = keeper.Range{
 		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.keeping.load.rate,
-		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint,
+		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint, Damaged: r.damaged(),
 	}
 	if r.keeping.reclaiming {
 		facts.Heir = r.self
 	}
 	t := r.tenure
 	if t == nil {
-		facts.Promised, facts.Outdated = r.promised(), r.group.Outdated()
+		facts.Promised, facts.Outdated = max(r.promised(), r.carriedUntil()), r.group.Outdated()
 		return facts
 	}
-	facts.Tenure, facts.RenewAt = t.phase, t.renewAt
+	facts.Tenure, facts.RenewAt, facts.DoubtedAt = t.phase, t.renewAt, r.takeover.doubtedAt
+	if t.phase == keeper.Elected {
+		if _, plain := r.inherit(); plain {
+			facts.Tenure = keeper.Vacant
+		}
+	}
 	switch {
-	case t.phase == keeper.Vacant:
+	case facts.Tenure == keeper.Vacant:
 		facts.Free = r.free()
 	case t.phase == keeper.Holding && t.extendedAt < s.self.steppedAt:
 		facts.Unservable = true
 	case t.phase == keeper.Holding && r.uncounted():
 		facts.RenewAt, facts.Unservable = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
 	}
-	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = t.serveUntil.Mono.Add(lease.Stasis), t.acquiredAt, t.moveDeadline
+	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = max(t.serveUntil.Mono.Add(lease.Stasis), r.carriedUntil()), t.acquiredAt, t.moveDeadline
 	facts.Busy, facts.CaughtUp = t.changingRange, r.mayTakeOver
 	return facts
 }

@@ -1,22 +1,17 @@
 package store
 
 import (
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
 const (
-	// witnessWait is how long a starting node gives its peers to say that its disk
-	// is old. Those that answer later are still heeded.
-	witnessWait = time.Second
 	// restFor is how long a node takes no leases after it was busy or crowded. It
 	// spans the gap between two snapshots, or two spells of catching up.
 	restFor = 2 * time.Second
@@ -25,14 +20,23 @@ const (
 // self is what a node knows of its own health.
 type self struct {
 	startedAt     clock.Mono
-	startPosition raftlog.Position
+	startPosition ranges.LogPosition
 	// vetted means that no peer in reach has found the disk old. Until then the
 	// node does not vote, acknowledge or write its log.
 	vetted, stopped bool
+	// claiming means that a copy syncs its log, so that its peers witness this process.
+	claiming bool
+	// confirmed means that a copy has been witnessed by every peer that is not an unproved copy itself.
+	confirmed bool
+	// amongCopies means that a copy has heard all its peers, and that unproved copies are some range's majority.
+	amongCopies bool
 
-	disk      health.Disk
-	time      health.Agreement
-	condition health.Condition
+	disk        health.Disk
+	degradation health.Degradation
+	time        health.Agreement
+	// everKnewTime means that time has been Known since the process started.
+	everKnewTime bool
+	condition    health.Condition
 	// wallLead is the wall clock less the monotonic one at the last beat, and
 	// steppedAt is when it last jumped.
 	wallLead  time.Duration
@@ -47,6 +51,9 @@ type self struct {
 	lag lag
 
 	leases int
+	// userAttempts and refusals are how many of users' requests had come, and been refused for
+	// load, by the last beat.
+	userAttempts, refusals uint64
 	// load counts the requests that the node serves, and work those that it is sent and
 	// the writes that it applies.
 	load, work meter
@@ -73,9 +80,11 @@ func (s *Store) examineSelf() {
 		s.vet()
 	}
 	// In this order, no read counts as finished that does not count as started.
-	finished := s.board.readsFinished.Load()
-	me.disk.Reading(s.board.readsStarted.Load(), finished, now)
-	me.load.read(finished+s.counters.Writes, now)
+	finished := s.board.readsFinished.Load() + s.board.evaluationsFinished.Load()
+	// Each slice of a long request shows that the disk answers, as a finished request does.
+	slices := s.admission.Slices()
+	me.disk.Reading(s.board.readsStarted.Load()+s.board.evaluationsStarted.Load()+slices, finished+slices, now)
+	me.load.read(finished, now)
 	me.work.read(s.board.attempts.Load()+s.applier.queues[api.Space_SPACE_USER].added, now)
 	s.timings.Requests.SetLoad(me.load.rate)
 
@@ -98,7 +107,8 @@ func (s *Store) examineSelf() {
 		s.cfg.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.now.Wall.Sub(me.time.Median))
 	}
 
-	leaving := me.draining || me.diskFull || me.time.Astray || me.disk.Ailing()
+	s.compareLateness()
+	leaving := me.draining || me.diskFull || me.time.Astray || me.disk.Ailing() || me.degradation.Degraded(now)
 	if leaving != me.leaving {
 		me.leaving = leaving
 		s.pokeAll()
@@ -109,19 +119,6 @@ func (s *Store) examineSelf() {
 		me.restUntil = now.Add(restFor)
 	}
 	me.willing = me.vetted && !leaving && !me.disk.Slow(now) && now >= me.restUntil
-}
-
-// vet lets the node take part once its peers have had their chance to find its disk old.
-func (s *Store) vet() {
-	unheard := slices.ContainsFunc(s.links, func(l *link) bool { return l.shared > 0 && l.LatestAt == 0 })
-	if unheard && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait) {
-		return
-	}
-	s.self.vetted = true
-	for _, e := range s.index.current {
-		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
-		e.replica.holdBack()
-	}
 }
 
 // judge brings every node's condition up to date, and returns when the next could
@@ -136,6 +133,8 @@ func (s *Store) judge() (next clock.Mono) {
 		me.condition = condition
 		if condition == health.Silent {
 			s.cfg.Logger.Error("the disk makes no progress: this node's heartbeats no longer count")
+		} else {
+			s.cfg.Logger.Info("the disk makes progress")
 		}
 		s.pokeAll()
 	}
@@ -143,15 +142,17 @@ func (s *Store) judge() (next clock.Mono) {
 	next = clock.Never
 	var heard clock.Mono
 	for _, l := range s.links {
+		timesOut := s.hearQuickly(l)
 		if was := l.Judge(now); was != l.Condition() {
 			s.peerChanged(l, was)
 		}
 		if l.Condition() != health.Silent {
-			next, heard = min(next, l.SilentAt()), max(heard, l.Heard())
+			next, heard = min(next, l.SilentAt(timesOut)), max(heard, now.Add(-l.Quiet(now)))
 		}
 	}
 	next = min(next, s.spreadNews())
 	s.board.progress.Store(int64(me.disk.Progress()))
+	s.board.patience.Store(int64(me.lag.patience()))
 	s.board.heard.Store(int64(heard))
 	return next
 }
@@ -161,7 +162,7 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 	me, now := &s.self, s.now.Mono
 	if id == s.cfg.Node {
 		return keeper.Node{
-			Condition: me.condition, Quiet: me.disk.Quiet(now) - me.lag.patience(), Leaving: me.leaving,
+			Condition: me.condition, Quiet: me.disk.Quiet(now) - me.lag.patience(), Stalled: s.syncWait(now) >= stalledSync, Leaving: me.leaving,
 			Work: health.Work{Leases: me.leases, Load: me.load.rate - s.schedule.givenLoad},
 		}
 	}
@@ -171,7 +172,7 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 	}
 	work := l.Latest.Work
 	return keeper.Node{
-		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Patience,
+		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Excused(now),
 		Work: health.Work{Leases: work.Leases + l.given.Leases, Load: work.Load + l.given.Load},
 	}
 }
@@ -182,4 +183,7 @@ func (s *Store) SetDraining(draining bool) { s.inbox.post(func() { s.self.draini
 
 // SetDiskFull makes the node give its leases away, and refuse users' writes that add
 // data to any that it keeps.
-func (s *Store) SetDiskFull(full bool) { s.inbox.post(func() { s.self.diskFull = full }, nil) }
+func (s *Store) SetDiskFull(full bool) {
+	s.board.diskFull.Store(full)
+	s.inbox.post(func() { s.self.diskFull = full }, nil)
+}

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 // Nobody reads a follower's keys, so its committed writes wait on a shelf, and go to
@@ -25,9 +25,12 @@ const (
 	shelfStep = 256 << 10
 	// sweepBeats is the longest that one pass over the shelves takes.
 	sweepBeats = 32
+	// Emptied shelves are used again, since under even traffic most hold only a few writes.
+	// The spare ones take at most 2 MB.
+	maxSpareShelves, maxSpareTasks = 1024, 8
 )
 
-// shelf holds writes of one range that need no reading, in log order.
+// shelf holds writes of one range, in log order.
 type shelf struct {
 	// replica is nil once the shelf has been emptied.
 	replica *localReplica
@@ -43,21 +46,34 @@ type shelves struct {
 	bytes int
 	// sweep is the rest of the present pass, in key order. later waits for the next.
 	sweep, later []*shelf
+	// spare has empty shelves that are in neither list.
+	spare []*shelf
 	// perBeat is the pace that finishes this pass in sweepBeats.
 	perBeat int
 }
 
-// mayShelve reports whether t can wait. One that must read could take a new holder
-// any time to catch up on.
+// take returns an empty shelf.
+func (all *shelves) take() *shelf {
+	last := len(all.spare) - 1
+	if last < 0 {
+		return new(shelf)
+	}
+	sh := all.spare[last]
+	all.spare[last], all.spare = nil, all.spare[:last]
+	return sh
+}
+
+// mayShelve reports whether a write's effects can wait.
 func (r *localReplica) mayShelve(t *task) bool {
-	return t.respond == nil && t.lookups != nil && r.tenure == nil && r.state.Desc.Space == api.Space_SPACE_USER
+	return t.proposed == nil && r.tenure == nil && r.state.Desc.Space == api.Space_SPACE_USER
 }
 
 // shelve puts off the write that has just moved the replica on from before.
 func (r *localReplica) shelve(t task, before *replica.State) {
 	all := &r.store.applier.shelves
 	if r.shelf == nil {
-		r.shelf = &shelf{replica: r, start: before.Desc.Span.Start, before: *before}
+		r.shelf = all.take()
+		r.shelf.replica, r.shelf.start, r.shelf.before = r, before.Desc.Span.Start, *before
 		all.later = append(all.later, r.shelf)
 	}
 	t.state = r.state
@@ -84,7 +100,11 @@ func (r *localReplica) unshelve() {
 		r.submit(&sh.tasks[i])
 	}
 	r.store.applier.shelves.bytes -= sh.bytes
-	*sh, r.shelf = shelf{start: sh.start}, nil
+	clear(sh.tasks)
+	*sh, r.shelf = shelf{start: sh.start, tasks: sh.tasks[:0]}, nil
+	if cap(sh.tasks) > maxSpareTasks {
+		sh.tasks = nil
+	}
 }
 
 // saveProgress has the applier save how far the replica has come, short of its shelf.
@@ -111,6 +131,9 @@ func (all *shelves) emptyNext() {
 	}
 	if r := all.sweep[0].replica; r != nil {
 		r.unshelve()
+	}
+	if len(all.spare) < maxSpareShelves {
+		all.spare = append(all.spare, all.sweep[0])
 	}
 	all.sweep[0], all.sweep = nil, all.sweep[1:]
 }

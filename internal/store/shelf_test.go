@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keys"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 func (n *node) put(serial int, key string, value []byte) {
@@ -88,7 +88,7 @@ func TestANewHolderServesWhatItHadShelved(t *testing.T) {
 }
 
 func TestFullShelvesGiveWayInKeyOrder(t *testing.T) {
-	s, write := new(Store), task{request: make([]byte, 10<<10)}
+	s, write := new(Store), task{effects: make([]byte, 10<<10)}
 	var replicas []*localReplica
 	for i := 999; i >= 0; i-- {
 		desc := &ranges.Descriptor{ID: ranges.ID(i), Span: keys.Span{Start: fmt.Appendf(nil, "%03d", i)}}

@@ -1,13 +1,15 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
 const maxSnapshotsIn = 48
@@ -18,9 +20,8 @@ var errNotNeeded = errors.New("the replica has already applied the snapshot's en
 // ReceiveSnapshot reads a snapshot from r, and replaces or creates its replica. It
 // reports nil once the replica is durably at least that far.
 func (s *Store) ReceiveSnapshot(r io.Reader, done func(error)) {
-	in := &incoming{store: s, done: done}
 	s.inbox.post(func() {
-		s.snapshots.incoming = append(s.snapshots.incoming, in)
+		in := s.track(&incoming{done: done})
 		in.step(func() (err error) {
 			in.Incoming, err = s.cfg.Engine.Receive(r)
 			return err
@@ -33,9 +34,23 @@ func (s *Store) ReceiveSnapshot(r io.Reader, done func(error)) {
 type incoming struct {
 	*state.Incoming
 	store *Store
-	done  func(error)
+	// done is nil for a copy that this node has salvaged.
+	done func(error)
 	// working means that a worker has it, and will report if the store has stopped.
 	working bool
+	// accepted means that its header has been read, and fitted when it was.
+	accepted bool
+
+	// replaced is the same replica, closed, while the snapshot is installed over it.
+	replaced *localReplica
+	// displaced is the stale ancestor that was retired to make room.
+	displaced *localReplica
+}
+
+// track lists in until it is finished.
+func (s *Store) track(in *incoming) *incoming {
+	in.store, s.snapshots.incoming = s, append(s.snapshots.incoming, in)
+	return in
 }
 
 // step runs job on a worker, and if it succeeds then next on the loop.
@@ -75,26 +90,57 @@ func (in *incoming) report(err error) {
 	if errors.Is(err, errNotNeeded) {
 		err = nil
 	}
-	in.done(err)
+	if in.done != nil {
+		in.done(err)
+	}
 }
 
-// check says why the snapshot cannot be installed as things now stand.
+func (in *incoming) key() raftlog.Key { return raftlog.Key{Range: in.State.Desc.ID, Replica: in.To} }
+
+// check says why the snapshot cannot be installed as things now stand. It first has local
+// replicas apply the splits that the snapshot proves, which may make it needless.
 func (in *incoming) check() error {
 	s, desc := in.store, in.State.Desc
-	member, _ := desc.On(s.cfg.Node)
-	local := s.replicas[desc.ID]
 	switch {
 	case !s.self.vetted:
 		return errors.New("the node is still starting")
+	case s.snapshots.installingOver(desc):
+		return fmt.Errorf("another snapshot of range %d's keys is being installed", desc.ID)
+	case !s.applySplits(desc, in.Births):
+		return fmt.Errorf("a split of range %d's keys has yet to be applied", desc.ID)
+	}
+	if err := in.checkForks(); err != nil {
+		return err
+	}
+	member, _ := desc.On(s.cfg.Node)
+	local := s.replicas[desc.ID]
+	switch {
 	case in.To == 0 || member.ID != in.To || in.To <= s.tombstones[desc.ID] || local != nil && local.self > in.To:
 		return fmt.Errorf("replica %d of range %d does not belong on node %d", in.To, desc.ID, s.cfg.Node)
-	case local != nil && local.self == in.To && local.state.Applied.Index >= in.State.Applied.Index:
+	case local != nil && local.self == in.To && !local.damaged() && local.state.Applied.Index >= in.State.Applied.Index:
 		return errNotNeeded
-	case slices.ContainsFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return overlap(d, desc) }):
-		return fmt.Errorf("another snapshot of range %d's keys is being installed", desc.ID)
+	case s.logStart(in.key()) > in.State.Applied.Index:
+		return fmt.Errorf("the snapshot of range %d is older than the start of the replica's log", desc.ID)
 	}
-	if other, ok := s.index.current.overlapping(desc); ok {
-		return fmt.Errorf("range %d overlaps the replica of range %d, which has yet to catch up or be removed", desc.ID, other.desc.ID)
+	return in.checkOwners()
+}
+
+// checkOwners says why the present owners of the snapshot's keys must keep them.
+func (in *incoming) checkOwners() error {
+	s, desc := in.store, in.State.Desc
+	newer := func(m state.Remnant) bool {
+		return remnantOverlaps(&m, desc) && m.State.Desc.Generation > desc.Generation
+	}
+	overlapping := s.index.current.overlapping(desc)
+	if slices.ContainsFunc(s.leftovers.remnants, newer) || slices.ContainsFunc(overlapping, func(e entry) bool { return e.desc.Generation > desc.Generation }) {
+		return fmt.Errorf("the snapshot of range %d is from before a change that this node has applied", desc.ID)
+	}
+	// Any other is an ancestor whose log lacks the split. Its leader will soon bring it there,
+	// which is cheaper. Without one it must not keep this range from a majority.
+	for _, e := range overlapping {
+		if _, led := e.replica.leaderElsewhere(); e.desc.ID != desc.ID && led && !in.Urgent {
+			return fmt.Errorf("range %d overlaps the replica of range %d, which is catching up", desc.ID, e.desc.ID)
+		}
 	}
 	return nil
 }
@@ -102,17 +148,18 @@ func (in *incoming) check() error {
 func (in *incoming) stage() {
 	s, err := in.store, in.check()
 	switch {
-	case err != nil:
-		in.finish(err)
-	case in.State.Desc.System():
-		in.step(in.Stage, in.install)
+	case err != nil, in.State.Desc.System():
 	case s.self.diskFull:
-		in.finish(errors.New("the disk is nearly full"))
+		err = errors.New("the disk is nearly full")
 	case len(s.snapshots.incoming) > maxSnapshotsIn:
-		in.finish(fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn))
-	default:
-		in.step(in.Stage, in.install)
+		err = fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn)
 	}
+	if err != nil {
+		in.finish(err)
+		return
+	}
+	in.accepted = true
+	in.step(in.Stage, in.install)
 }
 
 func (in *incoming) install() {
@@ -121,47 +168,110 @@ func (in *incoming) install() {
 		in.finish(err)
 		return
 	}
-	var old *ranges.Descriptor
-	switch local := s.replicas[desc.ID]; {
-	case local == nil:
-	case local.self < in.To:
-		s.destroy(local)
-	default:
-		old = local.state.Desc
-		s.close(local)
-		s.snapshots.installs = append(s.snapshots.installs, old)
-	}
-	s.snapshots.installs = append(s.snapshots.installs, desc)
+	in.makeRoom()
+	s.edit(desc, func(w *state.Writer) { w.SaveBirths(desc.ID, in.Births) })
 
 	// The old replica's log must be durable before Raft is opened on it again, and
 	// tasks for the keys' earlier owners must not land on top of the snapshot.
 	s.host.WhenSynced(func() {
 		s.applier.afterAll(func() {
-			var err error
+			var reload *raftlog.Load
+			if _, kept := s.leftovers.logs[in.key()]; kept || in.replaced != nil {
+				reload = s.log.Group(in.key()).StartReload(in.State.Applied.Index)
+			}
+			var later []raftlog.Entry
+			var readErr, installErr error
 			in.step(func() error {
-				err = in.Install(old)
+				if reload != nil {
+					later, readErr = reload.Run()
+				}
+				if readErr == nil {
+					installErr = in.Install()
+				}
 				return nil
-			}, func() { in.open(err) })
+			}, func() { in.open(later, readErr, installErr) })
 		})
 	})
 }
 
-// open follows the install. A failed one may have replaced the data or not, so it
-// stops the store.
-func (in *incoming) open(err error) {
-	s := in.store
-	s.snapshots.installs = slices.DeleteFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return d.ID == in.State.Desc.ID })
-	var r *localReplica
-	if err == nil {
-		r, err = s.open(in.State)
+// makeRoom closes the replicas that have any of the snapshot's keys. Whatever else they
+// have stays on the disk as a remnant, since it belongs to other ranges.
+func (in *incoming) makeRoom() {
+	s, desc := in.store, in.State.Desc
+	// A node gets a new replica only after its old one has left. That one's keys stay until
+	// the snapshot replaces them, since after a recovery they are its only source.
+	s.snapshots.installs = append(s.snapshots.installs, desc)
+	s.release(desc, in.Births)
+	for _, e := range s.index.current.overlapping(desc) {
+		if e.desc.ID != desc.ID {
+			// It keeps its log and votes, and is absent until its own range sends a snapshot.
+			in.displaced = e.replica
+			s.retire(e.replica)
+			continue
+		}
+		// It stays in the engine, so that a crash leaves either it or the snapshot.
+		in.replaced = e.replica
+		s.close(e.replica)
+		s.snapshots.installs = append(s.snapshots.installs, e.desc)
+		if !desc.Span.Covers(e.desc.Span) {
+			s.keepRemnant(e.replica.state)
+		}
 	}
-	s.fail(err)
-	if err == nil {
-		r.durable = r.saved
-		r.holdBack()
-		s.counters.SnapshotsInstalled++
+}
+
+// open follows the install. later has the entries after the snapshot that the old replica
+// had applied. A failure of the disk may have replaced the data or not, so it stops the store.
+func (in *incoming) open(later []raftlog.Entry, readErr, installErr error) {
+	s, old := in.store, in.replaced
+	s.snapshots.installs = slices.DeleteFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return d.ID == in.State.Desc.ID })
+	err := cmp.Or(readErr, installErr)
+	switch {
+	case err == nil:
+		s.log.Group(in.key()).Recache(later)
+		in.adopt()
+	case installErr != nil && !errors.Is(installErr, state.ErrNotInstalled):
+		s.fail(err)
+	case old != nil:
+		if r := s.adopt(old.state, old.upkeep.births); r != nil {
+			r.durable = old.durable
+			if old.damaged() {
+				r.markDamaged()
+			}
+		}
 	}
 	in.finish(err)
+}
+
+// adopt opens the replica that has been installed.
+func (in *incoming) adopt() {
+	s, old := in.store, in.replaced
+	r := s.adopt(in.State, in.Births)
+	if r == nil {
+		return
+	}
+	r.durable = r.saved
+	s.bury(in.State.Desc)
+	s.counters.SnapshotsInstalled++
+	if in.done != nil {
+		r.holdBack()
+	}
+	if old != nil {
+		r.group.CommitThrough(old.state.Applied)
+	}
+	if old != nil && old.damaged() {
+		s.counters.Refills++
+		s.cfg.Logger.Info("refilled a damaged replica", "range", r.state.Desc.ID, "salvaged", in.done == nil)
+	}
+	// The install has flushed the ancestor's remnant, so its log need not hold up truncation.
+	if gone := in.displaced; gone != nil {
+		if through, kept := s.leftovers.logs[gone.group.Key()]; kept {
+			s.leftovers.logs[gone.group.Key()] = max(through, gone.state.Applied.Index)
+		}
+	}
+}
+
+func (q *snapshots) installingOver(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(q.installs, func(d *ranges.Descriptor) bool { return overlap(d, desc) })
 }
 
 func (q *snapshots) installing(id ranges.ID) bool {

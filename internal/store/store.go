@@ -14,18 +14,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/placement"
-	"tallybrook.example/leasekeeper/internal/raftlog"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/state"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/heartbeat"
 )
 
 var (
@@ -36,10 +39,12 @@ var (
 	ErrStopped = errors.New("the node is stopping")
 )
 
-// Network carries what the store sends. Neither method may block.
+// Network carries what the store sends. No method may block.
 type Network interface {
 	// Send takes the frame. Frames to one node arrive in order, or not at all.
 	Send(to ranges.NodeID, frame []byte)
+	// SendHeartbeat is Send on a connection of its own, in no order with those frames.
+	SendHeartbeat(to ranges.NodeID, frame []byte)
 	// SendSnapshot streams snap to the other node's ReceiveSnapshot, and reports
 	// its verdict. It has finished with snap when it calls done.
 	SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error))
@@ -59,11 +64,15 @@ type Config struct {
 	Logger *slog.Logger
 	// Workers is nil for goroutines.
 	Workers Workers
-	// Retention is zero for the defaults.
+	// RequestMemory is the budget for requests and responses, or zero for the largest.
+	RequestMemory int64
+	// Retention is zero for the defaults. Extended.Bytes may be given alone.
 	Retention Retention
 	// Copied means that the directory may be an old copy, so the node takes no part
 	// until every peer has shown it to be current.
 	Copied bool
+	// Excused, if set, names the peers that a copy does not wait for. It must not block.
+	Excused func(ranges.NodeID) bool
 }
 
 // Store is one node's replicas.
@@ -75,8 +84,11 @@ type Store struct {
 	index index
 	// timings is written by whichever goroutine did the work.
 	timings Timings
-	// starvation is read by request goroutines.
-	starvation starvation
+	// admission has its own lock, and runs the requests that come to Serve.
+	admission *admission.Controller
+	// witnesses has its own lock, and is used by every goroutine that answers a read.
+	witnesses  witnesses
+	heartbeats *heartbeat.Set
 
 	// The loop owns the rest.
 
@@ -97,16 +109,23 @@ type Store struct {
 	vouching    vouching
 	pulse       pulse
 	schedule    schedule
-	admission   admission
+	parking     parking
 	applier     applier
 	repairs     repairs
+	sealing     sealing
+	leftovers   leftovers
+	losses      lossWatch
 	catchUps    catchUps
 	elections   elections
 	snapshots   snapshots
 	checkpoints checkpoints
-	counters    Counters
+	cuts        cuts
+	// stalledWrites wait to be proposed until the log's sync has finished.
+	stalledWrites []*evaluated
+	counters      Counters
 	// gaps lists the replicas that may know of no valid lease.
-	gaps gapCount
+	gaps  gapCount
+	forks forks
 }
 
 // New loads the replicas in cfg.Engine and replays their log. The error may wrap
@@ -116,6 +135,7 @@ func New(cfg Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	notes := loadNotes(&cfg)
 	applied := make(map[raftlog.Key]uint64, len(states))
 	for i := range states {
 		member, ok := states[i].Desc.On(cfg.Node)
@@ -124,18 +144,27 @@ func New(cfg Config) (*Store, error) {
 		}
 		applied[raftlog.Key{Range: states[i].Desc.ID, Replica: member.ID}] = states[i].Applied.Index
 	}
-	if cfg.Retention == (Retention{}) {
-		cfg.Retention = defaultRetention
+	if err := cfg.Engine.LoadInherited(states); err != nil {
+		return nil, err
 	}
+	if cfg.Retention.Usual == (LogSize{}) {
+		cfg.Retention = retentionFor(cfg.Engine.MemTableBytes(), cfg.Retention.Extended.Bytes)
+	}
+	cfg.Retention.Segment.Expected = slices.AppendSeq([]raftlog.Key{}, maps.Keys(applied))
 	log, err := raftlog.Open(cfg.FS, cfg.LogDir, func(key raftlog.Key) uint64 { return applied[key] }, cfg.Retention.Segment)
 	if err != nil {
 		return nil, err
 	}
-	if err := checkBothKept(log, states, len(tombstones)); err != nil {
+	if err := checkBothKept(log, states, len(tombstones)+len(notes.Remnants) > 0 || cfg.Engine.DroppedReplicas()); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
 	if torn := log.Torn(); torn > 0 {
 		cfg.Logger.Info("cut an unfinished write off the log", "bytes", torn)
+	}
+	reportLogDamage(&cfg, log)
+	states, holed, err := setHoledApart(&cfg, log, states)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
 	}
 
 	s := &Store{
@@ -143,13 +172,15 @@ func New(cfg Config) (*Store, error) {
 		log: log, host: consensus.NewHost(log),
 		replicas: make(map[ranges.ID]*localReplica, len(states)), tombstones: tombstones,
 	}
+	s.admission = admission.New(admission.Config{Clock: cfg.Clock, Memory: cfg.RequestMemory})
 	s.inbox.wake, s.inbox.prompt = make(chan struct{}, 1), make(chan struct{}, 1)
-	s.board.changed = make(chan struct{}, 1)
+	s.board.changed, s.board.heartbeatsWanted = make(chan struct{}, 1), make(chan struct{}, 1)
+	s.heartbeats = s.newHeartbeats()
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
 	s.pulse.round = minRound
 	s.elections = elections{allowance: firstElections, left: firstElections}
 	s.applier.writer = cfg.Engine.NewWriter()
-	s.schedule.nodes, s.vouching.until = s.node, s.vouchedUntil
+	s.schedule.nodes = s.node
 	s.host.SetTime(s.now.Mono)
 	for _, key := range log.Keys() {
 		if key.Replica <= tombstones[key.Range] {
@@ -163,6 +194,9 @@ func New(cfg Config) (*Store, error) {
 		}
 		r.durable = st.Applied.Index
 	}
+	s.adoptLeftovers(notes)
+	s.standDown(holed)
+	s.noteLosses()
 	s.index.publish()
 	s.publishStatus()
 	return s, nil
@@ -171,12 +205,12 @@ func New(cfg Config) (*Store, error) {
 // checkBothKept notices a log or an engine that has lost all its files, and so has
 // opened as new. Each shows what the other must have: no lease comes before the log's
 // first write, and no group before its replica, or its parent, is flushed.
-func checkBothKept(log *raftlog.Log, states []replica.State, tombstones int) error {
+func checkBothKept(log *raftlog.Log, states []replica.State, hadOthers bool) error {
 	leased := func(st replica.State) bool { return st.Lease.Sequence > 0 }
 	switch {
 	case log.Position() == 0 && slices.ContainsFunc(states, leased):
 		return fmt.Errorf("%w: its log is empty, and its state is not", ErrOldDisk)
-	case len(states)+tombstones == 0 && len(log.Keys()) > 0:
+	case len(states) == 0 && !hadOthers && len(log.Keys()) > 0:
 		return fmt.Errorf("%w: its state is empty, and its log is not", ErrOldDisk)
 	}
 	return nil
@@ -202,27 +236,13 @@ func (s *Store) close(r *localReplica) {
 	r.unshelve()
 	r.endTenure()
 	r.abandonProposals()
+	r.endUpkeep()
 	r.group.Close()
 	r.closed = true
 	delete(s.replicas, r.state.Desc.ID)
 	s.index.remove(r)
 	s.share(r.state.Desc, -1)
 	s.schedule.agenda.Set(r, clock.Never)
-}
-
-// destroy removes a replica that has left its range.
-func (s *Store) destroy(r *localReplica) {
-	s.close(r)
-	s.bury(r.state.Desc, r.self)
-}
-
-// bury deletes a replica's data, and leaves a tombstone so that no late snapshot
-// can bring it back without its votes.
-func (s *Store) bury(desc *ranges.Descriptor, id ranges.ReplicaID) {
-	through := max(id, s.tombstones[desc.ID])
-	s.tombstones[desc.ID] = through
-	s.applier.add(task{state: replica.State{Desc: desc}, run: func(w *state.Writer) { w.Destroy(desc, through) }})
-	s.checkpoints.buried = append(s.checkpoints.buried, raftlog.Key{Range: desc.ID, Replica: id})
 }
 
 // fail stops the loop at the end of the turn, unless err is nil.

@@ -1,18 +1,18 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/batch"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/consensus"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
-	"tallybrook.example/leasekeeper/internal/lease"
-	"tallybrook.example/leasekeeper/internal/ranges"
-	"tallybrook.example/leasekeeper/internal/replica"
-	"tallybrook.example/leasekeeper/internal/vouch"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // failedMovePause keeps a target that cannot take over from costing a range more
@@ -43,6 +43,8 @@ type tenure struct {
 	changingRange            bool
 	// kept is the left half, from when a split is proposed until it applies.
 	kept *ranges.Descriptor
+	// opening means that the pipeline waits for the engine.
+	opening bool
 
 	followers followers
 }
@@ -50,6 +52,9 @@ type tenure struct {
 func (r *localReplica) holding() bool { return r.tenure != nil && r.tenure.phase == keeper.Holding }
 
 func (r *localReplica) acquiring() bool { return r.tenure != nil && r.tenure.phase == keeper.Acquiring }
+
+// leadsOn reports whether the replica leads, and is not handing over.
+func (r *localReplica) leadsOn() bool { return r.tenure != nil && r.tenure.phase != keeper.Moving }
 
 // setPhase is the only way into or out of Holding.
 func (r *localReplica) setPhase(phase keeper.Tenure) {
@@ -61,6 +66,10 @@ func (r *localReplica) setPhase(phase keeper.Tenure) {
 	if r.holding() {
 		*count++
 	}
+	if !r.holding() && !r.acquiring() {
+		r.closePipeline()
+	}
+	r.openPipeline()
 	r.publishGrant()
 	r.poke()
 }
@@ -89,16 +98,8 @@ func (r *localReplica) publishGrant() {
 	}
 }
 
-// free returns when the applied lease's holder is sure to have stopped serving.
-func (r *localReplica) free() clock.Mono {
-	if r.yielded || r.state.Lease.Holder.Replica == r.self {
-		return 0
-	}
-	return min(r.state.Lease.Lapses(r.leaseSeen), r.disowned())
-}
-
-// ask seeks a quicker end to the last holder's lease than its expiry: the holder's
-// own word if it can be reached, and otherwise its vouchers'.
+// ask seeks proof that the last holder has stopped: its own word if it can be
+// reached, and otherwise its vouchers'.
 func (r *localReplica) ask() {
 	now, t := r.store.now.Mono, r.tenure
 	r.askVoters()
@@ -108,19 +109,20 @@ func (r *localReplica) ask() {
 	}
 }
 
-// stamp gives c a fresh period. The mark on request IDs goes with it, taken from
-// the cluster's time so that one wrong clock cannot push it ahead.
+// stamp gives c a fresh period.
 func (r *localReplica) stamp(c *replica.Command) {
 	s, timing := r.store, keeper.TimingOf(r.state.Desc)
 	c.Period = lease.Period{Expires: s.now.Wall.Add(timing.Lease), Length: timing.Lease}
-	if s.self.time.Known {
-		c.Mark = s.self.time.Median.Add(-batch.IDLifetime)
-	}
 	r.tenure.extendedAt, r.tenure.renewAt = s.now.Mono, s.now.Mono.Add(timing.Renew)
 }
 
 func (r *localReplica) acquire() {
-	c := replica.Command{Kind: replica.Acquire, Seen: r.state.Lease, Holder: lease.Holder{Replica: r.self, Process: r.store.cfg.Process}}
+	if r.awaitsMatch() || r.holdsAcquisition() {
+		return
+	}
+	inherited, _ := r.inherit()
+	c := replica.Command{Kind: replica.Acquire, Seen: inherited.state.Lease, Holder: lease.Holder{Replica: r.self, Process: r.store.cfg.Process}}
+	c.Epoch = r.epochToStamp()
 	r.stamp(&c)
 	// Leases taken in one storm would otherwise be renewed in one, for ever.
 	renew := keeper.TimingOf(r.state.Desc).Renew
@@ -139,9 +141,9 @@ func (r *localReplica) renew(haste consensus.Haste) {
 
 // propose logs c under the lease that the replica holds, or is acquiring. If the
 // acquisition is refused, so is c.
-func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p proposal) {
+func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p proposal) replica.Position {
 	s := r.store
-	c.Sequence = r.state.Lease.Sequence
+	c.Sequence, c.Epoch = r.state.Lease.Sequence, r.epochToStamp()
 	if r.acquiring() {
 		c.Sequence++
 	}
@@ -149,8 +151,10 @@ func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p prop
 		s.now.Mono.Sub(r.tenure.extendedAt) >= keeper.TimingOf(r.state.Desc).Piggyback() {
 		r.stamp(c)
 	}
+	c.Signature = r.signature()
 	p.position = r.group.Propose(c.Encode(), haste)
 	r.addProposal(p)
+	return p.position
 }
 
 // move gives the lease up for good, and asks target to take over. The target has
@@ -172,6 +176,9 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 	r.cause = string(reason)
 	s.give(target.Node, r.keeping.load.rate)
 	s.counters.Moves++
+	if reason == keeper.Balancing {
+		s.counters.BalancingMoves++
+	}
 }
 
 func (r *localReplica) abortMove() {
@@ -222,12 +229,14 @@ func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome
 		}
 		s.counters.Acquisitions++
 		signal(s.board.changed)
-	case c.Kind == replica.Acquire, c.Kind == replica.Split && outcome.Refused != nil && r.holding():
-		// A refused split leaves keys that this sequence may never serve again.
+	case c.Kind == replica.Acquire, r.holding() && (c.Kind == replica.Split && outcome.Refused != nil || errors.Is(outcome.Refused, replica.ErrOutOfOrder)):
+		// A refused split leaves keys that this sequence may never serve again, and a
+		// refused write leaves effects in the pipeline that the range does not have.
 		r.setPhase(keeper.Vacant)
 	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Nothing:
 		t.changingRange, t.kept = false, nil
 		r.publishGrant()
+		r.openPipeline()
 	case outcome.Prolonged, recount:
 		r.publishGrant()
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/health"
-	"tallybrook.example/leasekeeper/internal/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 func TestNewHolderWaitsForItsEngine(t *testing.T) {
@@ -38,7 +38,7 @@ func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 
 	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
 	write, read := target.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}}), target.get("k")
-	c.advance(step)
+	c.advance(2 * step) // One to admit the write, and one to propose it once it is evaluated.
 	if !r.acquiring() || target.counters.Writes != 1 || *write != nil || *read != nil {
 		t.Fatalf("it has proposed %d writes, and answered %v and %v", target.counters.Writes, *write, *read)
 	}

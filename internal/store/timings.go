@@ -2,9 +2,9 @@ package store
 
 import (
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/clock"
-	"tallybrook.example/leasekeeper/internal/measure"
-	"tallybrook.example/leasekeeper/internal/ranges"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // Timings is how long things have taken since the process started. No decision

@@ -12,6 +12,8 @@ const (
 	// ChoreLane has the rest: parked reads, loads, flushes and snapshots. The
 	// store bounds each kind.
 	ChoreLane
+	// EvaluateLane has the writes that had to wait for the loop before they were evaluated.
+	EvaluateLane
 )
 
 // Workers run jobs that may wait on the disk. Go must not block.
@@ -40,7 +42,7 @@ func startGoroutines() *goroutines {
 }
 
 func (g *goroutines) Go(lane Lane, job func()) {
-	if lane == ChoreLane {
+	if lane >= ChoreLane {
 		g.running.Go(job)
 	} else {
 		g.lanes[lane] <- job

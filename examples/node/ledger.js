@@ -1,0 +1,100 @@
+// A client of leasekeeper's Ledger service that carries on when a node fails.
+//
+// A paused node keeps its connections open, so gRPC sees nothing wrong and waits. But
+// every call of the ledger may be repeated. So a call that is slow also goes to the next
+// node, the first final answer counts, and later calls start at the node that gave it.
+'use strict';
+
+const path = require('node:path');
+const grpc = require('@grpc/grpc-js');
+const protoLoader = require('@grpc/proto-loader');
+
+const proto = path.join(__dirname, '../../proto/leasekeeper/v1/ledger.proto');
+// 64-bit numbers are strings, since a Number would round amounts above 2^53.
+const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, oneofs: true });
+const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
+
+// No repeat can change these errors.
+const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged']);
+// At most this many copies of a call are in flight, so that a slow cluster is not swamped.
+const maxCopies = 3;
+
+// LedgerError has a kind: one of finalErrors, or 'outcome-unknown' if time ran out.
+// After that one, repeat the post later with the same ID and content.
+class LedgerError extends Error {
+  constructor(kind, cause) {
+    super(cause?.details ?? 'no node answered in time', { cause });
+    this.kind = kind;
+  }
+}
+
+class Ledger {
+  #nodes;
+  #best = 0;
+  #options;
+
+  // List the nearest nodes first. hedgeMs should be above the time of a usual call.
+  constructor(addresses, { credentials = grpc.credentials.createInsecure(), hedgeMs = 250, timeoutMs = 15000 } = {}) {
+    this.#options = { hedgeMs, timeoutMs };
+    this.#nodes = addresses.map((address) => new Service(address, credentials, { 'grpc.max_reconnect_backoff_ms': 1000 }));
+    // Connecting now keeps the handshake out of a failover.
+    this.#nodes.forEach((node) => node.getChannel().getConnectivityState(true));
+  }
+
+  post(merchant, posting) { return this.call('Post', { merchant, posting }); }
+  lookup(merchant, id) { return this.call('Lookup', { merchant, id }); }
+  list(merchant, limit) { return this.call('List', { merchant, limit }); }
+  async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }
+
+  // call makes any call of ledger.proto. Give a long one, such as PostAll, a longer hedgeMs.
+  call(method, request, options = {}) {
+    const { hedgeMs, timeoutMs } = { ...this.#options, ...options };
+    const deadline = Date.now() + timeoutMs;
+    return new Promise((resolve, reject) => {
+      const copies = new Map();
+      let next = this.#best, failures = 0, done = false, lastError, timer;
+      const finish = (settle, value) => {
+        done = true;
+        clearTimeout(timer);
+        clearTimeout(expiry);
+        copies.forEach((copy) => copy.cancel());
+        settle(value);
+      };
+      const expiry = setTimeout(() => finish(reject, new LedgerError('outcome-unknown', lastError)), timeoutMs);
+      const sendIn = (ms) => {
+        clearTimeout(timer);
+        timer = setTimeout(send, ms);
+      };
+      const send = () => {
+        const index = next++ % this.#nodes.length;
+        sendIn(hedgeMs);
+        if (copies.has(index)) return;
+        if (copies.size === maxCopies) {
+          // The oldest gives way, or three silent nodes would hide all the others.
+          const [[oldest, copy]] = copies;
+          copies.delete(oldest);
+          copy.cancel();
+        }
+        const copy = this.#nodes[index][method](request, { deadline }, (error, response) => {
+          if (done || copies.get(index) !== copy) return;
+          copies.delete(index);
+          const kind = error?.metadata?.get('leasekeeper-error')[0];
+          if (error && !finalErrors.has(kind)) {
+            lastError = error;
+            sendIn(Math.random() * Math.min(1000, 20 * 2 ** failures++));
+            return;
+          }
+          this.#best = index;
+          if (error) finish(reject, new LedgerError(kind, error));
+          else finish(resolve, response);
+        });
+        copies.set(index, copy);
+      };
+      send();
+    });
+  }
+
+  close() { this.#nodes.forEach((node) => node.close()); }
+}
+
+module.exports = { Ledger, LedgerError };

@@ -1,0 +1,48 @@
+// Posts sales to one merchant until its input ends, checks every answer, and prints the
+// worst wait. It writes real entries, so use it only on a lab.
+//
+//   node shop.js REGION NUMBER HOST:PORT...
+'use strict';
+
+const assert = require('node:assert/strict');
+const { randomUUID } = require('node:crypto');
+const { Ledger } = require('./ledger');
+
+async function main([region, number, ...addresses]) {
+  assert(addresses.length > 0, 'usage: node shop.js REGION NUMBER HOST:PORT...');
+  const books = new Ledger(addresses);
+  const shop = { region, number: Number(number) };
+  const opening = await books.balance(shop);
+
+  const sale = { id: randomUUID(), amount: 4000, data: Buffer.from('beans') };
+  const receipt = await books.post(shop, sale);
+  assert.equal((await books.post(shop, sale)).seq, receipt.seq);
+  assert.equal((await books.lookup(shop, sale.id)).data.toString(), 'beans');
+  assert.equal((await books.list(shop, 10)).entries[0].id, sale.id);
+  await assert.rejects(books.post(shop, { ...sale, amount: 1 }), { kind: 'conflict' });
+  await assert.rejects(books.post(shop, { id: randomUUID(), amount: String(-opening - 4001n), floor: 0 }), { kind: 'declined' });
+  await assert.rejects(books.lookup(shop, randomUUID()), { kind: 'not-found' });
+  await assert.rejects(books.list(shop, 0), { kind: 'invalid' });
+
+  let open = true, posts = 0, worstWaitMs = 0;
+  process.stdin.on('end', () => { open = false; }).resume();
+  console.log('posting');
+  const till = async () => {
+    while (open) {
+      const began = performance.now();
+      await books.post(shop, { id: randomUUID(), amount: 1 });
+      worstWaitMs = Math.max(worstWaitMs, Math.ceil(performance.now() - began));
+      posts++;
+    }
+  };
+  await Promise.all(Array.from({ length: 8 }, till));
+
+  assert.equal(await books.balance(shop), opening + 4000n + BigInt(posts));
+  console.log(JSON.stringify({ posts, worstWaitMs }));
+  books.close();
+}
+
+main(process.argv.slice(2)).catch((error) => {
+  console.error(error);
+  process.exit(1);
+});

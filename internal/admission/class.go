@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"tallybrook.example/leasekeeper/api"
+)
+
+// class says which queue a request waits in.
+type class uint8
+
+const (
+	// system requests go first, and are never held back or refused for users' load.
+	system class = iota
+	// read and write are a few keys each, such as a balance and a post.
+	read
+	write
+	// scan is a read that walks keys, such as a list.
+	scan
+	// longRead and longWrite are large, or have proved costly.
+	longRead
+	longWrite
+
+	classes
+)
+
+// largeRequest is the size from which a request is long before it has run.
+const largeRequest = 32 << 10
+
+func (k class) long() bool { return k >= longRead }
+
+func (k class) writes() bool { return k == write || k == longWrite }
+
+// lengthened returns the class of a request that has proved costly.
+func (k class) lengthened() class {
+	if k.writes() {
+		return longWrite
+	}
+	return longRead
+}
+
+// classify looks no further than it must, since the request has not been checked yet. A
+// wrong guess costs only fairness, because the work is metered whatever its class.
+func classify(req *api.Request, size int) class {
+	k := read
+	switch ops := req.GetBatch().GetThenOps(); {
+	case req.Space == api.Space_SPACE_SYSTEM:
+		return system
+	case req.Id != nil:
+		k = write
+	case len(ops) > 0 && ops[len(ops)-1].GetScan() != nil:
+		k = scan
+	}
+	if size >= largeRequest {
+		return k.lengthened()
+	}
+	return k
+}

@@ -1,0 +1,124 @@
+package admission
+
+import (
+	"context"
+	"sync/atomic"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+// Client is one source of requests, such as a stream. Clients are served in turn.
+type Client struct {
+	controller *Controller
+	// ready is signalled when responses have been finished and no more are about to follow.
+	ready chan<- struct{}
+	// unread and gone change only under the controller's lock, which guards the rest.
+	unread atomic.Int64
+	gone   atomic.Bool
+
+	flows                [classes]flow
+	waiting, longRunning int
+	// listed means that queues.clients has it, and unsignalled that crew.unsignalled does.
+	listed, unsignalled bool
+	// owed means that it has responses of which it has not been told.
+	owed bool
+}
+
+// NewClient returns a client. ready, which needs a buffer, is sent a token when there are
+// responses to send. It may be nil.
+func (c *Controller) NewClient(ready chan<- struct{}) *Client {
+	return &Client{controller: c, ready: ready}
+}
+
+// Now returns the time to pass to Add. One reading serves a whole frame of requests.
+func (cl *Client) Now() clock.Mono { return cl.controller.now() }
+
+// Add queues a request under t, which must not be in use. It runs only after Start. Unless
+// Add refuses it, the job is run or refused, and must then see to it that t is finished.
+func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Refusal {
+	size := req.SizeVT()
+	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
+	c, f := cl.controller, t.flow()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case cl.gone.Load():
+		return callerGone
+	case !c.memory.takes(t.class, t.size, f.held):
+		return noRoom(t.class)
+	}
+	c.memory.requests += t.size
+	f.held += t.size
+	c.queues.add(t, now)
+	return nil
+}
+
+// Start sets workers to what has been added.
+func (cl *Client) Start() {
+	c := cl.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.dispatch()
+}
+
+// Close says that the caller has gone. Its requests that have not started are dropped, those
+// that are running stop at their next slice, and the memory of its responses is free again.
+func (cl *Client) Close() {
+	c := cl.controller
+	c.mu.Lock()
+	cl.charge(-cl.unread.Load())
+	cl.gone.Store(true)
+	var dropped []*Ticket
+	for k := range cl.flows {
+		for f := &cl.flows[k]; f.first != nil; {
+			dropped = append(dropped, c.queues.remove(f))
+		}
+	}
+	c.dispatch()
+	c.mu.Unlock()
+	for _, t := range dropped {
+		t.job.Refuse(callerGone)
+	}
+}
+
+// signal tells the client of its responses, if it has not been told.
+func (cl *Client) signal() {
+	if cl.owed {
+		cl.owed = false
+		select {
+		case cl.ready <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// turn is a Job that only wakes the goroutine that waits for it.
+type turn struct {
+	ticket Ticket
+	result chan error
+}
+
+func (w *turn) Run()              { w.end(nil) }
+func (w *turn) Refuse(r *Refusal) { w.end(r) }
+
+func (w *turn) end(err error) {
+	w.ticket.finish(0)
+	w.result <- err
+}
+
+// Await waits for the turn of a small read that its caller will run by itself. The error is
+// a *Refusal, or the context's.
+func (cl *Client) Await(ctx context.Context) error {
+	w := &turn{result: make(chan error, 1)}
+	if refused := cl.Add(&w.ticket, w, new(api.Request), cl.Now()); refused != nil {
+		return refused
+	}
+	cl.Start()
+	select {
+	case err := <-w.result:
+		return err
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

@@ -1,0 +1,236 @@
+package admission
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// A request is refused once it has waited burstWait, which is long enough to work off
+	// what a failover releases at once. A queue that has not been empty for standingAfter, or has
+	// refused a request within that time, is no burst. Waiting in it gains nothing, so its requests
+	// get only standingWait.
+	burstWait, standingWait = 400 * time.Millisecond, 100 * time.Millisecond
+	standingAfter           = time.Second
+	// longWait applies to the long classes, whose requests are costly to send again.
+	longWait = 500 * time.Millisecond
+
+	// While both are waiting, a scan runs after every pointsPerScan reads and writes.
+	pointsPerScan = 16
+
+	// The windows bound the bytes of writes that have started and have not been answered.
+	// Those are ahead of every later write in the logs, the links and the engines of five
+	// nodes, where nothing can overtake them. 4 MiB carries 130 MB/s at a round trip of 30 ms.
+	clientWindow = 4 << 20
+	writeWindow  = 16 << 20
+)
+
+// flow is one client's queue for one class.
+type flow struct {
+	first, last *Ticket
+	// since is when it last stopped being empty, and expiredAt when a request last waited too long in it.
+	since, expiredAt clock.Mono
+	// held is the memory of its requests, queued or not, and window that of its started writes.
+	held, window int64
+	// next is the following flow in its ring, while inRing.
+	next   *flow
+	inRing bool
+}
+
+func (f *flow) pop() *Ticket {
+	t := f.first
+	f.first, t.next = t.next, nil
+	return t
+}
+
+// ring has the flows of one class that are waiting for a turn. A flow that is held back for
+// its own client's sake leaves the ring, so that thousands of those cost the others nothing.
+type ring struct{ first, last *flow }
+
+func (r *ring) push(f *flow) {
+	if f.inRing = true; r.first == nil {
+		r.first = f
+	} else {
+		r.last.next = f
+	}
+	r.last = f
+}
+
+func (r *ring) pop() *flow {
+	f := r.first
+	r.first, f.next, f.inRing = f.next, nil, false
+	return f
+}
+
+// queues holds every request that has yet to start.
+type queues struct {
+	rings [classes]ring
+	// waiting counts the tickets. clients lists their clients, and some that have none left.
+	waiting int
+	clients []*Client
+
+	// window is the sum of each class's flows' windows.
+	window [classes]int64
+	writes writeLimit
+	long   longWindow
+	// longRunning counts the long requests that are using a CPU.
+	longSlots, longRunning int
+	// points counts the reads and writes since the last scan.
+	points int
+	// The two classes of each pair take turns to go first.
+	writeFirst, longWriteFirst bool
+}
+
+func (q *queues) add(t *Ticket, now clock.Mono) {
+	cl, f := t.client, t.flow()
+	if t.since = now; f.first == nil {
+		f.first, f.since = t, now
+	} else {
+		f.last.next = t
+	}
+	f.last = t
+	q.waiting++
+	cl.waiting++
+	if !cl.listed {
+		cl.listed, q.clients = true, append(q.clients, cl)
+	}
+	if !f.inRing && q.ready(f) {
+		q.rings[t.class].push(f)
+	}
+}
+
+func (q *queues) remove(f *flow) *Ticket {
+	t := f.pop()
+	q.waiting--
+	t.client.waiting--
+	return t
+}
+
+// ready reports whether f has a request that nothing of its own client's holds back.
+func (q *queues) ready(f *flow) bool {
+	t := f.first
+	switch {
+	case t == nil:
+		return false
+	case t.class == system:
+		return true
+	case t.class.long() && t.client.longRunning >= q.longSlots:
+		return false
+	default:
+		return f.window < clientWindow && t.client.reading()
+	}
+}
+
+// review follows anything that may have made one of a client's flows ready.
+func (q *queues) review(cl *Client) {
+	if cl.waiting == 0 {
+		return
+	}
+	for k := range cl.flows {
+		if f := &cl.flows[k]; !f.inRing && q.ready(f) {
+			q.rings[k].push(f)
+		}
+	}
+}
+
+// has reports whether some flow of a class is ready, and leaves that one first in its ring.
+func (q *queues) has(k class) bool {
+	r := &q.rings[k]
+	for r.first != nil && !q.ready(r.first) {
+		r.pop()
+	}
+	return r.first != nil
+}
+
+// choose returns the class of the request to start next.
+func (c *Controller) choose() (k class, ok bool) {
+	q := &c.queues
+	if q.waiting == 0 {
+		return 0, false
+	}
+	if q.has(system) {
+		return system, true
+	}
+	// Long requests go first because they have workers of their own. One client can use
+	// only half of those, so that its slowest request never holds up another client's.
+	if q.longRunning < 2*q.longSlots && c.memory.roomForLong() {
+		reads := q.has(longRead)
+		writes := q.has(longWrite) && q.long.hasRoom(q.window[longWrite], c.gate.roundAt) && c.backlog.takesLongWrite(q.window[longWrite])
+		if writes && (q.longWriteFirst || !reads) {
+			return longWrite, true
+		} else if reads {
+			return longRead, true
+		}
+	}
+	reads, writes := q.has(read), q.has(write) && q.writes.hasRoom() && c.backlog.takesWrite(q.window[write])
+	switch {
+	case (!reads && !writes || q.points >= pointsPerScan) && q.has(scan):
+		return scan, true
+	case writes && (q.writeFirst || !reads):
+		return write, true
+	default:
+		return read, reads
+	}
+}
+
+// next takes the request to start now, or returns nil.
+func (c *Controller) next(now clock.Mono) *Ticket {
+	k, ok := c.choose()
+	if !ok || k != system && !c.gate.pass(now, k) {
+		return nil
+	}
+	q := &c.queues
+	f := q.rings[k].pop()
+	t := q.remove(f)
+	switch k {
+	case read, write:
+		q.points, q.writeFirst = min(q.points+1, pointsPerScan), k == read
+	case scan:
+		q.points = 0
+	case longRead, longWrite:
+		q.longWriteFirst, t.hasSlot = k == longRead, true
+		q.longRunning++
+		t.client.longRunning++
+	}
+	if k.writes() {
+		t.setWindow(t.size)
+		t.since, t.ran = now, false
+	}
+	if q.ready(f) {
+		q.rings[k].push(f)
+	}
+	return t
+}
+
+// patience returns how long the requests of f may wait.
+func (f *flow) patience(k class, now clock.Mono) time.Duration {
+	switch {
+	case k.long():
+		return longWait
+	case now.Sub(f.since) > standingAfter || f.expiredAt != 0 && now.Sub(f.expiredAt) < standingAfter:
+		return standingWait
+	default:
+		return burstWait
+	}
+}
+
+// expire takes the requests that have waited too long.
+func (q *queues) expire(now clock.Mono) (expired []*Ticket) {
+	kept := q.clients[:0]
+	for _, cl := range q.clients {
+		for k := read; k < classes && cl.waiting > 0; k++ {
+			for f := &cl.flows[k]; f.first != nil && now.Sub(f.first.since) > f.patience(k, now); {
+				expired, f.expiredAt = append(expired, q.remove(f)), now
+			}
+		}
+		if cl.listed = cl.waiting > 0; cl.listed {
+			kept = append(kept, cl)
+			// The node may have stopped being crowded, which no client is told of.
+			q.review(cl)
+		}
+	}
+	clear(q.clients[len(kept):])
+	q.clients = kept
+	return expired
+}

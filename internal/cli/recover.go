@@ -1,0 +1,248 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/ops/recovery"
+)
+
+func newRecoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover",
+		Short: "Rebuild ranges that have lost their majority for good",
+		Long: `Show which ranges cannot serve again without the nodes that are silent, which
+surviving copy of each is the newest, and what may be lost. That changes nothing.
+
+With --confirm, bar the nodes in --lost for ever, and rebuild those ranges from
+their newest copies. Writes that only the lost nodes had are gone. Stop those
+nodes' machines first. It refuses while any other node is silent, leaves healthy
+ranges serving, and is safe to repeat.`,
+		Example: `  leasekeeper recover --addr 127.0.0.1:7001
+  leasekeeper recover --addr 127.0.0.1:7001 --lost 3,4,5 --confirm`,
+		Args: arguments(0, 0),
+	}
+	cluster := addClusterFlags(cmd, certs.Admin)
+	lost := cmd.Flags().UintSlice("lost", nil, "the IDs of the nodes that will never return")
+	confirm := cmd.Flags().Bool("confirm", false, "carry the plan out")
+	createEmpty := cmd.Flags().Bool("create-empty", false, "serve users' keys that have no copy at all as an empty range")
+	maxWait := cmd.Flags().Duration("max-wait", 2*time.Minute, "how long to wait without getting further")
+	explicit(cmd.Flags(), "lost", "confirm", "create-empty")
+	cmd.AddCommand(newConflictCommand())
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		security, err := certs.AdminDialing(cluster.certs)
+		if err != nil {
+			return err
+		}
+		pool := rpc.NewPool(security)
+		defer pool.Close()
+		opts := recovery.Options{Addrs: cluster.addrs.list, Timeout: cluster.timeout, CreateEmpty: *createEmpty}
+		opts.Dial = func(addr string) (api.RecoveryClient, error) {
+			conn, err := pool.Conn(addr)
+			return api.NewRecoveryClient(conn), err
+		}
+		for _, id := range *lost {
+			if id == 0 || id != uint(ranges.NodeID(id)) {
+				return usagef(cmd, "--lost: %d is not a node's ID", id)
+			}
+			opts.Lost = append(opts.Lost, ranges.NodeID(id))
+		}
+		plan, err := recovery.Look(cmd.Context(), opts)
+		if err != nil {
+			return err
+		}
+		result := newRecoveryResult(plan)
+		if *confirm && (len(plan.Ranges) > 0 || plan.Begun()) {
+			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
+				return err
+			}
+			result.Recovered = true
+		}
+		return printResult(cmd, result, result.write)
+	}
+	return cmd
+}
+
+type recoveryResult struct {
+	Cluster string `json:"cluster"`
+	// Recovered is false for a plan.
+	Recovered  bool            `json:"recovered"`
+	Lost       []ranges.NodeID `json:"lost"`
+	Running    []ranges.NodeID `json:"running,omitempty"`
+	Silent     []silentNode    `json:"silent,omitempty"`
+	Ranges     []lostRange     `json:"ranges"`
+	Missing    []spanRow       `json:"missing,omitempty"`
+	Unreadable []nodeFile      `json:"unreadable,omitempty"`
+	Conflicts  []nodeFile      `json:"conflicts,omitempty"`
+}
+
+type silentNode struct {
+	Node ranges.NodeID `json:"node"`
+	Addr string        `json:"addr"`
+	Why  string        `json:"why"`
+}
+
+type nodeFile struct {
+	Addr string `json:"addr"`
+	File string `json:"file"`
+}
+
+type spanRow struct {
+	Start blob `json:"start"`
+	End   blob `json:"end"`
+}
+
+func newSpanRows(spans ...keys.Span) (rows []spanRow) {
+	for _, s := range spans {
+		rows = append(rows, spanRow{s.Start, s.End})
+	}
+	return rows
+}
+
+func (s spanRow) String() string { return keys.Span{Start: s.Start, End: s.End}.String() }
+
+type lostRange struct {
+	Range  ranges.ID `json:"range"`
+	System bool      `json:"system"`
+	spanRow
+	// Newest is nil for a range that starts empty.
+	Newest   *survivor  `json:"newest"`
+	Others   []survivor `json:"others"`
+	Older    bool       `json:"older,omitempty"`
+	Complete bool       `json:"complete"`
+	Damaged  []spanRow  `json:"damaged,omitempty"`
+}
+
+type survivor struct {
+	Node uint32 `json:"node"`
+	// OldFiles is set for a copy that the node at Addr no longer uses.
+	OldFiles  string    `json:"old_files,omitempty"`
+	Addr      string    `json:"addr"`
+	Term      uint64    `json:"term"`
+	Index     uint64    `json:"index"`
+	Unapplied uint32    `json:"unapplied_writes"`
+	Heard     time.Time `json:"heard,omitzero"`
+}
+
+func newSurvivor(c *recovery.Copy) survivor {
+	s := survivor{Node: c.Host.GetNodeId(), Addr: c.Host.Addr, Term: c.GetLast().GetTerm(), Index: c.GetLast().GetIndex(), Unapplied: c.GetUnappliedWrites()}
+	if old := c.GetOldFiles(); old != nil {
+		s.Node, s.OldFiles = old.GetNodeId(), old.GetPath()
+	}
+	if at := c.GetHeardUnixMilli(); at > 0 {
+		s.Heard = time.UnixMilli(at).UTC()
+	}
+	return s
+}
+
+func (s survivor) String() string {
+	whose := "node "
+	if s.OldFiles != "" {
+		whose = "old files of node "
+	}
+	return fmt.Sprintf("%s%d at %d/%d", whose, s.Node, s.Term, s.Index)
+}
+
+func newRecoveryResult(p *recovery.Plan) recoveryResult {
+	result := recoveryResult{Cluster: p.View.Cluster, Lost: append([]ranges.NodeID{}, p.Lost...), Running: p.Running, Ranges: []lostRange{}, Missing: newSpanRows(p.Missing...)}
+	for _, node := range p.Silent {
+		result.Silent = append(result.Silent, silentNode{node.ID, node.Addr, p.WhySilent(node)})
+	}
+	for _, r := range p.Ranges {
+		row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
+		for _, c := range r.Copies {
+			if c == r.Source {
+				row.Newest = new(newSurvivor(c))
+			} else {
+				row.Others = append(row.Others, newSurvivor(c))
+			}
+		}
+		result.Ranges = append(result.Ranges, row)
+	}
+	for _, h := range p.Hosts {
+		for _, why := range h.GetUnreadable() {
+			result.Unreadable = append(result.Unreadable, nodeFile{h.Addr, why})
+		}
+		for _, path := range h.GetConflicts() {
+			result.Conflicts = append(result.Conflicts, nodeFile{h.Addr, path})
+		}
+	}
+	return result
+}
+
+// loss says what rebuilding the range may cost.
+func (r lostRange) loss() string {
+	var loss string
+	switch {
+	case r.Newest == nil:
+		return "everything: no copy is left"
+	case r.Complete:
+		loss = "no write"
+	case r.Newest.Heard.IsZero():
+		loss = "any write"
+	default:
+		loss = "writes after " + r.Newest.Heard.Format(time.RFC3339)
+	}
+	if r.Older {
+		loss += ", since the later copies of these keys are damaged"
+	}
+	if len(r.Damaged) > 0 {
+		loss += ", but for certain the damaged keys in " + join(r.Damaged, " and ", spanRow.String)
+	}
+	return loss
+}
+
+func (r recoveryResult) write(w io.Writer) {
+	if len(r.Ranges) > 0 {
+		fmt.Fprintln(w, "RANGE\tKEYS\tNEWEST COPY (TERM/ENTRY)\tOTHER COPIES\tMAY BE LOST")
+	}
+	for _, row := range r.Ranges {
+		name, newest := strconv.FormatUint(uint64(row.Range), 10), "-"
+		if row.System {
+			name += " (system)"
+		}
+		if row.Newest != nil {
+			newest = row.Newest.String()
+		}
+		fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\n", name, row.spanRow, newest, join(row.Others, ", ", survivor.String), row.loss())
+	}
+	for _, span := range r.Missing {
+		fmt.Fprintf(w, "The keys in %v have no copy, and stay unavailable. With --create-empty they read as missing.\n", span)
+	}
+	for _, f := range r.Unreadable {
+		fmt.Fprintf(w, "The node at %s cannot read some old files: %s\n", safeLines(f.Addr), safeLines(f.File))
+	}
+	for _, f := range r.Conflicts {
+		fmt.Fprintf(w, "The node at %s keeps a history that lost a conflict: %s\n", safeLines(f.Addr), safeLines(f.File))
+	}
+	lost := slices.Clone(r.Lost)
+	for _, node := range r.Silent {
+		lost = append(lost, node.Node)
+		fmt.Fprintf(w, "Node %d at %s is silent: %s\n", node.Node, safeLines(node.Addr), safeLines(node.Why))
+	}
+	lost = slices.DeleteFunc(lost, func(id ranges.NodeID) bool { return slices.Contains(r.Running, id) })
+	for _, id := range r.Running {
+		fmt.Fprintf(w, "Node %d is running, so it is not lost.\n", id)
+	}
+	switch ids := join(lost, ",", func(id ranges.NodeID) string { return nodeName(uint32(id)) }); {
+	case r.Recovered:
+		fmt.Fprintf(w, "Rebuilt %s. 'leasekeeper status --check' succeeds once each has five replicas again.\n", count(len(r.Ranges), "range"))
+	case len(r.Ranges) == 0:
+		fmt.Fprintln(w, "No range needs rebuilding. Nothing was changed.")
+	case ids == "":
+		fmt.Fprintf(w, "Nothing was changed. To rebuild %s, add: --confirm\n", count(len(r.Ranges), "range"))
+	default:
+		fmt.Fprintf(w, "Nothing was changed. If the silent nodes return with their disks, nothing is lost. If they never will, rebuild %s with: --lost %s --confirm\n",
+			count(len(r.Ranges), "range"), ids)
+	}
+}

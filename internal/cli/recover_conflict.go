@@ -1,0 +1,53 @@
+package cli
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+// keptKey is one key of a history that lost a conflict.
+type keptKey struct {
+	Key         blob  `json:"key"`
+	Value       blob  `json:"value"`
+	ModRevision int64 `json:"mod_revision"`
+}
+
+func (k keptKey) String() string { return fmt.Sprintf("%v\t%v", k.Key, k.Value) }
+
+func newConflictCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show FILE",
+		Short: "Print the keys of a history that lost a conflict",
+		Long: `Print every key and value of a file in a node's conflicts directory. A node writes
+one when its replica's history differs from the one that its range has gone on with.
+Compare it with 'leasekeeper scan', put right what matters, and delete the file.`,
+		Example: `  leasekeeper recover show /var/lib/leasekeeper/conflicts/range-17-term-4-entry-92.history`,
+		Args:    arguments(1, 1),
+	}
+	addJSONFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		file, err := os.Open(args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		w := bufio.NewWriter(cmd.OutOrStdout())
+		kept := newList[keptKey](cmd, w, "keys")
+		_, err = state.ReadSnapshot(bufio.NewReader(file), func(kv *api.KeyValue) error {
+			return kept.add(keptKey{kv.Key, kv.Value, kv.ModRevision})
+		})
+		if err != nil {
+			_ = w.Flush() // The keys before the damage are still worth having.
+			return fmt.Errorf("%s is damaged, or is not a history: %w", args[0], err)
+		}
+		kept.end()
+		return w.Flush()
+	}
+	return cmd
+}

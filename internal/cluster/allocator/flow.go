@@ -1,0 +1,135 @@
+package allocator
+
+import (
+	"cmp"
+	"math/rand/v2"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// redrawEvery is long enough for the moves of one draw to show in the counts.
+const redrawEvery = 2 * membership.BeatEvery
+
+// flow corrects nodes' replica counts, which are seconds old, for the moves since.
+//
+// A holder sees only its own moves. But its peers see the same counts and decide
+// alike. So if it holds an eighth of the ranges on a region's nodes, each of its
+// moves there has a weight of eight. It counts that twice, since some holders are
+// faster. They all stop short, and the next counts show what is left.
+type flow struct {
+	// holders is how many nodes may be moving replicas to or from any one.
+	holders int
+	// weights is by region, for those where the ranges held here have replicas.
+	weights map[string]int
+	// margin is the least gap between two nodes that this holder acts on. It is
+	// random, so that a gap too small for every holder to make a move is closed by
+	// a few of them.
+	margin   int
+	redrawAt clock.Mono
+
+	moves map[ranges.ID][]shift
+	// net sums the moves that those counts may lack.
+	net map[ranges.NodeID]int
+}
+
+// shift is one move's effect on one node.
+type shift struct {
+	node ranges.NodeID
+	by   int
+	// ended is clock.Never until the move has.
+	ended clock.Mono
+}
+
+// recount forgets the moves that the counts include. countedAt gives when a node
+// last counted its replicas, or an earlier time.
+func (f *flow) recount(holders int, countedAt func(ranges.NodeID) clock.Mono, now clock.Mono) {
+	f.holders, f.net = holders, map[ranges.NodeID]int{}
+	if now >= f.redrawAt {
+		// A gap of g then draws g/4 moves, which halve it.
+		f.margin, f.redrawAt = rand.N(4*holders), now.Add(redrawEvery)
+	}
+	moves := map[ranges.ID][]shift{}
+	for id, shifts := range f.moves {
+		for _, s := range shifts {
+			// A silent node's count never catches up.
+			if s.ended >= max(countedAt(s.node), now.Add(-maxCountAge)) {
+				moves[id] = append(moves[id], s)
+				f.net[s.node] += s.by
+			}
+		}
+	}
+	f.moves = moves
+}
+
+// weigh works out what part of its peers' replicas this holder speaks for. With equal
+// parts, a new node would get too few of the ranges whose home it is in, since those
+// have few holders, and so too few leases.
+func (f *flow) weigh(reports []store.Report, c *cluster) {
+	held, all, seen := map[string]int{}, map[string]int{}, map[ranges.NodeID]bool{}
+	for i := range reports {
+		if !reports[i].Serving {
+			continue
+		}
+		for _, member := range reports[i].Desc.Replicas {
+			held[member.Region]++
+			if !seen[member.Node] {
+				all[member.Region] += c.nodes[member.Node].Replicas
+				seen[member.Node] = true
+			}
+		}
+	}
+	f.weights = map[string]int{}
+	for region, n := range held {
+		f.weights[region] = (all[region] + n - 1) / n
+	}
+}
+
+// weight returns how many moves one of this holder's stands for.
+func (f *flow) weight(move placement.Move) int { return cmp.Or(f.weights[move.Add.Region], f.holders) }
+
+// expect notes the move that a range has under way, in place of any noted before.
+// The zero Move calls that off.
+func (f *flow) expect(id ranges.ID, move placement.Move) {
+	var shifts []shift
+	for _, s := range f.moves[id] {
+		if s.ended == clock.Never {
+			f.net[s.node] -= s.by
+		} else {
+			shifts = append(shifts, s)
+		}
+	}
+	by := 2 * f.weight(move)
+	for _, s := range []shift{{move.Add.ID, by, clock.Never}, {move.Remove, -by, clock.Never}} {
+		if s.node != 0 {
+			shifts = append(shifts, s)
+			f.net[s.node] += s.by
+		}
+	}
+	f.moves[id] = shifts
+}
+
+// end notes that the range's move is over.
+func (f *flow) end(id ranges.ID, now clock.Mono) {
+	for i := range f.moves[id] {
+		s := &f.moves[id][i]
+		s.ended = min(s.ended, now)
+	}
+}
+
+// evens reports whether this holder should make an Uneven move. A correction may
+// hold one back, but is too rough to be the reason for one.
+func (f *flow) evens(move placement.Move, c *cluster) bool {
+	from, to := c.nodes[move.Remove], c.nodes[move.Add.ID]
+	gap := f.correct(move.Remove, from).Replicas - f.correct(move.Add.ID, to).Replicas
+	return placement.Lopsided(from.Replicas, to.Replicas) && min(gap, from.Replicas-to.Replicas) > f.margin
+}
+
+// correct returns a node's standing as it is likely to be.
+func (f *flow) correct(id ranges.NodeID, reported placement.Standing) placement.Standing {
+	reported.Replicas += f.net[id]
+	return reported
+}

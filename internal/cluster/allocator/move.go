@@ -1,0 +1,129 @@
+package allocator
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+const (
+	// unfitPatience is how long a learner's node may be silent, full or leaving.
+	unfitPatience = 10 * time.Second
+	// learnerPatience covers a group of several GB, behind other snapshots.
+	learnerPatience = 30 * time.Minute
+)
+
+// action is what a range's membership needs next.
+type action uint8
+
+const (
+	// rest means that nothing is needed, or nothing can be done from here.
+	rest action = iota
+	// postpone means that a move is wanted, and that later news may allow it.
+	postpone
+	// watch means that a learner is catching up.
+	watch
+	takeStep
+)
+
+// plan is the next thing to do about a range's replicas.
+type plan struct {
+	action action
+	step   ranges.Step
+	// move is what the step is part of, unless that is past changing or called off.
+	move placement.Move
+}
+
+// waited is how long this holder has been watching a learner, and for how much of
+// that, up to now, its node has been unfit.
+type waited struct{ inAll, unfit time.Duration }
+
+// planMove decides for a range that is held here.
+func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
+	if self, _ := r.Desc.On(c.self); self.Role == api.Role_ROLE_OUTGOING {
+		return plan{} // The keeper moves the lease, and the next holder goes on.
+	}
+	if r.Desc.Joint() {
+		return plan{action: takeStep, step: ranges.Step{Kind: ranges.LeaveJoint}}
+	}
+	if !c.knows(r.Desc) {
+		return plan{action: postpone}
+	}
+	if learner, ok := learnerOf(r); ok {
+		return planLearner(r, c, f, learner, w)
+	}
+
+	move, ok := next(r, c, f, c.heirIn(r.Desc))
+	switch {
+	case !ok:
+		return plan{}
+	case move.Reason >= placement.Stretched && spareVoters(r) < placement.Replicas/2:
+		return plan{} // A range that is short of a voter is not put at more risk for tidiness.
+	case move.Reason == placement.Uneven && (c.unsettled[move.Add.Region] || !f.evens(move, c)):
+		return plan{action: postpone}
+	case move.Add.ID == 0:
+		return plan{takeStep, ranges.Step{Kind: ranges.EnterJoint, Outgoing: move.Remove}, move}
+	}
+	return plan{takeStep, ranges.Step{Kind: ranges.AddLearner, Node: move.Add.ID, Region: move.Add.Region}, move}
+}
+
+// planLearner does not need to know why the learner was added, or by whom. It keeps
+// the learner if the range has a use for it now.
+func planLearner(r *store.Report, c *cluster, f *flow, learner store.FollowerReport, w waited) plan {
+	node := learner.Replica.Node
+	drop := plan{action: takeStep, step: ranges.Step{Kind: ranges.RemoveLearner, Node: node}}
+	move, ok := next(r, c, f, node)
+	switch {
+	case !ok || move.Add.ID != node, w.unfit >= unfitPatience, w.inAll >= learnerPatience:
+		return drop
+	case move.Reason == placement.Uneven && c.nodes[node].Replicas > c.nodes[move.Remove].Replicas:
+		return drop
+	case !learner.CaughtUp:
+		return plan{action: watch, move: move}
+	}
+	return plan{takeStep, ranges.Step{Kind: ranges.EnterJoint, Node: node, Outgoing: move.Remove}, move}
+}
+
+// next asks placement for the range's move, and has it choose the favourite node
+// wherever that would do.
+func next(r *store.Report, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
+	if c.topology == nil {
+		return placement.Move{}, false
+	}
+	return c.topology.Next(r.Desc, c.view.Rules.Table.Preferred(r.Desc), func(id ranges.NodeID) placement.Standing {
+		if id == favourite {
+			return placement.Standing{Replicas: -1 << 30}
+		}
+		return f.correct(id, c.nodes[id])
+	})
+}
+
+func learnerOf(r *store.Report) (store.FollowerReport, bool) {
+	if i := slices.IndexFunc(r.Followers, func(f store.FollowerReport) bool { return !f.Replica.Votes() }); i >= 0 {
+		return r.Followers[i], true
+	}
+	return store.FollowerReport{}, false
+}
+
+// midMove reports whether a move has begun and not ended.
+func midMove(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(desc.Replicas, func(r ranges.Replica) bool { return r.Role != api.Role_ROLE_VOTER })
+}
+
+// spareVoters returns how many more voters a range that is held here could lose.
+func spareVoters(r *store.Report) int {
+	voters, working := 1, 1
+	for _, f := range r.Followers {
+		if f.Replica.Votes() {
+			voters++
+			if f.CaughtUp {
+				working++
+			}
+		}
+	}
+	return working - (voters/2 + 1)
+}

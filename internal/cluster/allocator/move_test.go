@@ -1,0 +1,193 @@
+package allocator
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+type change func(*world)
+
+func silent(d time.Duration, ids ...ranges.NodeID) change {
+	return func(w *world) { w.silence(d, ids...) }
+}
+
+func dead(ids ...ranges.NodeID) change { return silent(deadAfter+1, ids...) }
+
+func leaving(ids ...ranges.NodeID) change {
+	return func(w *world) {
+		for _, id := range ids {
+			w.node(id).Decommissioning = true
+		}
+	}
+}
+
+func joins(replicas int) change { return func(w *world) { w.join(replicas) } }
+
+func has(id ranges.NodeID, replicas int) change {
+	return func(w *world) { w.beat(id, func(b *membership.Beat) { b.Replicas = replicas }) }
+}
+
+func reports(id ranges.NodeID, edit func(*membership.Beat)) change {
+	return func(w *world) { w.beat(id, edit) }
+}
+
+func upFor(d time.Duration, ids ...ranges.NodeID) change {
+	return func(w *world) {
+		for _, id := range ids {
+			w.beat(id, func(b *membership.Beat) { b.Since = w.live.Now - d })
+		}
+	}
+}
+
+func hears(id ranges.NodeID, healthy bool) change {
+	return func(w *world) { w.peers = append(w.peers, store.PeerStatus{Node: id, Healthy: healthy}) }
+}
+
+func TestPlanMove(t *testing.T) {
+	const settled = "1 4 2 5 3"
+	replaced := func(w *world) { w.join(0); w.node(4).ReplacedBy = 10 }
+	toWest := func(w *world) { w.place(placement.Policy{Regions: []string{"west"}}) }
+	full, tight := func(b *membership.Beat) { b.Full = true }, func(b *membership.Beat) { b.Tight = true }
+	busy := func(b *membership.Beat) { b.Load = 25_000 }
+	toFifteen := func(w *world) {
+		for range 6 {
+			w.join(100)
+		}
+	}
+	for _, c := range []struct {
+		name, replicas string
+		changes        []change
+		waited         waited
+		want           string
+	}{
+		{"in place", settled, nil, waited{}, "rest"},
+
+		{"silent for just the delay", "1 4? 2 5 3", []change{silent(deadAfter, 4)}, waited{}, "rest"},
+		{"dead", "1 4? 2 5 3", []change{dead(4)}, waited{}, "add 7 for 4"},
+		{"dead by its heartbeats, but heard here", settled, []change{dead(4), hears(4, true)}, waited{}, "rest"},
+		{"dead, and so is the only other in its region", "1 4? 2 5 3", []change{dead(4, 7)}, waited{}, "rest"},
+		{"a lost region", "1 4 2 5 3?", []change{dead(3, 6, 9)}, waited{}, "rest"},
+		{"a lost region does not hold up another's repair", "1 4? 2 5 3?", []change{dead(3, 6, 9, 4)}, waited{}, "add 7 for 4"},
+		{"a wiped disk", "1 4? 2 5 3", []change{replaced}, waited{}, "add 10 for 4"},
+		{"whose heir is fuller than its neighbour", "1 4? 2 5 3", []change{replaced, has(10, 101)}, waited{}, "add 10 for 4"},
+		{"whose heir has gone silent", "1 4? 2 5 3", []change{replaced, silent(restAfter+1, 10)}, waited{}, "add 7 for 4"},
+		{"a node that this one has not yet heard of", "1 10 2 5 3", nil, waited{}, "postpone"},
+		{"four voters", "1 2 5 3", []change{has(7, 99)}, waited{}, "add 7 for 0"},
+		{"six voters", "1 4 7 2 5 3", []change{has(7, 101)}, waited{}, "swap 0 for 7"},
+
+		{"a region whose first node is just back", "1 4 2 5 3?", []change{dead(3, 6), upFor(deadAfter, 9)}, waited{}, "rest"},
+		{"which is heard before its first heartbeat", "1 4 2 5 3?", []change{dead(3, 6, 9), hears(9, true)}, waited{}, "rest"},
+		{"whose other nodes have had time to boot", "1 4 2 5 3?", []change{dead(3, 6), upFor(deadAfter+1, 9)}, waited{}, "add 9 for 3"},
+		{"one node's restart is not a region's return", "1 4 2 5 3?", []change{dead(3), upFor(0, 9), has(9, 99)}, waited{}, "add 9 for 3"},
+		{"a region that is mostly dead", "1 4 2 5 3?", []change{toFifteen, dead(3, 6, 12)}, waited{}, "rest"},
+		{"a repair spares a node that is short of room", "1 4 2 5 3?", []change{dead(3), has(9, 99), reports(9, tight)}, waited{}, "add 6 for 3"},
+		{"or that holds a hot range", "1 4 2 5 3?", []change{dead(3), has(9, 99), reports(9, busy)}, waited{}, "add 6 for 3"},
+		{"unless there is no other", "1 4? 2 5 3", []change{dead(4), reports(7, tight)}, waited{}, "add 7 for 4"},
+
+		{"a full disk", settled, []change{reports(4, full)}, waited{}, "add 7 for 4"},
+		{"whose neighbour is short of room too", settled, []change{reports(4, full), reports(7, tight)}, waited{}, "rest"},
+		{"a node that has shed just enough is not filled again", settled, []change{has(7, 50), reports(7, tight)}, waited{}, "rest"},
+
+		{"decommissioning", settled, []change{leaving(4)}, waited{}, "add 7 for 4"},
+		{"decommissioning waits for a node that is restarting", settled, []change{leaving(4), hears(7, false)}, waited{}, "rest"},
+		{"and for one that is drained", settled, []change{leaving(4), func(w *world) { w.node(7).Draining = true }}, waited{}, "rest"},
+		{"and for one that is full", settled, []change{leaving(4), func(w *world) { w.beat(7, func(b *membership.Beat) { b.Full = true }) }}, waited{}, "rest"},
+		{"but not for one that is dead", settled, []change{leaving(4), dead(7), has(6, 99)}, waited{}, "add 6 for 4"},
+		{"decommissioning in a region just lost", "1 4 2 5 3?", []change{silent(time.Minute, 3, 6, 9), leaving(3)}, waited{}, "add 8 for 3"},
+		{"too few nodes would stay", settled, []change{leaving(4, 6, 7, 8, 9)}, waited{}, "rest"},
+
+		{"a new home", settled, []change{toWest, has(4, 101), has(9, 99)}, waited{}, "add 9 for 4"},
+		{"a new home that is lost", "1 4 2 5 3?", []change{toWest, dead(3, 6, 9)}, waited{}, "rest"},
+
+		{"a new node", settled, []change{joins(0), has(4, 101)}, waited{}, "add 10 for 4"},
+		{"a gap of 4%", settled, []change{has(7, 96)}, waited{}, "rest"},
+		{"a gap of 5%", settled, []change{has(7, 96), has(4, 101)}, waited{}, "add 7 for 4"},
+		{"a new node, and a voter that is behind", "1 4 2 5? 3", []change{joins(0)}, waited{}, "rest"},
+		{"a node that has not reported", settled, []change{func(w *world) { delete(w.live.Beats, 7); w.node(7).Joined = w.live.Now }}, waited{}, "postpone"},
+		{"others' repairs are filling the new node", "1 7 2 5 3", []change{replaced, func(w *world) {
+			w.beat(8, func(b *membership.Beat) { b.Peers = []ranges.NodeID{4} })
+		}}, waited{}, "postpone"},
+
+		{"a learner that is behind", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerPatience - 1, unfit: unfitPatience - 1}, "watch"},
+		{"whose node stays unfit", settled + " 7L?", []change{leaving(4)}, waited{unfit: unfitPatience}, "drop 7"},
+		{"that never catches up", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerPatience}, "drop 7"},
+		{"that has caught up", settled + " 7L", []change{leaving(4)}, waited{}, "swap 7 for 4"},
+		{"that this holder would not have chosen", settled + " 7L", []change{leaving(4), joins(0)}, waited{}, "swap 7 for 4"},
+		{"in a region that does not need it", settled + " 8L", []change{leaving(4)}, waited{}, "drop 8"},
+		{"on a node that is leaving", settled + " 7L", []change{leaving(7)}, waited{}, "drop 7"},
+		{"for a node that has come back", settled + " 7L", []change{has(7, 150)}, waited{}, "drop 7"},
+		{"for the holder's own replica", settled + " 7L", []change{leaving(1)}, waited{}, "swap 7 for 1"},
+
+		{"joint", "1 4- 2 5 3 7+", nil, waited{}, "leave"},
+		{"joint, with the holder outgoing", "1- 4 2 5 3 7+", nil, waited{}, "rest"},
+	} {
+		w, r := newWorld(9), held(1, c.replicas)
+		for _, change := range c.changes {
+			change(w)
+		}
+		if got := planMove(&r, w.cluster(), &flow{}, c.waited).String(); got != c.want {
+			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestWeights(t *testing.T) {
+	// Every node has 100 replicas.
+	var reports []store.Report
+	for id := range ranges.ID(20) {
+		reports = append(reports, held(id, []string{"1 4 2 5 3", "1 4 2 5 6"}[id%2]))
+	}
+	f := flow{holders: 7}
+	f.weigh(reports, newWorld(9).cluster())
+	for region, want := range map[string]int{"east": 5, "west": 10, "elsewhere": 7} {
+		if got := f.weight(placement.Move{Add: placement.Node{Region: region}}); got != want {
+			t.Errorf("%s: got %d, want %d", region, got, want)
+		}
+	}
+}
+
+func TestHolderStopsShortOfItsPartOfAGap(t *testing.T) {
+	const holders, second = 10, clock.Mono(time.Second)
+	w := newWorld(9)
+	for id := range ranges.NodeID(9) {
+		has(id+1, 1000)(w)
+	}
+	w.join(0)
+	var f flow
+	countedAt := second
+	// run makes every move that the counts allow.
+	run := func(now clock.Mono) (moves int) {
+		f.recount(holders, func(ranges.NodeID) clock.Mono { return countedAt }, now)
+		f.margin = 0
+		for id := range ranges.ID(1000) {
+			r := held(id+1, []string{"1 4 2 5 3", "1 7 2 5 3"}[id%2])
+			if p := planMove(&r, w.cluster(), &f, waited{}); p.action == takeStep {
+				if p.step.Node != 10 {
+					t.Fatalf("%v is not towards the new node", p)
+				}
+				moves++
+				f.expect(r.Desc.ID, p.move)
+				f.end(r.Desc.ID, now)
+			}
+		}
+		return moves
+	}
+	// The new node's share is 750, and this holder's part of that is 75.
+	if moves := run(2 * second); moves < 30 || moves > 40 {
+		t.Errorf("%d moves, want about half of 75", moves)
+	}
+	if moves := run(3 * second); moves != 0 {
+		t.Errorf("%d more moves on the same counts", moves)
+	}
+	has(10, 375)(w)
+	countedAt = 4 * second
+	if run(5*second) == 0 {
+		t.Error("no moves on newer counts")
+	}
+}

@@ -1,0 +1,124 @@
+package bootstrap
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/cluster/directory"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+)
+
+// MaxSplits leaves room above the 1.3 million ranges of a cluster of 1,000 nodes.
+const MaxSplits = 2_000_000
+
+// ErrInvalid marks a layout or plan from which no cluster can be made.
+var ErrInvalid = errors.New("cannot create the cluster")
+
+// Layout is what an operator asks of init. Its zero value is one user range.
+type Layout struct {
+	// Splits each start a user range. They may be in any order.
+	Splits   [][]byte
+	Policies []placement.Policy
+	Nearness placement.Nearness
+	Source   Source
+}
+
+// Source is the backup that a cluster is to hold. It is zero for an empty cluster.
+type Source struct {
+	Backup string
+	// Revision is where the logs begin, so that every write has a higher one.
+	Revision int64
+}
+
+// maxRevision leaves a log more room than it can use.
+const maxRevision = 1 << 62
+
+func (s Source) check() error {
+	if s != (Source{}) && (s.Backup == "" || s.Revision < 1 || s.Revision > maxRevision) {
+		return fmt.Errorf("a restore needs a backup's ID and a revision from 1 to %d, not %q and %d", maxRevision, s.Backup, s.Revision)
+	}
+	return nil
+}
+
+// LayoutFromProto shares req's keys.
+func LayoutFromProto(req *api.InitRequest) Layout {
+	l := Layout{Splits: req.GetSplitKeys(), Source: Source{req.GetRestore().GetBackupId(), req.GetRestore().GetRevision()}}
+	for _, p := range req.GetPolicies() {
+		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions()})
+	}
+	for _, trip := range req.GetRoundTrips() {
+		l.Nearness = append(l.Nearness, placement.RoundTrip{A: trip.GetA(), B: trip.GetB(), Time: time.Duration(trip.GetNanos())})
+	}
+	return l
+}
+
+// Proto is the inverse of LayoutFromProto.
+func (l Layout) Proto() *api.InitRequest {
+	req := &api.InitRequest{SplitKeys: l.Splits}
+	if l.Source != (Source{}) {
+		req.Restore = &api.RestoreSource{BackupId: l.Source.Backup, Revision: l.Source.Revision}
+	}
+	for _, p := range l.Policies {
+		req.Policies = append(req.Policies, &api.PlacementPolicy{Prefix: p.Prefix, Regions: p.Regions})
+	}
+	for _, trip := range l.Nearness {
+		req.RoundTrips = append(req.RoundTrips, &api.RegionRoundTrip{A: trip.A, B: trip.B, Nanos: int64(trip.Time)})
+	}
+	return req
+}
+
+func checkSplit(key []byte) error {
+	switch group := keys.Group(key); {
+	case len(key) == 0:
+		return errors.New("a split key is empty: the first range starts there without one")
+	case len(key) > directory.MaxBoundary:
+		return fmt.Errorf("split key %.40q… has %d bytes, and the limit is %d", key, len(key), directory.MaxBoundary)
+	case len(group) != len(key):
+		return fmt.Errorf("split key %q is inside key group %q, which stays in one range: split at the group", key, group)
+	}
+	return nil
+}
+
+// checkSplits checks keys that are in order.
+func checkSplits(splits [][]byte) error {
+	if len(splits) > MaxSplits {
+		return fmt.Errorf("%d split keys are over the limit of %d", len(splits), MaxSplits)
+	}
+	size := 0
+	for i, key := range splits {
+		if size += len(key); size > maxPlanBytes {
+			return fmt.Errorf("the split keys add up to more than %d MB", maxPlanBytes>>20)
+		}
+		if err := checkSplit(key); err != nil {
+			return err
+		}
+		if i > 0 && bytes.Compare(splits[i-1], key) >= 0 {
+			return fmt.Errorf("split key %q is given twice", key)
+		}
+	}
+	return nil
+}
+
+// withBoundaries returns the sorted splits, and those that the policies need too.
+func withBoundaries(splits [][]byte, table *placement.Table) [][]byte {
+	all := make([][]byte, 0, len(splits))
+	var start []byte
+	for _, end := range append(slices.Clip(splits), nil) {
+		for {
+			if start = table.Boundary(keys.Span{Start: start, End: end}); start == nil {
+				break
+			}
+			all = append(all, start)
+		}
+		start = end
+		if end != nil {
+			all = append(all, end)
+		}
+	}
+	return all
+}

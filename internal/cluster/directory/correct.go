@@ -1,0 +1,35 @@
+package directory
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+)
+
+// Correct publishes d after a recovery, and deletes the older entries that end inside it.
+// Those are of splits that only the lost nodes had, and no range would ever replace them.
+func Correct(ctx context.Context, do system.Do, d *ranges.Descriptor) error {
+	inside := keys.Span{Start: entryKey(keys.Next(d.Span.Start)), End: entryKey(d.Span.End)}
+	var stale []*api.KeyValue
+	err := publish(ctx, do, d)
+	if err == nil && slices.Compare(inside.Start, inside.End) < 0 {
+		stale, err = do.Scan(ctx, inside, 0)
+	}
+	for _, kv := range stale {
+		if err == nil {
+			_, err = do.Batch(ctx, &api.Batch{
+				Conditions: system.If(kv.Key, api.Comparison_COMPARISON_LESS, generationPrefix(d)),
+				ThenOps:    []*api.Op{system.Delete(kv.Key)},
+			})
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("correcting the directory for range %d: %w", d.ID, err)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package directory
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+const (
+	maxAsking = 128
+	// Nodes are asked in waves that double, each once the last has answered or has
+	// had waveEvery. 1,000 nodes take at most twelve.
+	firstWave = 8
+	waveEvery = 100 * time.Millisecond
+	// askFor bounds how long a silent node keeps one of the maxAsking places.
+	askFor = 500 * time.Millisecond
+)
+
+// fromReplicas answers without the directory, or returns nil. A cached descriptor
+// alone is the last resort: a caller that found it stale would only get it again.
+func (d *Directory) fromReplicas(ctx context.Context, req *api.LocateRequest) *api.LocateResponse {
+	local := d.local(api.Space_SPACE_USER)
+	var first located
+	if local(start(req)).desc == nil {
+		if first = d.askAround(ctx, start(req)); first.desc != nil {
+			d.cache.add(first.desc)
+		}
+	}
+	asked := func(at position) located {
+		if first.desc != nil && at.in(first.desc.Span) {
+			return first
+		}
+		return located{}
+	}
+	if found := walk(req, local, asked, d.cache.find); len(found) > 0 {
+		return d.answer(found)
+	}
+	return nil
+}
+
+// askAround returns the first answer from a node with a replica of the range.
+func (d *Directory) askAround(ctx context.Context, at position) located {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	nodes := d.likeliestFirst(at)
+	answers := make(chan located, len(nodes))
+	nextWave := time.NewTicker(waveEvery)
+	defer nextWave.Stop()
+	for wave, waiting := firstWave, 0; len(nodes) > 0 || waiting > 0; wave = min(2*wave, maxAsking) {
+		n := min(wave, len(nodes))
+		for _, node := range nodes[:n] {
+			go func() { answers <- d.ask(ctx, node, at) }()
+		}
+		nodes, waiting = nodes[n:], waiting+n
+		nextWave.Reset(waveEvery)
+		for due := false; waiting > 0 && !due; {
+			select {
+			case l := <-answers:
+				waiting--
+				if l.desc != nil {
+					return l
+				}
+			case <-nextWave.C:
+				due = waiting < maxAsking
+			case <-ctx.Done():
+				return located{}
+			}
+		}
+	}
+	return located{}
+}
+
+// ask treats a failure as "no replica here", since the other nodes are asked anyway.
+func (d *Directory) ask(ctx context.Context, node ranges.NodeID, at position) located {
+	if d.asking.Acquire(ctx, 1) != nil {
+		return located{}
+	}
+	defer d.asking.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, askFor)
+	defer cancel()
+	resp, err := d.cfg.Ask(ctx, node, &api.LocateRequest{Key: at.key, Before: at.before, Limit: 1})
+	if err != nil || len(resp.GetRanges()) == 0 {
+		return located{}
+	}
+	d.cfg.Members.Learn(nil, resp.GetNodes())
+	return located{ranges.FromProto(resp.Ranges[0].GetRange()), ranges.NodeID(resp.Ranges[0].GetHolder())}
+}
+
+// likeliestFirst orders the other nodes: those that the cache points to, then the
+// key's home region, which has two of the five replicas, then the rest.
+func (d *Directory) likeliestFirst(at position) []ranges.NodeID {
+	view, near := d.cfg.Members.View(), d.cache.around(at)
+	preferred := view.Rules.Table.Preferred(&ranges.Descriptor{Span: keys.GroupSpan(at.key)})
+	rank := map[ranges.NodeID]int{}
+	var nodes []ranges.NodeID
+	for _, node := range view.Nodes {
+		if node.ID == d.cfg.Node || node.Gone() {
+			continue
+		}
+		nodes = append(nodes, node.ID)
+		if slices.ContainsFunc(near, func(desc *ranges.Descriptor) bool { _, on := desc.On(node.ID); return on }) {
+			rank[node.ID] = -2
+		} else if len(preferred) > 0 && node.Region == preferred[0] {
+			rank[node.ID] = -1
+		}
+	}
+	slices.SortStableFunc(shuffled(nodes), func(a, b ranges.NodeID) int { return cmp.Compare(rank[a], rank[b]) })
+	return nodes
+}

@@ -1,0 +1,201 @@
+package formation
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+)
+
+const (
+	// Init waits this long for addresses that do not answer, and longer if it is
+	// told how many nodes to expect.
+	gatherPatience  = 10 * time.Second
+	countedPatience = 10 * time.Minute
+	// answerTime is kept back from the caller's deadline, so that it learns why.
+	answerTime = 500 * time.Millisecond
+)
+
+// Init makes a cluster of the waiting nodes, once there are at least expect of
+// them, unless there is one already. layout is given the nodes in order of
+// address. created is false if the cluster follows another call's plan.
+func (n *Node) Init(ctx context.Context, expect int, layout func(cluster string, nodes []*peerpb.Candidate) ([]byte, error)) (cluster string, created bool, err error) {
+	nodes, cluster, err := n.gatherPatiently(ctx, expect)
+	if err != nil || cluster != "" {
+		return cluster, false, err
+	}
+	plan := &peerpb.Plan{Cluster: rand.Text(), Nodes: nodes}
+	if plan.Layout, err = layout(plan.Cluster, nodes); err != nil {
+		return "", false, err
+	}
+	cluster, err = n.carry(ctx, plan)
+	return cluster, cluster == plan.Cluster, err
+}
+
+// carry gets plan or a rival promised by all its nodes, and begins it. It ends,
+// because a rival already holds every node of its own up to the one where it was
+// met, and so can only be stopped further on.
+func (n *Node) carry(ctx context.Context, plan *peerpb.Plan) (cluster string, err error) {
+	inOrder := slices.SortedFunc(slices.Values(plan.Nodes), func(a, b *peerpb.Candidate) int { return cmp.Compare(a.Directory, b.Directory) })
+	for _, c := range inOrder {
+		resp, err := call(ctx, n, c.Addr, writeTimeout, peerpb.FormationClient.Offer, &peerpb.OfferRequest{Directory: c.Directory, Plan: plan})
+		switch {
+		case err != nil:
+			return "", status.Errorf(status.Code(err), "init is unfinished, and safe to repeat: the node at %s: %s", c.Addr, status.Convert(err).Message())
+		case resp.Cluster != "":
+			return resp.Cluster, nil
+		case resp.Rival != nil:
+			return n.carry(ctx, resp.Rival)
+		}
+	}
+	var begins sync.WaitGroup
+	for _, c := range plan.Nodes {
+		begins.Go(func() {
+			// A node that misses this learns of the cluster from the others.
+			_, _ = call(ctx, n, c.Addr, helloTimeout, peerpb.FormationClient.Begin, &peerpb.BeginRequest{Cluster: plan.Cluster})
+		})
+	}
+	begins.Wait()
+	return plan.Cluster, nil
+}
+
+// gatherPatiently returns the waiting nodes, or the cluster that one of them knows.
+func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb.Candidate, cluster string, err error) {
+	patience := gatherPatience
+	if expect > 0 {
+		patience = countedPatience
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)-answerTime)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var obstacle error
+	for {
+		nodes, cluster, err := n.gather(ctx)
+		if err == nil && cluster == "" && len(nodes) < expect {
+			err = fmt.Errorf("only %d of %d nodes are waiting: start the rest with --join", len(nodes), expect)
+		}
+		if err == nil {
+			return nodes, cluster, nil
+		}
+		// A round that was cut short has nothing to tell.
+		if obstacle == nil || ctx.Err() == nil {
+			obstacle = err
+		}
+		select {
+		case <-ctx.Done():
+			return nil, "", status.Errorf(codes.FailedPrecondition, "no cluster was created: %v", obstacle)
+		case <-time.After(helloEvery):
+		}
+	}
+}
+
+// gather asks every node that a waiting node names or is named by. All must
+// answer, since a silent one may be in a running cluster.
+func (n *Node) gather(ctx context.Context) (nodes []*peerpb.Candidate, cluster string, obstacle error) {
+	if cluster, _ := n.state(); cluster != "" {
+		return nil, cluster, nil
+	}
+	var (
+		asking  sync.WaitGroup
+		mu      sync.Mutex
+		replies = map[string]reply{}
+		ask     func(addr string)
+	)
+	ask = func(addr string) {
+		if _, asked := replies[addr]; asked {
+			return
+		}
+		replies[addr] = reply{}
+		asking.Go(func() {
+			resp, err := call(ctx, n, addr, helloTimeout, peerpb.FormationClient.Hello, &peerpb.HelloRequest{})
+			r := reply{resp, err, err == nil && leadsOnlyTo(ctx, addr, resp)}
+			mu.Lock()
+			defer mu.Unlock()
+			replies[addr] = r
+			if err == nil && resp.Cluster == "" {
+				for _, next := range slices.Concat(resp.Join, resp.Callers, []string{resp.Self.GetAddr()}) {
+					ask(next)
+				}
+			}
+		})
+	}
+	mu.Lock()
+	ask(n.cfg.Self.Addr)
+	mu.Unlock()
+	asking.Wait()
+
+	waiting := map[string]*peerpb.Candidate{}
+	if r := replies[n.cfg.Self.Addr]; r.err == nil && r.Instance != n.instance {
+		return nil, "", takenError(n.cfg.Self.Addr, r.HelloResponse)
+	}
+	for _, addr := range slices.Sorted(maps.Keys(replies)) {
+		r := replies[addr]
+		if r.GetCluster() != "" {
+			return nil, r.Cluster, nil
+		}
+		if obstacle = cmp.Or(obstacle, hindrance(addr, replies)); obstacle == nil {
+			waiting[r.Instance] = r.Self
+		}
+	}
+	return slices.SortedFunc(maps.Values(waiting), func(a, b *peerpb.Candidate) int { return cmp.Compare(a.GetAddr(), b.GetAddr()) }), "", obstacle
+}
+
+// reply is what came of one hello.
+type reply struct {
+	*peerpb.HelloResponse
+	err error
+	// direct means that every call to the address reaches the same node.
+	direct bool
+}
+
+// hindrance returns why the waiting node at addr cannot found a cluster, or nil.
+func hindrance(addr string, replies map[string]reply) error {
+	r := replies[addr]
+	if r.err != nil {
+		return fmt.Errorf("%s does not answer, and may be in a running cluster: start it, or take it out of every --join (%s)", addr, status.Convert(r.err).Message())
+	}
+	switch advertised := replies[r.Self.GetAddr()]; {
+	case r.Bound != "":
+		return fmt.Errorf("the node at %s has data of cluster %s, and waits to be admitted to it: start it on an empty directory if that cluster is gone", addr, r.Bound)
+	case r.Member != "":
+		return fmt.Errorf("the node at %s is in a running cluster that had a node at %s: name it in --join to rejoin that cluster, or use another address", r.Member, addr)
+	case advertised.err == nil && advertised.GetInstance() != r.Instance:
+		return fmt.Errorf("the node at %s: %w", addr, takenError(r.Self.GetAddr(), advertised.HelloResponse))
+	case len(r.Join) > 0 && !slices.ContainsFunc(r.Join, func(join string) bool { return replies[join].direct || replies[join].err != nil }):
+		// A balancer shows each caller only some of the nodes, so each call of Init
+		// could find a group that is complete in itself.
+		return fmt.Errorf("the node at %s joins only through %s, which may lead to several nodes, and so to several clusters: add one node's own address, the same for all, to every --join", r.Self.GetAddr(), r.Join[0])
+	case !r.Settled:
+		return fmt.Errorf("the node at %s has only just started", addr)
+	}
+	return nil
+}
+
+// leadsOnlyTo reports whether addr is the answering node's own, under some name. That
+// of a balancer is not, and nor is a name for several machines.
+func leadsOnlyTo(ctx context.Context, addr string, resp *peerpb.HelloResponse) bool {
+	if addr == resp.Self.GetAddr() {
+		return true
+	}
+	host, port, _ := net.SplitHostPort(addr)
+	reached, err := netip.ParseAddrPort(resp.Reached)
+	if err != nil || port != fmt.Sprint(reached.Port()) {
+		return false
+	}
+	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+	ips = slices.DeleteFunc(ips, func(ip netip.Addr) bool { return ip.Unmap().Is4() != reached.Addr().Unmap().Is4() })
+	return err == nil && len(ips) == 1 && ips[0].Unmap() == reached.Addr().Unmap()
+}

@@ -1,0 +1,188 @@
+package formation
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+)
+
+const (
+	// maxHellos bounds one round of hellos. A longer list is sampled.
+	maxHellos = 16
+	// neighbours is how many of its plan's nodes one asks whether it has begun. Each
+	// costs a connection, and they pass the news on.
+	neighbours = 4
+)
+
+// Outcome is how the directory enters its cluster: by Plan or by Joined.
+type Outcome struct {
+	Cluster string
+	// Plan names the directory, and every node in it has promised.
+	Plan   *peerpb.Plan
+	Joined *peerpb.JoinResponse
+}
+
+// Wait returns once the directory has a place in a cluster, the cluster refuses it for
+// good, or ctx ends.
+func (n *Node) Wait(ctx context.Context) (Outcome, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var hellos sync.WaitGroup
+	defer hellos.Wait()
+	defer cancel()
+
+	complain := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		// Hellos overlap, so that a silent address delays no other.
+		leads := n.leads()
+		for _, addr := range leads {
+			if n.mayGreet(addr) {
+				hellos.Go(func() { n.greet(ctx, addr) })
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return Outcome{}, ctx.Err()
+		case <-n.entered:
+			cluster, promised := n.state()
+			return Outcome{Cluster: cluster, Plan: promised}, nil
+		case joined := <-n.admitted:
+			n.Become(Member{Cluster: n.cfg.Cluster})
+			return Outcome{Cluster: n.cfg.Cluster, Joined: joined}, nil
+		case <-time.After(helloEvery):
+		}
+		member, err := n.choose(len(leads))
+		if member != nil {
+			var joined *peerpb.JoinResponse
+			joined, err = call(ctx, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
+				&peerpb.JoinRequest{Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces})
+			switch status.Code(err) {
+			case codes.OK:
+				n.Become(Member{Cluster: member.Cluster})
+				return Outcome{Cluster: member.Cluster, Joined: joined}, nil
+			case codes.AlreadyExists:
+				return Outcome{}, fmt.Errorf("cluster %s refused this node: %s", member.Cluster, status.Convert(err).Message())
+			}
+			err = fmt.Errorf("through %s: %s", member.Self.GetAddr(), status.Convert(err).Message())
+		}
+		if err != nil && ctx.Err() == nil {
+			complain.Do(func() { n.cfg.Held(err) })
+		}
+	}
+}
+
+// Candidate returns the name and address under which the directory asks for a place.
+func (n *Node) Candidate() *peerpb.Candidate { return n.cfg.Self }
+
+// Admit ends Wait as a member's answer to Join would. It is for the recovery of a
+// cluster that has no majority left to admit anyone, and reports false if the
+// directory was never in a cluster, or has been admitted already.
+func (n *Node) Admit(joined *peerpb.JoinResponse) bool {
+	if cluster, _ := n.state(); cluster != "" || n.cfg.Cluster == "" {
+		return false
+	}
+	select {
+	case n.admitted <- joined:
+		return true
+	default:
+		return false
+	}
+}
+
+// mayGreet reports false while an address that answered the last hello has another
+// to answer. That lets a crowded node slow its callers down.
+func (n *Node) mayGreet(addr string) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	owing := n.greeting[addr]
+	n.greeting[addr] = owing || n.answers[addr].what != nil
+	return !owing
+}
+
+// greet records what the node at addr says.
+func (n *Node) greet(ctx context.Context, addr string) {
+	n.mu.Lock()
+	last, req := n.answers[addr].what, &peerpb.HelloRequest{Addr: n.cfg.Self.Addr}
+	if last.GetCluster() != "" {
+		silent := n.evidence().silent
+		req.Doubted = slices.Concat(silent[:min(len(silent), maxHellos)], []string{n.cfg.Self.Addr})
+	}
+	n.mu.Unlock()
+
+	var resp *peerpb.HelloResponse
+	if last != nil && last.Self.GetAddr() != addr {
+		resp, _ = n.probe(ctx, addr, req) // It may be a balancer, with a member behind it.
+	} else {
+		resp, _ = call(ctx, n, addr, helloTimeout, peerpb.FormationClient.Hello, req)
+	}
+	n.begin(resp.GetCluster())
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	delete(n.greeting, addr)
+	n.answers.add(addr, resp, n.cfg.Clock.Now().Mono)
+}
+
+// evidence sums up what the node has lately heard. The caller holds mu.
+func (n *Node) evidence() evidence {
+	now := n.cfg.Clock.Now().Mono
+	e := evidence{bound: n.cfg.Cluster}
+	for _, addr := range n.answers.list(now) {
+		if resp := n.answers[addr].what; resp == nil {
+			e.silent = append(e.silent, addr)
+		} else if resp.Cluster != "" {
+			e.members = append(e.members, resp)
+		}
+	}
+	for _, addr := range n.members.list(now) {
+		e.callers = append(e.callers, caller{addr, n.members[addr].what})
+	}
+	return e
+}
+
+// choose returns a member to join through, or why not, or neither if there is no
+// cluster in sight. A node that may enter any cluster first hears from all its leads,
+// so that the quickest to answer does not decide.
+func (n *Node) choose(leads int) (*peerpb.HelloResponse, error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	e := n.evidence()
+	if e.bound == "" && (len(n.answers) < leads || !n.settled(n.cfg.Clock.Now().Mono)) {
+		return nil, nil
+	}
+	members, err := e.eligible()
+	if len(members) == 0 {
+		return nil, err
+	}
+	return members[rand.N(len(members))], nil
+}
+
+// leads returns some of the addresses at which a cluster may be found.
+func (n *Node) leads() []string {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	isSelf := func(addr string) bool { return addr == n.cfg.Self.Addr }
+	leads := slices.DeleteFunc(slices.Clone(n.cfg.Join), isSelf)
+	// The node that all the others name has nobody to ask once it is wiped, but
+	// its old peers call it. A node that was told where to look does not follow
+	// callers, since they may be of another cluster that once had this address.
+	if len(leads) == 0 || n.cfg.Cluster != "" {
+		leads = append(leads, n.members.list(n.cfg.Clock.Now().Mono)...)
+	}
+	planned := n.promised.GetNodes()
+	at := slices.IndexFunc(planned, func(c *peerpb.Candidate) bool { return c.Directory == n.cfg.Self.Directory })
+	for i := range min(neighbours, len(planned)) {
+		leads = append(leads, planned[(at+1+i)%len(planned)].Addr)
+	}
+	slices.Sort(leads)
+	leads = slices.DeleteFunc(slices.Compact(leads), isSelf)
+	rand.Shuffle(len(leads), func(i, j int) { leads[i], leads[j] = leads[j], leads[i] })
+	return leads[:min(len(leads), maxHellos)]
+}

@@ -1,0 +1,149 @@
+package membership
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+)
+
+const (
+	// BeatEvery is how often a node reports to the liveness range.
+	BeatEvery = 5 * time.Second
+	// BreakAfter is a silence that one lost heartbeat does not explain.
+	BreakAfter = 5 * BeatEvery / 2
+	// DefaultDeadAfter outlasts a reboot, which should not cost a node's data.
+	DefaultDeadAfter = 5 * time.Minute
+
+	// Silence is measured on a clock in the liveness range, which only heartbeats
+	// advance, each by the monotonic time since its node's last. So it stands still
+	// while the range is down, and no wall clock has any say.
+	clockKey   = system.Liveness + "{beats}/clock"
+	beatPrefix = system.Liveness + "{beats}/node/"
+	// maxAdvance is all that an outage of any length adds to anyone's silence.
+	maxAdvance = 2 * BeatEvery
+)
+
+// Vitals is what a node says of itself, for deciding where replicas go.
+type Vitals struct {
+	Replicas int `json:"replicas"`
+	Leases   int `json:"leases"`
+	// Load is in requests a second.
+	Load float64 `json:"load"`
+	// Full means that its disk has no room for more replicas.
+	Full bool `json:"full,omitempty"`
+	// Tight means that its disk is not far from full.
+	Tight bool `json:"tight,omitempty"`
+	// Peers are the nodes that it shares ranges with.
+	Peers []ranges.NodeID `json:"peers"`
+}
+
+// Beat is a node's latest heartbeat.
+type Beat struct {
+	Node ranges.NodeID `json:"node"`
+	// At is on the liveness clock.
+	At time.Duration `json:"at"`
+	// Since is the first of the beats that the node has made without a break.
+	Since time.Duration `json:"since,omitempty"`
+	Vitals
+}
+
+// Heart writes one node's heartbeats. It is not safe for concurrent use.
+type Heart struct {
+	Node   ranges.NodeID
+	Do     system.Do
+	Clock  clock.Clock
+	Vitals func() Vitals
+
+	// The last beat that was written, on the liveness clock and on ours.
+	lastAt   time.Duration
+	lastMono clock.Mono
+	since    time.Duration
+}
+
+// Beat writes one heartbeat. Call it every BeatEvery.
+func (h *Heart) Beat(ctx context.Context) error {
+	at, err := readClock(ctx, h.Do)
+	if err != nil {
+		return err
+	}
+	now := h.Clock.Now().Mono
+	if h.lastMono != 0 {
+		at = max(at, h.lastAt+min(now.Sub(h.lastMono), maxAdvance))
+	}
+	since := h.since
+	if h.lastMono == 0 || at-h.lastAt > BreakAfter {
+		since = at
+	}
+	value, err := json.Marshal(Beat{h.Node, at, since, h.Vitals()})
+	if err != nil {
+		return err
+	}
+	beat := system.Put(fmt.Appendf(nil, "%s%010d", beatPrefix, h.Node), value)
+	_, err = h.Do(ctx, &api.Request{Space: api.Space_SPACE_SYSTEM, Background: true, Batch: &api.Batch{
+		Conditions: system.If([]byte(clockKey), api.Comparison_COMPARISON_LESS, encodeReading(at)),
+		ThenOps:    []*api.Op{beat, system.Put([]byte(clockKey), encodeReading(at))},
+		ElseOps:    []*api.Op{beat},
+	}})
+	if err != nil {
+		return fmt.Errorf("writing to the liveness range: %w", err)
+	}
+	h.lastAt, h.lastMono, h.since = at, now, since
+	return nil
+}
+
+// encodeReading makes readings compare as bytes.
+func encodeReading(at time.Duration) []byte { return binary.BigEndian.AppendUint64(nil, uint64(at)) }
+
+func readClock(ctx context.Context, do system.Do) (time.Duration, error) {
+	value, err := do.Get(ctx, []byte(clockKey))
+	if err != nil {
+		return 0, fmt.Errorf("reading the liveness range: %w", err)
+	}
+	if len(value) != 8 {
+		return 0, fmt.Errorf("the liveness clock reads %q, which is not a time", value)
+	}
+	return time.Duration(binary.BigEndian.Uint64(value)), nil
+}
+
+// Liveness is every node's latest heartbeat. It is for slow decisions, such as
+// replacing a node's replicas. Leases never depend on it.
+type Liveness struct {
+	// Now is on the liveness clock.
+	Now   time.Duration
+	Beats map[ranges.NodeID]Beat
+}
+
+// ReadLiveness reads about 200 bytes for each node, so call it seldom.
+func ReadLiveness(ctx context.Context, do system.Do) (Liveness, error) {
+	// With the clock read first, a slow scan cannot lengthen anyone's silence.
+	now, err := readClock(ctx, do)
+	if err != nil {
+		return Liveness{}, err
+	}
+	kvs, err := do.Scan(ctx, keys.Prefix([]byte(beatPrefix)), 0)
+	if err != nil {
+		return Liveness{}, fmt.Errorf("reading the liveness range: %w", err)
+	}
+	l := Liveness{now, make(map[ranges.NodeID]Beat, len(kvs))}
+	for _, kv := range kvs {
+		var beat Beat
+		if err := json.Unmarshal(kv.Value, &beat); err != nil {
+			return Liveness{}, fmt.Errorf("heartbeat %q: %w", kv.Key, err)
+		}
+		l.Beats[beat.Node] = beat
+	}
+	return l, nil
+}
+
+// Silence returns how long others have been beating since the node last did.
+func (l Liveness) Silence(n Node) time.Duration {
+	return max(0, l.Now-max(n.Joined, l.Beats[n.ID].At))
+}

@@ -1,0 +1,54 @@
+package membership
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+)
+
+// Merge returns v with whatever is later in other, which must be of the same cluster.
+func (v *View) Merge(other *View) *View {
+	next := new(*v.withNodes(other.Nodes))
+	next.Nodes = slices.Clone(next.Nodes)
+	for i, node := range next.Nodes {
+		// The view of a copied directory has records without addresses.
+		if known, _ := other.Node(node.ID); node.Addr == "" {
+			next.Nodes[i].Addr = known.Addr
+		}
+	}
+	if other.Rules.Version > next.Rules.Version {
+		next.Rules = other.Rules
+	}
+	for _, d := range other.System {
+		next = next.withSystem(d)
+	}
+	return next
+}
+
+// Enlist returns v with a new node, as Register would have left it. It is for a cluster
+// whose liveness range is lost, and lasts only if that is then rebuilt with Reseed.
+func (v *View) Enlist(a Applicant) (*View, ranges.NodeID) {
+	records := v.seat(Node{ID: v.Nodes[len(v.Nodes)-1].ID + 1, Directory: a.Directory, Addr: a.Addr, Region: a.Region}, a.Replaces)
+	for i := range records {
+		records[i].Version = v.Version + 1 + uint64(i)
+	}
+	return v.withNodes(records), records[0].ID
+}
+
+// Reseed writes v over system ranges that are being rebuilt from an older copy. Each version
+// and counter goes up by leap, past any that the lost copies reached. Otherwise nodes would
+// ignore the next changes as old news, and be given range IDs that are already in use.
+func (v *View) Reseed(seed system.Seed, lastRange ranges.ID, leap uint64) error {
+	next := new(*v)
+	next.Nodes, next.Version = nil, v.Version+leap
+	for _, node := range v.Nodes {
+		if node.Version != 0 {
+			next.Version++
+			node.Version, node.Joined = next.Version, 0
+			next.Nodes = append(next.Nodes, node)
+		}
+	}
+	next.Rules.Version += leap
+	return next.Seed(seed, lastRange+ranges.ID(leap))
+}

@@ -1,0 +1,155 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+)
+
+var (
+	// ErrNoSuchNode means that the cluster has never had a node with that ID.
+	ErrNoSuchNode = errors.New("no such node")
+	// ErrBadApplicant means that registering again would fail again.
+	ErrBadApplicant = errors.New("the node cannot be registered")
+)
+
+// Applicant is a data directory that asks to be a node.
+type Applicant struct {
+	Directory, Addr, Region string
+	// Replaces is the ID that the directory had before it was found to be old or damaged.
+	Replaces ranges.NodeID
+}
+
+// Validate checks a on its own.
+func (a Applicant) Validate() error {
+	if a.Directory == "" || a.Addr == "" {
+		return fmt.Errorf("%w: it needs a directory ID and an address, and has %q and %q", ErrBadApplicant, a.Directory, a.Addr)
+	}
+	if err := placement.CheckRegion(a.Region); err != nil {
+		return fmt.Errorf("%w: %w", ErrBadApplicant, err)
+	}
+	return nil
+}
+
+// Register returns the directory's node, and the view then includes it. A known
+// directory keeps its ID and may change its address. A new one gets a new ID, and
+// succeeds the node that it names and any at its address. The caller has checked
+// that those do not answer.
+func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err error) {
+	if err := a.Validate(); err != nil {
+		return Node{}, err
+	}
+	err = t.change(ctx, func(v *View) ([]Node, error) {
+		i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Directory == a.Directory })
+		if i < 0 {
+			now, err := readClock(ctx, t.do)
+			if err != nil {
+				return nil, err
+			}
+			node = Node{ID: v.Nodes[len(v.Nodes)-1].ID + 1, Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
+			return v.seat(node, a.Replaces), nil
+		}
+		switch node = v.Nodes[i]; {
+		case node.Region != a.Region:
+			return nil, fmt.Errorf("%w: node %d belongs to region %q, not %q", ErrBadApplicant, node.ID, node.Region, a.Region)
+		case node.Gone():
+			node.Addr, node.ReplacedBy = a.Addr, 0
+			return v.seat(node, 0), nil
+		case node.Addr == a.Addr:
+			return nil, nil
+		}
+		node.Addr = a.Addr
+		return []Node{node}, nil
+	})
+	if err != nil {
+		return Node{}, err
+	}
+	node, _ = t.View().Node(node.ID)
+	return node, nil
+}
+
+// seat returns the record of a node that is new or has returned, and then those of
+// the nodes that it succeeds.
+func (v *View) seat(node Node, replaces ranges.NodeID) []Node {
+	var replaced []Node
+	taken := map[uint32]bool{}
+	for _, old := range v.Nodes {
+		if !old.Gone() && (old.Addr == node.Addr || old.ID == replaces) {
+			old.ReplacedBy = node.ID
+			replaced = append(replaced, old)
+		} else if old.Staying() && old.Region == node.Region {
+			taken[old.Seat] = true
+		}
+	}
+	// In its predecessor's seat the node fits exactly the ranges that lost a replica.
+	for _, old := range replaced {
+		if old.Region == node.Region {
+			node.Seat = old.Seat
+		}
+	}
+	for taken[node.Seat] {
+		node.Seat++
+	}
+	return append([]Node{node}, replaced...)
+}
+
+// Mark edits a node's marks and returns its record. edit may be called again if
+// another change gets in first.
+func (t *Tracker) Mark(ctx context.Context, id ranges.NodeID, edit func(*Marks)) (Node, error) {
+	err := t.change(ctx, func(v *View) ([]Node, error) {
+		node, found := v.Node(id)
+		if !found {
+			return nil, fmt.Errorf("%w: %d", ErrNoSuchNode, id)
+		}
+		before := node.Marks
+		edit(&node.Marks)
+		if node.Marks == before {
+			return nil, nil
+		}
+		return []Node{node}, nil
+	})
+	node, _ := t.View().Node(id)
+	return node, err
+}
+
+// change writes the records that decide returns, provided that the view it was
+// shown is still the latest. On success the view includes them.
+func (t *Tracker) change(ctx context.Context, decide func(*View) ([]Node, error)) error {
+	err := t.do.Swap(ctx, func() (*api.Batch, error) {
+		if err := t.RefreshNodes(ctx); err != nil {
+			return nil, err
+		}
+		v := t.View()
+		records, err := decide(v)
+		if len(records) == 0 {
+			return nil, err
+		}
+		b := &api.Batch{Conditions: system.If([]byte(versionKey), api.Comparison_COMPARISON_EQUAL, versionValue(v.Version))}
+		version := v.Version
+		for _, record := range records {
+			if record.Version != 0 {
+				b.ThenOps = append(b.ThenOps, system.Delete(recordKey(record.Version)))
+			}
+			version++
+			record.Version = version
+			value, err := json.Marshal(record)
+			if err != nil {
+				return nil, err
+			}
+			b.ThenOps = append(b.ThenOps, system.Put(recordKey(version), value))
+		}
+		b.ThenOps = append(b.ThenOps, system.Put([]byte(versionKey), versionValue(version)))
+		return b, nil
+	})
+	if err != nil {
+		return err
+	}
+	return t.RefreshNodes(ctx)
+}

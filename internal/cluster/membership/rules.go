@@ -1,0 +1,133 @@
+package membership
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+)
+
+const (
+	rulesGroup      = system.Placement + "{policies}/"
+	rulesVersionKey = rulesGroup + "version"
+	nearnessKey     = rulesGroup + "nearness"
+	restoreKey      = rulesGroup + "restore"
+	policyPrefix    = rulesGroup + "prefix/"
+)
+
+// ErrNoPolicy means that the prefix has no policy to remove.
+var ErrNoPolicy = errors.New("no policy has exactly that prefix")
+
+// seedRules writes r as a new cluster's.
+func seedRules(r placement.Rules, seed system.Seed) error {
+	nearness, err := json.Marshal(r.Nearness)
+	if err != nil {
+		return err
+	}
+	seed([]byte(nearnessKey), nearness)
+	for _, p := range r.Table.Policies() {
+		seed(policyRecord(p))
+	}
+	seed([]byte(rulesVersionKey), strconv.AppendUint(nil, r.Version, 10))
+	return seedRestore(r.Restore, seed)
+}
+
+func policyRecord(p placement.Policy) (key, value []byte) {
+	return append([]byte(policyPrefix), p.Prefix...), []byte(strings.Join(p.Regions, ","))
+}
+
+// refreshRules returns the present rules. If they are still r, that costs one small read.
+func refreshRules(ctx context.Context, do system.Do, r placement.Rules) (placement.Rules, error) {
+	// The version is read first: a change during the scan then leaves it behind,
+	// and the next call reads everything again.
+	value, err := do.Get(ctx, []byte(rulesVersionKey))
+	if err != nil {
+		return r, fmt.Errorf("reading the placement range: %w", err)
+	}
+	var next placement.Rules
+	if next.Version, err = strconv.ParseUint(string(value), 10, 64); err != nil {
+		return r, fmt.Errorf("the placement range's version: %w", err)
+	}
+	if next.Version == r.Version {
+		return r, nil
+	}
+	kvs, err := do.Scan(ctx, keys.Prefix([]byte(rulesGroup)), 0)
+	if err != nil {
+		return r, fmt.Errorf("reading the placement range: %w", err)
+	}
+	var policies []placement.Policy
+	for _, kv := range kvs {
+		if prefix, ok := bytes.CutPrefix(kv.Key, []byte(policyPrefix)); ok {
+			policies = append(policies, placement.Policy{Prefix: slices.Clone(prefix), Regions: strings.Split(string(kv.Value), ",")})
+		} else if string(kv.Key) == nearnessKey {
+			if err := json.Unmarshal(kv.Value, &next.Nearness); err != nil {
+				return r, fmt.Errorf("the placement range's round trips: %w", err)
+			}
+		} else if string(kv.Key) == restoreKey {
+			if err := json.Unmarshal(kv.Value, &next.Restore); err != nil {
+				return r, fmt.Errorf("the placement range's record of a restore: %w", err)
+			}
+		}
+	}
+	if next.Table, err = placement.NewTable(policies); err != nil {
+		return r, err
+	}
+	return next, nil
+}
+
+// storePolicy stores p in place of any policy with the same prefix, or removes that
+// policy if p has no regions. r may be out of date.
+func storePolicy(ctx context.Context, do system.Do, r placement.Rules, p placement.Policy) error {
+	return do.Swap(ctx, func() (_ *api.Batch, err error) {
+		if r, err = refreshRules(ctx, do, r); err != nil {
+			return nil, err
+		}
+		others := slices.DeleteFunc(slices.Clone(r.Table.Policies()), func(old placement.Policy) bool { return bytes.Equal(old.Prefix, p.Prefix) })
+		key, value := policyRecord(p)
+		change := system.Delete(key)
+		if len(p.Regions) > 0 {
+			// Every node must be able to load what is stored.
+			if _, err := placement.NewTable(append(others, p)); err != nil {
+				return nil, err
+			}
+			change = system.Put(key, value)
+		} else if len(others) == len(r.Table.Policies()) {
+			return nil, fmt.Errorf("%w: %q", ErrNoPolicy, p.Prefix)
+		}
+		return &api.Batch{
+			Conditions: system.If([]byte(rulesVersionKey), api.Comparison_COMPARISON_EQUAL, strconv.AppendUint(nil, r.Version, 10)),
+			ThenOps:    []*api.Op{change, system.Put([]byte(rulesVersionKey), strconv.AppendUint(nil, r.Version+1, 10))},
+		}, nil
+	})
+}
+
+// FinishRestore records that all of the backup is in the cluster.
+func FinishRestore(ctx context.Context, do system.Do, r placement.Restore) error {
+	finished, err := json.Marshal(placement.Restore{Backup: r.Backup})
+	if err != nil {
+		return err
+	}
+	_, err = do.Batch(ctx, &api.Batch{ThenOps: []*api.Op{
+		system.Put([]byte(restoreKey), finished),
+		{Op: &api.Op_Add{Add: &api.Add{Key: []byte(rulesVersionKey), Delta: 1}}},
+	}})
+	return err
+}
+
+func seedRestore(r placement.Restore, seed system.Seed) error {
+	if r.Backup == "" {
+		return nil
+	}
+	value, err := json.Marshal(r)
+	seed([]byte(restoreKey), value)
+	return err
+}

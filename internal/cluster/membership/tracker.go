@@ -1,0 +1,151 @@
+package membership
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+)
+
+// refreshEvery costs each node two small reads, whatever the cluster's size.
+const refreshEvery = time.Second
+
+// Tracker keeps one node's View current, and makes changes to what it shows. It
+// is safe for concurrent use.
+type Tracker struct {
+	do      system.Do
+	mu      sync.Mutex // orders updates of current
+	current atomic.Pointer[watched]
+	// readAt is when the list of nodes was last read, or the tracker was made.
+	readAt atomic.Pointer[time.Time]
+}
+
+type watched struct {
+	view     *View
+	outdated chan struct{}
+}
+
+// NewTracker starts from a view that was saved, planned or received on joining.
+func NewTracker(view *View, do system.Do) *Tracker {
+	t := &Tracker{do: do}
+	t.current.Store(&watched{view, make(chan struct{})})
+	t.readAt.Store(new(time.Now()))
+	return t
+}
+
+// Stale reports whether the list of nodes has been out of reach for several refreshes.
+func (t *Tracker) Stale() bool { return time.Since(*t.readAt.Load()) > 3*refreshEvery }
+
+// Merge takes in another member's view. That has every change up to its own version,
+// so the merged view has too.
+func (t *Tracker) Merge(other *View) {
+	t.update(func(v *View) *View { return v.withNodes(other.Nodes) })
+	t.Learn(other.System, nil)
+}
+
+// View returns the latest view. It never waits.
+func (t *Tracker) View() *View { return t.current.Load().view }
+
+// Watch returns the latest view, and a channel that closes when there is a later one.
+func (t *Tracker) Watch() (*View, <-chan struct{}) {
+	w := t.current.Load()
+	return w.view, w.outdated
+}
+
+func (t *Tracker) update(change func(*View) *View) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	old := t.current.Load()
+	if next := change(old.view); next != old.view {
+		t.current.Store(&watched{next, make(chan struct{})})
+		close(old.outdated)
+	}
+}
+
+// Run follows changes until ctx ends. Nodes and rules are in different ranges,
+// and are followed apart so that one's outage does not hide the other's news.
+func (t *Tracker) Run(ctx context.Context, logger *slog.Logger) {
+	var wg sync.WaitGroup
+	wg.Go(func() { system.Repeat(ctx, logger, "following the list of nodes", refreshEvery, t.RefreshNodes) })
+	wg.Go(func() { system.Repeat(ctx, logger, "following placement policies", refreshEvery, t.RefreshRules) })
+	wg.Wait()
+}
+
+// RefreshNodes brings the view's nodes up to date.
+func (t *Tracker) RefreshNodes(ctx context.Context) error {
+	missed := keys.Prefix([]byte(recordPrefix))
+	missed.Start = recordKey(t.View().Version + 1)
+	kvs, err := t.do.Scan(ctx, missed, 0)
+	if err != nil {
+		return fmt.Errorf("reading the liveness range: %w", err)
+	}
+	records := make([]Node, len(kvs))
+	for i, kv := range kvs {
+		if err := json.Unmarshal(kv.Value, &records[i]); err != nil {
+			return fmt.Errorf("node record %q: %w", kv.Key, err)
+		}
+	}
+	t.update(func(v *View) *View { return v.withNodes(records) })
+	t.readAt.Store(new(time.Now()))
+	return nil
+}
+
+// RefreshRules brings the view's placement rules up to date.
+func (t *Tracker) RefreshRules(ctx context.Context) error {
+	rules, err := refreshRules(ctx, t.do, t.View().Rules)
+	if err != nil {
+		return err
+	}
+	t.update(func(v *View) *View {
+		if rules.Version <= v.Rules.Version {
+			return v
+		}
+		next := new(*v)
+		next.Rules = rules
+		return next
+	})
+	return nil
+}
+
+// SetPolicy stores p, or removes its prefix's policy if p has no regions. On
+// success the view shows the change.
+func (t *Tracker) SetPolicy(ctx context.Context, p placement.Policy) error {
+	// A region's first node may have joined within the last second.
+	if p.Within(t.View().Regions()) != nil {
+		if err := t.RefreshNodes(ctx); err != nil {
+			return err
+		}
+	}
+	if err := p.Within(t.View().Regions()); err != nil {
+		return err
+	}
+	if err := storePolicy(ctx, t.do, t.View().Rules, p); err != nil {
+		return err
+	}
+	return t.RefreshRules(ctx)
+}
+
+// Learn takes in system descriptors, and the addresses of nodes that it has no
+// record of. Without those, a node that slept through a move of the liveness range
+// could not reach it to read them.
+func (t *Tracker) Learn(descs []*ranges.Descriptor, addrs []*api.NodeAddress) {
+	hearsay := make([]Node, len(addrs))
+	for i, a := range addrs {
+		hearsay[i] = Node{ID: ranges.NodeID(a.GetId()), Addr: a.GetAddr(), Region: a.GetRegion()}
+	}
+	t.update(func(v *View) *View {
+		for _, d := range descs {
+			v = v.withSystem(d)
+		}
+		return v.withNodes(hearsay)
+	})
+}

@@ -1,0 +1,92 @@
+package etcdkv
+
+import (
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	if err := checkRange(r); err != nil {
+		return nil, err
+	}
+	if r.Revision > 0 && len(r.RangeEnd) > 0 && !keys.GroupSpan(r.Key).Covers(spanOf(r.Key, r.RangeEnd)) {
+		return nil, errOldRevision // several groups have no revision in common
+	}
+	resp, err := s.latest(ctx, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.Revision > resp.Header.Revision:
+		return nil, rpctypes.ErrGRPCFutureRev
+	case r.Revision > 0 && r.Revision < resp.Header.Revision:
+		return nil, errOldRevision
+	}
+	return resp, nil
+}
+
+// latest answers r from the present data, whatever revision it names.
+func (s *service) latest(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+	op := rangeOp(r)
+	got, err := s.runOne(ctx, op)
+	if err != nil {
+		return nil, err
+	}
+	first := page{op.GetScan(), got}
+	if first.scan == nil || first.whole() && len(got.CountResume) == 0 {
+		return rangeResponse(r, got.OpResult, s.header(got.revision)), nil
+	}
+	g := gatherer{service: s, chosen: newSelection(r), memory: s.controller.NewClient(nil)}
+	defer g.memory.Close()
+	if err := g.gather(ctx, first); err != nil {
+		return nil, err
+	}
+	return g.chosen.response(s.header(g.revision)), nil
+}
+
+// chunkBytes ends a chunk of a stream. With the key that passes it, a chunk is
+// still within gRPC's default limit of 4 MiB.
+const chunkBytes = 1 << 20
+
+// RangeStream refuses what etcd's refuses, in etcd's words.
+func (s *service) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer) error {
+	switch chosen, err := newSelection(r), checkRange(r); {
+	case err != nil:
+		return err
+	case !chosen.ascending() && r.SortOrder != pb.RangeRequest_NONE:
+		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
+	case chosen.filters():
+		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	}
+	rest, err := s.Range(stream.Context(), r)
+	if err != nil {
+		return err
+	}
+	// The whole result stays in memory for as long as the caller takes to read it.
+	memory := s.controller.NewClient(nil)
+	defer memory.Close()
+	memory.Hold(proto.Size(rest))
+	for {
+		size := 0
+		n := slices.IndexFunc(rest.Kvs, func(kv *mvccpb.KeyValue) bool {
+			full := size >= chunkBytes
+			size += len(kv.Key) + len(kv.Value) + listingBytes
+			return full
+		})
+		if n < 0 {
+			return stream.Send(&pb.RangeStreamResponse{RangeResponse: rest})
+		}
+		if err := stream.Send(&pb.RangeStreamResponse{RangeResponse: &pb.RangeResponse{Kvs: rest.Kvs[:n]}}); err != nil {
+			return err
+		}
+		rest.Kvs = rest.Kvs[n:]
+	}
+}

@@ -1,0 +1,117 @@
+package kvframes
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+const (
+	// callWait frees a connection that has begun no call. It is well past a client's spareFor.
+	callWait = 30 * time.Second
+	// streamWait frees a stream whose client has vanished. One that is there closes an idle stream sooner.
+	streamWait = 5 * time.Minute
+	// locateWait bounds a lookup, whose caller is not watched meanwhile.
+	locateWait = 15 * time.Second
+)
+
+var errGone = errors.New("the client has gone, or has sent a malformed frame")
+
+// Serve answers one client's connection from kv, until it fails or ctx ends. The caller has
+// checked the client's certificate, and closes the connection afterwards.
+func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer) {
+	ctx = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
+	in := receiver{conn: conn, keep: keptBuffer}
+	for {
+		k, cluster, body, err := nextCall(&in)
+		if err != nil {
+			return
+		}
+		named, _ := metadata.FromOutgoingContext(rpc.ForCluster(context.Background(), cluster))
+		call := metadata.NewIncomingContext(ctx, named)
+		if k == kindStream {
+			serveStream(call, in, kv)
+			return
+		}
+		if serveLocate(call, conn, body, kv) != nil {
+			return
+		}
+	}
+}
+
+func nextCall(in *receiver) (k kind, cluster string, body []byte, err error) {
+	if k, body, err = in.nextWithin(callWait); err != nil {
+		return 0, "", nil, err
+	}
+	length, n := binary.Uvarint(body)
+	if k != kindLocate && k != kindStream || n <= 0 || length > uint64(len(body)-n) {
+		return 0, "", nil, errMalformed
+	}
+	return k, string(body[n:][:length]), body[n:][length:], nil
+}
+
+func (r *receiver) nextWithin(wait time.Duration) (kind, []byte, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(wait)); err != nil {
+		return 0, nil, err
+	}
+	return r.next()
+}
+
+// serveLocate returns an error only if the connection has failed.
+func serveLocate(ctx context.Context, conn *framed.Conn, body []byte, kv api.KVServer) error {
+	ctx, cancel := context.WithTimeout(ctx, locateWait)
+	defer cancel()
+	req := &api.LocateRequest{}
+	if err := req.UnmarshalVT(body); err != nil {
+		return sendError(conn, status.Error(codes.InvalidArgument, err.Error()))
+	}
+	page, err := kv.Locate(ctx, req)
+	if err != nil {
+		return sendError(conn, err)
+	}
+	return send(conn, messageHead, page)
+}
+
+func serveStream(ctx context.Context, in receiver, kv api.KVServer) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := kv.Stream(&serverStream{ctx: ctx, in: in}); err != nil {
+		_ = sendError(in.conn, err) // The connection ends either way.
+	}
+}
+
+// serverStream is as much of api.KV_StreamServer as a KV server uses.
+type serverStream struct {
+	grpc.ServerStream
+	ctx context.Context
+	in  receiver
+}
+
+func (s *serverStream) Context() context.Context { return s.ctx }
+
+func (s *serverStream) Send(frame *api.Responses) error { return send(s.in.conn, messageHead, frame) }
+
+// Recv never returns io.EOF. That would say that the client still awaits its responses, and it has gone.
+func (s *serverStream) Recv() (*api.Requests, error) {
+	k, body, err := s.in.nextWithin(streamWait)
+	if err != nil || k != kindMessage {
+		s.in.conn.Close() // A Send may be waiting for a client that will never read.
+		return nil, errGone
+	}
+	frame := &api.Requests{}
+	if err := rpc.CheckParts(body, frame); err != nil {
+		return nil, err
+	}
+	return frame, frame.UnmarshalVT(body)
+}

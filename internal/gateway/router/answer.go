@@ -1,0 +1,139 @@
+package router
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/routes"
+)
+
+// readdressEvery limits how often the directory is asked for the address of a
+// node that others can reach and we cannot.
+const readdressEvery = time.Second
+
+// answered acts on the response to a pending attempt.
+func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
+	c, awaited := a.call, a.call.current == a
+	a.settle()
+	refusal := resp.Error
+	if refusal == nil {
+		r.earnForResult(a)
+		if awaited && !c.oneHop {
+			r.served(a, resp, now)
+		}
+		resp.Tag, resp.Routes = c.req.Tag, c.directions()
+		r.finish(c, resp, nil)
+		r.recall(a.dest, now)
+		return
+	}
+
+	switch refusal.Code {
+	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND:
+		// These are recorded under the ID, so they are every attempt's answer.
+		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op})
+		return
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_OVERLOADED,
+		api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
+	default:
+		// A code from a newer version promises nothing either.
+		c.unknown = true
+	}
+	if awaited {
+		r.refused(a, refusal, now)
+	}
+}
+
+// served notes who answered. That is not the attempt's node if it forwarded.
+func (r *Router) served(a *attempt, resp *api.Response, now clock.Mono) {
+	holder, hint := ranges.NodeID(resp.NodeId), a.hint
+	if a.req.Unrouted {
+		hint = a.call.follow(resp.Routes)
+	}
+	if hint != nil {
+		hint.Set(holder, now)
+	}
+	if holder == a.dest.node || holder == 0 {
+		return
+	}
+	if dest := r.destination(holder); dest.suspect && now.Sub(dest.readdressed) > readdressEvery {
+		dest.readdressed = now
+		r.refresh(a.call)
+	}
+}
+
+// refused retries the call of an awaited attempt, or fails it.
+func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
+	c, node := a.call, a.dest.node
+	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: refusal.Message, node: node}
+	switch refusal.Code {
+	case api.Code_CODE_OVERLOADED:
+		c.fault.code, c.fault.retryAfterMillis = refusal.Code, refusal.RetryAfterMillis
+		if c.relayed {
+			r.fail(c, nil)
+			return
+		}
+		if a.req.Forward {
+			c.noteTried(node) // it may be the detour that is full, and not the holder
+		}
+		c.backOff(r.bearer(a.dest, a.hint), now)
+	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
+		c.noteTried(node)
+		if refusal.Code == api.Code_CODE_NOT_HOLDER {
+			c.redirect = ranges.NodeID(refusal.Holder)
+		}
+		if !c.oneHop {
+			r.reroute(a, refusal, now)
+		} else if r.endsHop(a, refusal) {
+			r.fail(c, nil)
+			return
+		}
+		r.retry(c, now)
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL:
+		if r.replaceID(c, refusal) {
+			r.retry(c, now)
+			return
+		}
+		c.fault.code, c.fault.op, c.fault.idUnixMilli = refusal.Code, refusal.Op, refusal.IdUnixMilli
+		r.fail(c, nil)
+	default:
+		r.fail(c, nil)
+	}
+}
+
+// endsHop reports whether a forwarded call is best given back to its sender.
+func (r *Router) endsHop(a *attempt, refusal *api.Error) bool {
+	if a.dest.node == r.cfg.Node {
+		return a.call.redirect == 0 // The store has waited for a holder already.
+	}
+	// A holder that works and has lost its majority is probably cut off together with
+	// us. The store would go on naming it, and only the sender can reach the other side.
+	return !a.dest.suspect && (refusal.Code == api.Code_CODE_UNAVAILABLE || refusal.Code == api.Code_CODE_OUTCOME_UNKNOWN)
+}
+
+// reroute corrects the cache from a refusal.
+func (r *Router) reroute(a *attempt, refusal *api.Error, now clock.Mono) {
+	c := a.call
+	rt := c.route()
+	// A failover brings thousands of refusals a second, nearly all of which name a known range.
+	if refusal.Range.GetGeneration() > rt.Generation() {
+		r.learn(ranges.FromProto(refusal.Range))
+		rt = c.route()
+	}
+	outdated := refusal.Range != nil && refusal.Range.Generation < rt.Generation()
+	switch hint := rt.Hint(); {
+	case !rt.Known():
+	case c.redirect != 0 && !outdated:
+		hint.Set(c.redirect, now)
+	case hint.Holder == a.dest.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:
+		hint.Set(hint.Holder, routes.Denied)
+	}
+	switch {
+	case refusal.Code != api.Code_CODE_WRONG_RANGE:
+	case r.onNode():
+		r.refresh(c)
+	default:
+		c.astray = !a.req.Unrouted
+	}
+}

@@ -1,0 +1,47 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/session"
+)
+
+// DefaultTimeout bounds a request whose context has no deadline.
+const DefaultTimeout = 15 * time.Second
+
+// Stream is the client's end of KV.Stream.
+type Stream interface {
+	Send(*api.Requests) error
+	Recv() (*api.Responses, error)
+}
+
+// Store is the store of the node that the router runs in.
+type Store interface {
+	session.Store
+	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
+}
+
+// Config connects a Router to a cluster.
+type Config struct {
+	// Locate returns a page of the directory. It may use the router itself.
+	Locate func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)
+	// Open starts a stream to a node, which ends when the context does. addr is
+	// the latest that Locate gave for the node, or empty if it gave none.
+	Open func(ctx context.Context, node ranges.NodeID, addr string) (Stream, error)
+	// Missed, if set, is told of a key whose request had to be sent with no route. It is
+	// called under the router's lock, and must not change the key.
+	Missed func(key []byte)
+	// Region is where the caller runs, if that is known.
+	Region string
+	// Timeout replaces DefaultTimeout if it is set.
+	Timeout time.Duration
+
+	// Node and Store are set on a node. Requests for that node then skip the
+	// network, and its replicas are believed before the directory. Only a node waits for
+	// Locate when it has no route. A client sends the request to a node instead.
+	Node  ranges.NodeID
+	Store Store
+}

@@ -1,0 +1,93 @@
+package router
+
+import (
+	"maps"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// fewDestinations are not worth a search for nodes that have left.
+const fewDestinations = 256
+
+// destination is a node that requests go to, and the attempts that it has yet to answer.
+type destination struct {
+	node         ranges.NodeID
+	addr, region string
+
+	pending   map[uint64]*attempt // by tag, sent or not
+	queue     []*attempt          // to send; those no longer pending are skipped
+	probe     bool                // send a frame even if it is empty
+	open      bool                // a goroutine is running the stream
+	gathering bool                // that goroutine is waiting for the queue to be ripe
+	wake      chan struct{}       // wakes that goroutine
+
+	liveness
+	connection  connection
+	demand      demand
+	gateway     bool // it is among gateways.all
+	member      bool // it was in the last list of the whole cluster
+	stamper     stamper
+	repeats     credit
+	sleepers    []sleeper  // in the order of their refusals
+	readdressed clock.Mono // when the directory was last asked for addr
+}
+
+func (r *Router) destination(node ranges.NodeID) *destination {
+	dest := r.destinations[node]
+	if dest == nil {
+		dest = &destination{node: node, pending: map[uint64]*attempt{}, wake: make(chan struct{}, 1)}
+		r.destinations[node] = dest
+	}
+	return dest
+}
+
+// forgetDeparted drops the destinations that have no stream, and are in no route or list.
+// That reads every route, so it waits until the destinations have doubled.
+func (r *Router) forgetDeparted() {
+	if len(r.destinations) < max(2*r.destinationsKept, fewDestinations) {
+		return
+	}
+	named := map[ranges.NodeID]bool{}
+	for _, dir := range r.spaces {
+		for rt := range dir.From(nil) {
+			named[rt.Hint().Holder] = true
+			for node := range rt.Voters().All() {
+				named[node] = true
+			}
+		}
+	}
+	maps.DeleteFunc(r.destinations, func(node ranges.NodeID, dest *destination) bool { return !dest.open && !dest.member && !named[node] })
+	r.gateways.keep(func(dest *destination) bool { return r.destinations[dest.node] == dest })
+	r.destinationsKept = len(r.destinations)
+}
+
+// heard reports whether dest is free of suspicion. If not, it asks for a sign of
+// life, so a suspect is probed only while it is wanted and no request waits on it.
+func (r *Router) heard(dest *destination, now clock.Mono) bool {
+	if dest.takeProbe(now) {
+		r.probe(dest, now)
+	}
+	return !dest.suspect
+}
+
+func (r *Router) probe(dest *destination, now clock.Mono) {
+	dest.probe = true
+	dest.expect(now)
+	r.rouse(dest)
+}
+
+// tend is a sweep's work for one destination.
+func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
+	dest.checkSilence(now, paused)
+	if dest.open && dest.owed != 0 && !r.onNode() {
+		dest.connection.checkSilence(dest.owed, now)
+	}
+	dest.dropAwake()
+	if dest.suspect {
+		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it
+	}
+}
+
+func (dest *destination) settled(a *attempt) bool { return dest.pending[a.req.Tag] == nil }

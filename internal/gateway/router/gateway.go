@@ -1,0 +1,152 @@
+package router
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/routes"
+)
+
+// A gateway is a node through which a client sends a request without a route. Nodes keep every
+// route, so no request waits for the directory, and a quiet client needs few connections.
+const (
+	// With gatewayLoad requests unanswered at its gateway, a client takes another. Busy
+	// clients that start together then spread over the region, whichever node they dialled.
+	gatewayLoad = 64
+	// A holder gets a connection of its own once it is wanted connectAfter times in demandWindow.
+	connectAfter = 4
+	demandWindow = 10 * time.Second
+)
+
+type gateways struct {
+	// all is every node whose address has been learned. Its order is random, since a search
+	// of a list by region would favour each region's first node.
+	all []*destination
+	// region is the one that the client is in, or is nearest to.
+	region  string
+	current *destination
+	// connected has the node of each region that was last connected to.
+	connected map[string]*destination
+}
+
+func (g *gateways) add(dest *destination) {
+	if dest.gateway {
+		return
+	}
+	dest.gateway, g.all = true, slices.Insert(g.all, rand.N(len(g.all)+1), dest)
+}
+
+// keep forgets the nodes that are not wanted.
+func (g *gateways) keep(wanted func(*destination) bool) {
+	g.all = slices.DeleteFunc(g.all, func(dest *destination) bool { return !wanted(dest) })
+	if g.current != nil && !wanted(g.current) {
+		g.current = nil
+	}
+}
+
+func (g *gateways) noteConnected(dest *destination) {
+	if g.connected == nil {
+		g.connected = map[string]*destination{}
+	}
+	g.connected[dest.region] = dest
+}
+
+// Enter connects a client to a node that it has learned of, and makes that its first gateway.
+// Unless Config.Region says otherwise, later ones are from the same region.
+func (r *Router) Enter(node ranges.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	dest := r.destination(node)
+	r.gateways.region, r.gateways.current = cmp.Or(r.cfg.Region, dest.region), dest
+	r.gateways.noteConnected(dest)
+	r.probe(dest, monotonic())
+}
+
+// dispatchUnrouted makes a client's attempt without a route.
+func (r *Router) dispatchUnrouted(c *call, now clock.Mono) {
+	if r.cfg.Missed != nil {
+		r.cfg.Missed(c.shape.Key)
+	}
+	gateway := r.gateway(c, now)
+	if gateway == nil || gateway.suspect {
+		r.refresh(c)
+	}
+	if gateway == nil {
+		c.astray, c.wake = false, now.Add(jitter(c.longestPause(now)))
+		return
+	}
+	r.send(c, gateway, nil, unrouted, now)
+}
+
+// gateway returns the node to send c through, or nil. A suspect is chosen only if they all are.
+func (r *Router) gateway(c *call, now clock.Mono) *destination {
+	g := &r.gateways
+	rank := func(dest *destination) [3]int {
+		return [3]int{penalty(!r.heard(dest, now)), slices.Index(c.tried, dest.node) + 1, penalty(dest.region != g.region)}
+	}
+	if dest := g.current; dest != nil && len(dest.pending) < gatewayLoad && c.mayTry(dest, now) && rank(dest) == [3]int{} {
+		return dest
+	}
+	var best *destination
+	var bestRank [3]int
+	for i, first := 0, rand.N(len(g.all)+1); i < len(g.all) && (best == nil || bestRank != [3]int{}); i++ {
+		dest := g.all[(first+i)%len(g.all)]
+		if !c.mayTry(dest, now) {
+			continue
+		}
+		if rank := rank(dest); best == nil || slices.Compare(rank[:], bestRank[:]) < 0 {
+			best, bestRank = dest, rank
+		}
+	}
+	g.current = best
+	return best
+}
+
+// demand counts the requests for a holder that has no connection.
+type demand struct {
+	requests int
+	since    clock.Mono
+}
+
+// standIn returns a connected node of the holder's region for a client's first attempt to go
+// through, or nil if it should go to the holder itself.
+func (r *Router) standIn(c *call, holder *destination, now clock.Mono) *destination {
+	if holder.open || r.onNode() || c.first.call != nil {
+		return nil
+	}
+	d := &holder.demand
+	if now.Sub(d.since) > demandWindow {
+		*d = demand{since: now}
+	}
+	d.requests++
+	neighbour := r.gateways.connected[holder.region]
+	if d.requests >= connectAfter || neighbour == nil || !neighbour.open || neighbour.suspect {
+		return nil
+	}
+	return neighbour
+}
+
+// directions returns the route for the sender of an unrouted request, and otherwise nil.
+func (c *call) directions() []byte {
+	if !c.relayed || c.oneHop {
+		return nil
+	}
+	return c.dir.Encode(c.route().Start(), nil, 0)
+}
+
+// follow caches a gateway's directions, and returns the hint of c's route, or nil if there is none.
+func (c *call) follow(directions []byte) *routes.Hint {
+	rt := c.route()
+	if page, err := routes.Decode(directions); err == nil && len(page.Routes) > 0 && page.Routes[0].Generation > rt.Generation() {
+		c.dir.Merge(page)
+		rt = c.route()
+	}
+	if !rt.Known() {
+		return nil
+	}
+	return rt.Hint()
+}

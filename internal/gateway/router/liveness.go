@@ -1,0 +1,80 @@
+package router
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// silence is how long a node may owe a frame. A working one sends its first
+	// 50 ms after a request arrives, so this leaves 50 ms at a round trip of 150. It is also
+	// when the node's peers would first time it out, so requests are with its successor in time.
+	silence    = 250 * time.Millisecond
+	probeEvery = 100 * time.Millisecond
+	// Each probe of a node whose stream has broken is a new connection. Once that has
+	// gone on for longAway they are fewer, since thousands of clients may be making them.
+	longAway, probeAwayEvery = 2 * time.Second, 400 * time.Millisecond
+)
+
+// liveness judges from a node's frames whether it works.
+type liveness struct {
+	// owed is since when the node has owed a sign that it works, or zero.
+	owed clock.Mono
+	// suspect holds from lost, when it fell silent or its stream broke, to back.
+	suspect    bool
+	lost, back clock.Mono
+	probed     clock.Mono
+}
+
+// expect makes the node owe a frame, unless it does already.
+func (l *liveness) expect(now clock.Mono) {
+	if l.owed == 0 {
+		l.owed = now
+	}
+}
+
+// hear takes a sign that the node works.
+func (l *liveness) hear(now clock.Mono) {
+	l.owed = 0
+	if l.suspect {
+		l.suspect, l.back = false, now
+	}
+}
+
+// checkSilence is told whether this process has itself just been paused.
+func (l *liveness) checkSilence(now clock.Mono, paused bool) {
+	switch {
+	case l.owed == 0:
+	case paused:
+		// Its frames may be waiting in our socket.
+		l.owed = max(l.owed, now.Add(ownPause-silence))
+	case now.Sub(l.owed) > silence:
+		l.lose(now)
+	}
+}
+
+// breakOff follows a broken stream, on which nothing more is owed.
+func (l *liveness) breakOff(now clock.Mono) {
+	l.lose(now)
+	l.owed = 0
+}
+
+func (l *liveness) lose(now clock.Mono) {
+	if !l.suspect {
+		l.suspect, l.lost = true, now
+	}
+}
+
+// takeProbe reports whether a suspect is due to be asked for a sign of life.
+func (l *liveness) takeProbe(now clock.Mono) bool {
+	every := probeEvery
+	if l.owed == 0 && now.Sub(l.lost) > longAway {
+		every = probeAwayEvery
+	}
+	due := l.suspect && now.Sub(l.probed) >= every
+	if due {
+		l.probed = now
+	}
+	return due
+}

@@ -1,0 +1,150 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// sweepEvery is the resolution of every timeout and pause. One timer serves
+	// them all, and retries that fall due together share a frame.
+	sweepEvery = 20 * time.Millisecond
+	// ownPause is how late a sweep must be to show that this process, and not
+	// the nodes, was stopped.
+	ownPause = 100 * time.Millisecond
+
+	// A sweep looks at sweepSlice calls at a time, and then leaves the lock alone for
+	// twice as long as that took.
+	sweepSlice = 2048
+
+	// firstPatience is how long a request waits at a node that is working before
+	// it is also sent to another. It doubles each time.
+	firstPatience = time.Second
+	// promptRetries go out with no pause: a redirect or a dead node needs no more.
+	promptRetries = 3
+)
+
+type sweeper struct {
+	timer *time.Timer
+	due   clock.Mono // zero while stopped, so an idle router costs nothing
+	left  int        // calls that the present sweep has yet to look at
+}
+
+// retry dispatches c again, after a pause once that has become a habit.
+func (r *Router) retry(c *call, now clock.Mono) {
+	c.retries, c.debt = c.retries+1, debt{owed: true}
+	if c.retries <= promptRetries && r.pay(c, now) {
+		r.dispatch(c, now)
+		return
+	}
+	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, max(c.retries-promptRetries, 1)), c.longestPause(now))))
+}
+
+// longestPause is short while a failover may be about to end, and grows once
+// the trouble has lasted.
+func (c *call) longestPause(now clock.Mono) time.Duration {
+	return min(max(80*time.Millisecond, now.Sub(c.started)/16), 500*time.Millisecond)
+}
+
+func doubled(d time.Duration, times int) time.Duration { return d << min(times, 10) }
+
+func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+
+func (r *Router) startSweeping(now clock.Mono) {
+	s := &r.sweeper
+	if s.due != 0 {
+		return
+	}
+	s.due = now.Add(sweepEvery)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(sweepEvery, r.sweep)
+	} else {
+		s.timer.Reset(sweepEvery)
+	}
+}
+
+func (r *Router) sweep() {
+	r.mu.Lock()
+	defer r.unlock()
+	now := monotonic()
+	s := &r.sweeper
+	paused := now.Sub(s.due) > ownPause
+	if s.left == 0 {
+		s.left = len(r.calls)
+		r.forgetDeparted()
+		r.earnForSweep()
+	}
+	for _, dest := range r.destinations {
+		r.tend(dest, now, paused)
+	}
+	// Backwards, because finishing a call moves the last one into its place.
+	s.left = min(s.left, len(r.calls))
+	for stop := max(s.left-sweepSlice, 0); s.left > stop; s.left-- {
+		r.check(r.calls[s.left-1], now)
+	}
+	if s.left > 0 {
+		end := monotonic()
+		rest := 2 * end.Sub(now)
+		s.due = end.Add(rest)
+		s.timer.Reset(rest)
+		return
+	}
+	s.due = 0
+	if len(r.calls) > 0 {
+		r.startSweeping(monotonic())
+		return
+	}
+	for _, dest := range r.destinations {
+		dest.sleepers = nil
+	}
+}
+
+// check does what time has made due for c.
+func (r *Router) check(c *call, now clock.Mono) {
+	switch a := c.current; {
+	case c.ctx.Err() != nil:
+		r.fail(c, c.ctx.Err())
+	case now >= c.deadline:
+		r.fail(c, context.DeadlineExceeded)
+	case a != nil && a.dest.suspect && (a.at < a.dest.lost || now.Sub(a.at) > silence):
+		c.leave("silent")
+		r.retry(c, now)
+	case now < c.wake:
+	case a != nil:
+		r.checkSlow(a, now)
+	case !r.pay(c, now):
+		c.wake = now.Add(jitter(c.longestPause(now)))
+	default:
+		r.dispatch(c, now)
+	}
+}
+
+// checkSlow leaves an attempt at a working node if the lease is known to be
+// elsewhere by now, or if it has waited too long.
+func (r *Router) checkSlow(a *attempt, now clock.Mono) {
+	c := a.call
+	switch {
+	case r.moved(a, now):
+		c.leave("no longer the holder")
+	case now.Sub(a.at) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
+		c.patience *= 2
+		c.leave("no answer yet")
+	default:
+		c.wake = now.Add(c.longestPause(now))
+		return
+	}
+	r.retry(c, now)
+}
+
+// moved reports whether a went to a holder that has since been replaced. An
+// attempt that is waiting for whoever holds the lease has nothing to gain.
+func (r *Router) moved(a *attempt, now clock.Mono) bool {
+	if a.req.Forward || (a.call.oneHop && a.dest.node == r.cfg.Node) {
+		return false
+	}
+	hint := r.find(a.call, now).Hint()
+	return hint.Holder != 0 && hint.Holder != a.dest.node && hint.Confirmed() > a.at && !r.destination(hint.Holder).suspect
+}

@@ -1,0 +1,157 @@
+// Package router takes each request to the holder of its range's lease.
+//
+// It caches routes, batches requests on one stream for each node, and retries until the
+// request's context ends. Every attempt of a write carries the same ID. It leaves a node that
+// is silent for 250 ms or says that it has stalled, and goes through another replica until
+// that node is heard again. An answer to any attempt counts, however late, so leaving a node
+// that was only slow loses nothing.
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+const (
+	// maxCalls carries 100,000 requests a second through a failover with room
+	// to spare. Past it, requests are refused as overloaded.
+	maxCalls = 256 << 10
+	// forwardTimeout outlasts a failover. The sender retries after it.
+	forwardTimeout = 2 * time.Second
+)
+
+// Router is safe for concurrent use.
+type Router struct {
+	cfg    Config
+	ctx    context.Context // ends with Close
+	cancel context.CancelFunc
+
+	intake intake
+
+	// mu guards the rest, and every call, destination and route. It is never held
+	// while waiting, or while a caller's callback runs.
+	mu               sync.Mutex
+	spaces           map[api.Space]*directory
+	destinations     map[ranges.NodeID]*destination
+	destinationsKept int     // by the last forgetDeparted
+	calls            []*call // unfinished, in no order
+	ended            *call   // finished, with callbacks that unlock has yet to run
+	gateways         gateways
+	lastTag          uint64
+	ids              idSource
+	reroutes, copies credit
+	sweeper          sweeper
+}
+
+// New returns a router, which the caller must Close.
+func New(cfg Config) *Router {
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	r := &Router{
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(),
+		spaces: map[api.Space]*directory{
+			api.Space_SPACE_USER:   newDirectory(),
+			api.Space_SPACE_SYSTEM: newDirectory(),
+		},
+	}
+	r.ctx, r.cancel = context.WithCancel(context.Background())
+	return r
+}
+
+// Do runs req, and returns a response with a result, or an *Error. A write with
+// no ID gets one. It does not change req, and the caller must not change the
+// batch afterwards: an attempt that was left may still be reading it.
+func (r *Router) Do(ctx context.Context, req *api.Request) (*api.Response, error) {
+	c := &call{ctx: ctx, req: req, waiter: make(chan struct{})}
+	r.start(c)
+	select {
+	case <-c.waiter:
+	case <-ctx.Done():
+		r.submit(c)
+		<-c.waiter
+	}
+	return c.resp, c.err
+}
+
+// Start is Do without waiting. done is called once, perhaps before Start
+// returns, and must not block.
+func (r *Router) Start(ctx context.Context, req *api.Request, done func(*api.Response, error)) {
+	r.start(&call{ctx: ctx, req: req, done: done})
+}
+
+// Forward is Start for a request that this node's store has answered with
+// redirect. It tries only the holder and, while the holder is silent, the store
+// again. Retrying anywhere else is left to the sender, unless the request is unrouted.
+func (r *Router) Forward(ctx context.Context, req *api.Request, redirect *api.Error, done func(*api.Response, error)) {
+	r.start(&call{ctx: ctx, req: req, done: done, relayed: true, oneHop: !req.Unrouted, redirect: ranges.NodeID(redirect.Holder)})
+}
+
+func (r *Router) start(c *call) {
+	now := monotonic()
+	c.shape, c.err = batch.Check(c.req)
+	c.started, c.deadline, c.patience = now, clock.Never, firstPatience
+	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "the request was not sent"}
+	if c.relayed {
+		c.deadline = now.Add(forwardTimeout)
+	} else if _, set := c.ctx.Deadline(); !set {
+		c.deadline = now.Add(r.cfg.Timeout)
+	}
+	r.submit(c)
+}
+
+// begin takes up a new call.
+func (r *Router) begin(c *call, now clock.Mono) {
+	c.dir, c.id, c.index = r.spaces[c.req.Space], c.req.Id, len(r.calls)
+	r.calls = append(r.calls, c)
+	switch {
+	case c.err != nil:
+		r.refuse(c, api.Code_CODE_INVALID, c.err.Error())
+	case r.ctx.Err() != nil:
+		r.fail(c, ErrClosed)
+	case c.ctx.Err() != nil:
+		r.fail(c, c.ctx.Err())
+	case len(r.calls) > maxCalls:
+		r.refuse(c, api.Code_CODE_OVERLOADED, fmt.Sprintf("%d requests are already in flight", maxCalls))
+	default:
+		r.dispatch(c, now)
+		r.startSweeping(now)
+	}
+}
+
+// Close fails the requests in flight, and ends every stream.
+func (r *Router) Close() {
+	r.mu.Lock()
+	defer r.unlock()
+	r.cancel()
+	for len(r.calls) > 0 {
+		r.fail(r.calls[0], ErrClosed)
+	}
+}
+
+// unlock releases mu, and then tells the callers whose calls have finished.
+func (r *Router) unlock() {
+	c := r.ended
+	r.ended = nil
+	r.mu.Unlock()
+	for c != nil {
+		next := c.nextEnded
+		c.nextEnded = nil
+		if c.waiter != nil {
+			close(c.waiter)
+		} else {
+			c.done(c.resp, c.err)
+		}
+		c = next
+	}
+}
+
+func (r *Router) onNode() bool { return r.cfg.Store != nil }
+
+func monotonic() clock.Mono { return clock.System{}.Now().Mono }

@@ -1,0 +1,256 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/session"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+const (
+	// While answers are awaited, frames that are not worthwhile go at least
+	// frameGap apart. A frame costs both ends a wake-up, which is dearer than
+	// many requests. Go stretches the wait to a millisecond in a quiet process, so a longer
+	// gap would also hold back every burst of a caller that itself works by the millisecond.
+	frameGap   = 500 * time.Microsecond
+	worthwhile = 32
+	frameBytes = 256 << 10
+	// A node's requests come from its busy clients once in a round of this length, and
+	// are spread over every other node.
+	nodeFrameGap = 2 * time.Millisecond
+)
+
+func (r *Router) enqueue(dest *destination, a *attempt) {
+	dest.pending[a.req.Tag] = a
+	dest.queue = append(dest.queue, a)
+	dest.expect(a.at)
+	r.rouse(dest)
+}
+
+func (r *Router) rouse(dest *destination) {
+	if !dest.open {
+		ctx, hangUp := context.WithCancelCause(r.ctx)
+		dest.open = true
+		dest.connection.begin(hangUp, monotonic())
+		go r.run(ctx, hangUp, dest, dest.addr)
+	}
+	if dest.gathering && !dest.ripe() {
+		return
+	}
+	dest.signal()
+}
+
+func (dest *destination) signal() {
+	select {
+	case dest.wake <- struct{}{}:
+	default:
+	}
+}
+
+// run carries dest's requests until its stream breaks, and then retries them.
+func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *destination, addr string) {
+	err := r.carry(ctx, hangUp, dest, addr)
+	r.mu.Lock()
+	defer r.unlock()
+	now := monotonic()
+	dest.stamper.breakOff()
+	if errors.Is(err, errIdle) {
+		// Whatever has been queued since then is still unsent.
+		if dest.open = false; len(dest.queue) > 0 || dest.probe {
+			r.rouse(dest)
+		}
+		return
+	}
+	dest.breakOff(now)
+	why, refusal := fault{code: api.Code_CODE_UNAVAILABLE, message: err.Error(), node: dest.node}, rpc.Refusal(err)
+	if refusal != nil {
+		why.code, why.message = refusal.Code, refusal.Message
+	}
+	broken := dest.pending
+	dest.pending, dest.queue, dest.open = map[uint64]*attempt{}, nil, false
+	for _, a := range broken {
+		c, awaited := a.call, a.call.current == a
+		a.sent = a.sent && refusal == nil // A stream that was refused was never read.
+		a.abandon()
+		if awaited {
+			c.fault = why
+			c.noteTried(dest.node)
+			r.retry(c, now)
+		}
+	}
+}
+
+// carry returns why the stream ended.
+func (r *Router) carry(ctx context.Context, hangUp context.CancelCauseFunc, dest *destination, addr string) error {
+	stream, err := r.open(ctx, dest.node, addr)
+	if err != nil {
+		hangUp(err)
+		return context.Cause(ctx)
+	}
+	var receiving sync.WaitGroup
+	receiving.Go(func() { hangUp(r.receive(dest, stream)) })
+	if !r.onNode() {
+		defer r.closeWhenIdle(ctx, dest).Stop()
+	}
+	r.transmit(ctx, dest, stream)
+	// A stream that cannot send has ended. Only Recv tells why, and whether it was refused unread.
+	receiving.Wait()
+	return context.Cause(ctx)
+}
+
+func (r *Router) open(ctx context.Context, node ranges.NodeID, addr string) (Stream, error) {
+	if node == r.cfg.Node {
+		// A session and not a plain call, so that a request can leave this
+		// node's stalled disk as it would any other.
+		return session.New(ctx, session.Config{Store: r.cfg.Store}), nil
+	}
+	return r.cfg.Open(ctx, node, addr)
+}
+
+// transmit returns when ctx ends, or a frame cannot be sent.
+func (r *Router) transmit(ctx context.Context, dest *destination, stream Stream) {
+	var lastFrame clock.Mono
+	// Waiting on one channel is much cheaper than a select, and this loop runs for each frame.
+	defer context.AfterFunc(ctx, dest.signal)()
+	for ctx.Err() == nil {
+		if <-dest.wake; ctx.Err() != nil {
+			return
+		}
+		if dest.node != r.cfg.Node {
+			r.gather(dest, lastFrame)
+		}
+		requests, probe, sample := r.drain(dest)
+		for len(requests) > 0 || probe {
+			n := frameLength(requests)
+			if stream.Send(&api.Requests{Requests: requests[:n], SampleClock: sample}) != nil {
+				return
+			}
+			requests, probe, sample, lastFrame = requests[n:], false, false, monotonic()
+		}
+	}
+}
+
+// gather gives other requests a chance to join the next frame.
+func (r *Router) gather(dest *destination, lastFrame clock.Mono) {
+	runtime.Gosched()
+	gap := frameGap
+	if r.cfg.Node != 0 {
+		gap = nodeFrameGap
+	}
+	wait := lastFrame.Add(gap).Sub(monotonic())
+	if wait <= 0 {
+		return
+	}
+	r.mu.Lock()
+	gathering := !dest.ripe()
+	dest.gathering = gathering
+	if gathering {
+		select {
+		case <-dest.wake: // for requests that are already queued
+		default:
+		}
+	}
+	r.mu.Unlock()
+	if gathering {
+		select {
+		case <-dest.wake:
+		case <-time.After(wait):
+		}
+	}
+}
+
+// ripe reports whether waiting would add nothing to the next frame. When no
+// answers are awaited, callers who send only after an answer are all queued.
+func (dest *destination) ripe() bool {
+	return len(dest.queue) == 0 || len(dest.queue) >= worthwhile || len(dest.pending) <= len(dest.queue)
+}
+
+// drain takes the requests to send, and says whether to send a frame even if there are none
+// and whether it should ask for a sample of the node's clock.
+func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sample bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if dest.connection.closing {
+		return nil, false, false
+	}
+	// The time is read under the lock, and so after every queued call began. A node shares
+	// its own store's clock, so its stamps would prove nothing there.
+	now, remote := clock.System{}.Now(), dest.node != r.cfg.Node
+	var stamp *api.Stamp
+	if remote {
+		stamp = dest.stamper.stamp(now)
+	}
+	requests = make([]*api.Request, 0, len(dest.queue))
+	for _, a := range dest.queue {
+		if !dest.settled(a) {
+			a.sent = true
+			if !a.call.shape.Writes {
+				a.req.Stamp = stamp
+			}
+			requests = append(requests, &a.req)
+		}
+	}
+	clear(dest.queue)
+	// A node that never got the requests owes nothing, unless it is asked.
+	probe = dest.probe || len(dest.queue) > 0
+	dest.queue, dest.probe, dest.gathering = dest.queue[:0], false, false
+	return requests, probe, probe && remote && dest.stamper.ask(now)
+}
+
+// frameLength returns how many of requests go in the next frame.
+func frameLength(requests []*api.Request) int {
+	size := 0
+	for i, req := range requests {
+		size += req.SizeVT()
+		if size > frameBytes && i > 0 {
+			return i
+		}
+	}
+	return len(requests)
+}
+
+func (r *Router) receive(dest *destination, stream Stream) error {
+	for {
+		frame, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		r.deliver(dest, frame)
+	}
+}
+
+func (r *Router) deliver(dest *destination, frame *api.Responses) {
+	r.mu.Lock()
+	defer r.unlock()
+	now := monotonic()
+	dest.stamper.hear(frame.Clock)
+	if dest.connection.hear(now) {
+		r.gateways.noteConnected(dest)
+	}
+	if frame.Stalled {
+		dest.lose(now)
+	} else {
+		dest.hear(now)
+	}
+	if len(frame.Responses) > 0 && frame.Responses[0].Error == nil {
+		r.ids.observe(frame.UnixMilli, clock.System{}.Now())
+	}
+	for _, resp := range frame.Responses {
+		if a := dest.pending[resp.Tag]; a != nil {
+			r.answered(a, resp, now)
+		}
+	}
+	if dest.gathering {
+		r.rouse(dest)
+	}
+	if !frame.Stalled && len(dest.pending) > 0 {
+		dest.expect(now)
+	}
+}

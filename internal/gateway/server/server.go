@@ -1,0 +1,199 @@
+// Package server answers the KV service from a node's store.
+//
+// A request's fate is always in its response. A gRPC error means only that the
+// call broke, and the writes that it had not answered may have happened.
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync/atomic"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/gateway/session"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// maxPage bounds the ranges in one answer to Locate, and is the default.
+const maxPage = 1024
+
+// maxStreams bounds the streams that are open at once. A client uses one.
+const maxStreams = 32 << 10
+
+// callOverhead is the memory of a unary call beyond its request, most of it a goroutine's stack.
+const callOverhead = 8 << 10
+
+const usersOnly = "only the user space is open to clients"
+
+// Store is the part of a node's store that serves requests.
+type Store = session.Store
+
+// Config connects a Server to its node.
+type Config struct {
+	// Cluster is the ID that a call must name, if it names one.
+	Cluster string
+	Store   Store
+	// SampleClock reads the store's clock. Without it, no caller can stamp its reads.
+	SampleClock func() *api.ClockSample
+	// Router runs Do, and forwards. It must be configured with the same store.
+	Router *router.Router
+	// Locate returns a page of the directory. The server fills in its time.
+	Locate func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)
+	// System allows requests for the system space. Only the instance that other
+	// nodes talk to sets it.
+	System bool
+	// Closed, if set, says why users must be kept out for now, or "" if they need not.
+	Closed func() string
+}
+
+// Server implements api.KVServer.
+type Server struct {
+	api.UnimplementedKVServer
+	cfg        Config
+	controller *admission.Controller
+	// locating is the client as which all calls to Locate wait for their turn.
+	locating *admission.Client
+	unsent   unsent
+	streams  atomic.Int64
+}
+
+// New returns a server. It needs no closing.
+func New(cfg Config) *Server {
+	controller := cfg.Store.Admission()
+	return &Server{cfg: cfg, controller: controller, locating: controller.NewClient(nil), unsent: unsent{controller: controller}}
+}
+
+// Admission returns the controller that decides the server's requests.
+func (s *Server) Admission() *admission.Controller { return s.controller }
+
+// forbid keeps users to what is open to them. It returns nil if the caller may send req.
+func (s *Server) forbid(req *api.Request) *api.Response {
+	switch {
+	case s.cfg.System:
+		return nil
+	case req.Space != api.Space_SPACE_USER:
+		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
+	case batch.Imported(req.Batch) != nil:
+		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may import keys")
+	case s.cfg.Closed == nil:
+		return nil
+	}
+	if why := s.cfg.Closed(); why != "" {
+		return session.Refusal(api.Code_CODE_UNAVAILABLE, why)
+	}
+	return nil
+}
+
+func (s *Server) serves(space api.Space) bool {
+	return space == api.Space_SPACE_USER || (s.cfg.System && space == api.Space_SPACE_SYSTEM)
+}
+
+// Do routes and retries one request.
+func (s *Server) Do(ctx context.Context, req *api.Request) (*api.Response, error) {
+	if err := rpc.CheckCluster(ctx, s.cfg.Cluster); err != nil {
+		return nil, err
+	}
+	resp := s.do(ctx, req)
+	resp.Tag = req.Tag
+	return resp, nil
+}
+
+func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
+	if refused := s.forbid(req); refused != nil {
+		return refused
+	}
+	size := req.SizeVT() + callOverhead
+	if refused := s.controller.Reserve(size); refused != nil {
+		return s.controller.Refuse(refused)
+	}
+	defer s.controller.Unreserve(size)
+	resp := response(s.cfg.Router.Do(ctx, req))
+	if resp.Result != nil && !s.unsent.hasRoom(ctx, resp.SizeVT()) {
+		shape, _ := batch.Check(req) // It has a result, so it has passed.
+		return s.controller.DropResult(shape.Writes)
+	}
+	return resp
+}
+
+func (s *Server) forward(ctx context.Context, req *api.Request, redirect *api.Error, done func(*api.Response)) {
+	s.cfg.Router.Forward(ctx, req, redirect, func(resp *api.Response, err error) { done(response(resp, err)) })
+}
+
+// response puts a router's error in a response.
+func response(resp *api.Response, err error) *api.Response {
+	if failure, ok := errors.AsType[*router.Error](err); ok {
+		return &api.Response{Error: failure.Proto()}
+	}
+	return resp
+}
+
+// Stream serves until the client has closed its side and had every response.
+func (s *Server) Stream(stream api.KV_StreamServer) error {
+	if err := rpc.CheckCluster(stream.Context(), s.cfg.Cluster); err != nil {
+		return err
+	}
+	defer s.streams.Add(-1)
+	if s.streams.Add(1) > maxStreams {
+		return rpc.AtLimit(maxStreams, "streams")
+	}
+	ctx, stop := context.WithCancelCause(stream.Context())
+	defer stop(nil)
+	run := session.New(ctx, session.Config{Store: s.cfg.Store, Forbid: s.forbid, SampleClock: s.cfg.SampleClock, Forward: s.forward})
+	go func() {
+		if err := pump(stream.Recv, run.Send); err != nil {
+			stop(err)
+			return
+		}
+		run.CloseSend()
+	}()
+	return pump(run.Recv, stream.Send)
+}
+
+// pump moves frames until there are no more.
+func pump[Frame api.Requests | api.Responses](recv func() (*Frame, error), send func(*Frame) error) error {
+	for {
+		frame, err := recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		if err := send(frame); err != nil {
+			return err
+		}
+	}
+}
+
+// Locate returns a page of the directory.
+func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	if err := rpc.CheckCluster(ctx, s.cfg.Cluster); err != nil {
+		return nil, err
+	}
+	if !s.serves(req.Space) {
+		return nil, status.Error(codes.InvalidArgument, usersOnly)
+	}
+	if req.Limit == 0 || req.Limit > maxPage {
+		req.Limit = maxPage
+	}
+	if !s.cfg.System {
+		if err := s.locating.Await(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
+	page, err := s.cfg.Locate(ctx, req)
+	if err != nil {
+		if _, coded := status.FromError(err); !coded {
+			err = status.Error(codes.Unavailable, err.Error())
+		}
+		return nil, err
+	}
+	return &api.LocateResponse{Ranges: page.Ranges, Nodes: page.Nodes, Routes: page.Routes, UnixMilli: s.cfg.Store.Now().UnixMilli(), ClusterId: s.cfg.Cluster}, nil
+}

@@ -1,0 +1,78 @@
+package session
+
+import (
+	"sync"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+)
+
+// job is a request that has been taken and not answered.
+type job struct {
+	ticket  admission.Ticket
+	session *Session
+	req     *api.Request
+	// redirect is the store's answer, when what is left is to forward.
+	redirect *api.Error
+	// done is the method served. Jobs are reused with it, so that a request allocates nothing here.
+	done func(*api.Response)
+}
+
+var spareJobs sync.Pool
+
+func newJob(s *Session, req *api.Request) *job {
+	j, ok := spareJobs.Get().(*job)
+	if !ok {
+		j = new(job)
+		j.done = j.served
+	}
+	j.session, j.req = s, req
+	return j
+}
+
+func (j *job) free() {
+	*j = job{done: j.done}
+	spareJobs.Put(j)
+}
+
+// Run implements admission.Job.
+func (j *job) Run() {
+	s := j.session
+	if j.redirect == nil {
+		s.cfg.Store.Serve(j.req, &j.ticket, j.done)
+		return
+	}
+	// The holder's controller paces it from here on.
+	j.ticket.Park()
+	s.cfg.Forward(s.ctx, j.req, j.redirect, j.answer)
+}
+
+// Refuse implements admission.Job.
+func (j *job) Refuse(why *admission.Refusal) { j.answer(j.session.controller.Refuse(why)) }
+
+// served takes the store's answer.
+func (j *job) served(resp *api.Response) {
+	code := resp.Error.GetCode()
+	elsewhere := code == api.Code_CODE_NOT_HOLDER || j.req.Unrouted && code == api.Code_CODE_WRONG_RANGE
+	if elsewhere && j.req.Forward && j.session.cfg.Forward != nil {
+		// This may be the store's loop, which must not wait for the router.
+		j.redirect = resp.Error
+		j.ticket.Requeue()
+		return
+	}
+	j.answer(resp)
+}
+
+func (j *job) answer(resp *api.Response) {
+	s, size := j.session, resp.SizeVT()
+	if j.req.Space == api.Space_SPACE_USER && !j.ticket.HasRoom(size) {
+		resp = s.controller.DropResult(j.req.Id != nil)
+		size = resp.SizeVT()
+	}
+	s.mu.Lock()
+	s.requests--
+	s.respond(j.req, resp, size)
+	s.mu.Unlock()
+	j.ticket.Finish(size)
+	j.free()
+}

@@ -1,0 +1,148 @@
+// Package session runs one stream of requests against a store. It is what lies
+// behind KV.Stream, and also how a node's router reaches its own store.
+//
+// Every request gets one response. A slow read does not hold up the others, the
+// store never waits for the stream's reader, and memory is bounded whatever the
+// reader does. While responses are owed, frames come at least every 50 ms, and say
+// whether the store is working. A session is one client of the node's admission
+// controller, whose workers run its requests, so it has no goroutine of its own.
+package session
+
+import (
+	"cmp"
+	"context"
+	"sync"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+// Store is the part of a node's store that serves requests.
+type Store interface {
+	// Serve either calls done exactly once, or queues the ticket again. It may wait on the disk.
+	Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response))
+	Admission() *admission.Controller
+	Working() bool
+	Now() clock.Wall
+}
+
+// Config connects a Session to its node.
+type Config struct {
+	Store Store
+	// Forbid, if set, returns the answer to a request that this caller may not send, or nil.
+	Forbid func(*api.Request) *api.Response
+	// SampleClock, if set, reads the store's clock for a caller that stamps its reads.
+	SampleClock func() *api.ClockSample
+	// Forward, if set, takes over a request that asks to be forwarded, once the
+	// store has found that it belongs elsewhere. It calls done exactly once.
+	Forward func(ctx context.Context, req *api.Request, redirect *api.Error, done func(*api.Response))
+}
+
+// Session takes frames from one goroutine and gives frames to one goroutine.
+type Session struct {
+	cfg        Config
+	ctx        context.Context
+	controller *admission.Controller
+	client     *admission.Client
+
+	mu       sync.Mutex // never held across a call to the store
+	requests int        // taken and not answered
+	lastSent bool       // CloseSend has been called
+	ended    bool       // the context has ended, so responses are dropped
+	replies  replies
+	beats    beats
+	// sample was asked for, and goes in the next frame.
+	sample *api.ClockSample
+}
+
+// New starts a session, which ends when ctx does.
+func New(ctx context.Context, cfg Config) *Session {
+	s := &Session{cfg: cfg, ctx: ctx, controller: cfg.Store.Admission()}
+	s.replies = replies{ready: make(chan struct{}, 1), room: make(chan struct{}, 1)}
+	s.client = s.controller.NewClient(s.replies.ready)
+	s.beats.greet = true
+	context.AfterFunc(ctx, s.end)
+	return s
+}
+
+// end drops all that the session holds. A request that is parked in the store can keep the
+// session itself alive for a while yet.
+func (s *Session) end() {
+	s.mu.Lock()
+	s.ended, s.replies.queue = true, fifo[reply]{}
+	s.mu.Unlock()
+	s.client.Close()
+}
+
+// Send takes a frame of requests. It waits only while so many responses are
+// unread that even a refusal has no room.
+func (s *Session) Send(frame *api.Requests) error {
+	var sample *api.ClockSample
+	if frame.SampleClock && s.cfg.SampleClock != nil {
+		sample = s.cfg.SampleClock()
+	}
+	now := s.client.Now()
+	defer s.client.Start()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sample = cmp.Or(sample, s.sample)
+	if len(frame.Requests) == 0 {
+		s.beats.due = true
+		signal(s.replies.ready)
+	}
+	for _, req := range frame.Requests {
+		if s.full() {
+			if err := s.awaitRoom(); err != nil {
+				return err
+			}
+			now = s.client.Now()
+		}
+		if refused := s.admit(req, now); refused != nil {
+			size := refused.SizeVT()
+			s.client.Hold(admission.ResponseCost(size))
+			s.respond(req, refused, size)
+			signal(s.replies.ready)
+		}
+	}
+	s.startBeats()
+	return nil
+}
+
+// admit queues req, or returns its refusal.
+func (s *Session) admit(req *api.Request, now clock.Mono) *api.Response {
+	if s.cfg.Forbid != nil {
+		if refused := s.cfg.Forbid(req); refused != nil {
+			return refused
+		}
+	}
+	j := newJob(s, req)
+	if refused := s.client.Add(&j.ticket, j, req, now); refused != nil {
+		j.free()
+		return s.controller.Refuse(refused)
+	}
+	s.requests++
+	return nil
+}
+
+// CloseSend makes Recv return io.EOF after the last response.
+func (s *Session) CloseSend() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lastSent = true
+	signal(s.replies.ready)
+}
+
+// Refusal returns a response that carries an error.
+func Refusal(code api.Code, message string) *api.Response {
+	return &api.Response{Error: &api.Error{Code: code, Message: message}}
+}
+
+func monotonic() clock.Mono { return clock.System{}.Now().Mono }
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

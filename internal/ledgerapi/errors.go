@@ -1,0 +1,59 @@
+package ledgerapi
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+// errorTrailer carries the name of an error. Only the ledger sets it, so a caller cannot
+// take a status from gRPC or a proxy for a final answer.
+const errorTrailer = "leasekeeper-error"
+
+// kind is a row of the table in ledger.proto.
+type kind struct {
+	name string
+	code codes.Code
+}
+
+// kinds is searched in order. The lookup of a declined ID also matches ErrNotFound.
+var kinds = []struct {
+	err error
+	kind
+}{
+	{ledger.ErrDeclined, kind{"declined", codes.FailedPrecondition}},
+	{ledger.ErrConflict, kind{"conflict", codes.AlreadyExists}},
+	{ledger.ErrNotFound, kind{"not-found", codes.NotFound}},
+	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
+	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
+	{client.ErrUnavailable, kind{"unavailable", codes.Unavailable}},
+	{client.ErrOverloaded, kind{"overloaded", codes.ResourceExhausted}},
+	{client.ErrDiskFull, kind{"disk-full", codes.ResourceExhausted}},
+}
+
+// kindOf gives any error that it does not know an unknown outcome, which promises nothing.
+func kindOf(err error) kind {
+	if _, damaged := errors.AsType[*ledger.DamageError](err); damaged {
+		return kind{"damaged", codes.DataLoss}
+	}
+	for _, known := range kinds {
+		if errors.Is(err, known.err) {
+			return known.kind
+		}
+	}
+	return kind{"outcome-unknown", codes.Unavailable}
+}
+
+// named returns the status for err, and puts its name in the call's trailer.
+func named(ctx context.Context, err error) error {
+	k := kindOf(err)
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(errorTrailer, k.name)) // It fails only once the caller has gone.
+	return status.Errorf(k.code, "%s: %v", k.name, err)
+}

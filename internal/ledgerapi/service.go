@@ -1,0 +1,177 @@
+// Package ledgerapi serves package ledger over gRPC.
+//
+// It only translates messages and errors. Each of the ledger's requests goes through
+// the node's KV service for users, and so meets the same checks and admission as a client's.
+package ledgerapi
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+	"unicode/utf8"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	// pageBytes ends a page of entries. With one more entry of 1 MiB, a response is
+	// still under the 4 MiB that gRPC's clients accept by default.
+	pageBytes = 2 << 20
+	// maxPostings bounds the work and the response of one PostAll.
+	maxPostings = 10_000
+)
+
+// Service implements api.LedgerServer.
+type Service struct {
+	api.UnimplementedLedgerServer
+	cluster string
+	books   *ledger.Ledger
+}
+
+// New returns the service of a node in the given cluster. do is its KV service for users.
+func New(cluster string, do client.DoFunc) *Service {
+	return &Service{cluster: cluster, books: ledger.New(client.Through(do))}
+}
+
+// serve runs a call that is meant for this cluster, and names its error.
+func serve[Response any](ctx context.Context, s *Service, of *api.Merchant, call func(ledger.Merchant) (*Response, error)) (*Response, error) {
+	if err := rpc.CheckCluster(ctx, s.cluster); err != nil {
+		// Its own status has the code of a decline.
+		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
+	}
+	resp, err := call(ledger.Merchant{Region: of.GetRegion(), Number: of.GetNumber()})
+	if err != nil {
+		return nil, named(ctx, err)
+	}
+	return resp, nil
+}
+
+// Post is ledger.Post.
+func (s *Service) Post(ctx context.Context, req *api.PostRequest) (*api.Receipt, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Receipt, error) {
+		r, err := s.books.Post(ctx, m, posting(req.Posting))
+		return receipt(r), err
+	})
+}
+
+// PostAll is ledger.PostAll.
+func (s *Service) PostAll(ctx context.Context, req *api.PostAllRequest) (*api.PostAllResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.PostAllResponse, error) {
+		if len(req.Postings) > maxPostings {
+			return nil, fmt.Errorf("%w: a call has at most %d postings, not %d", ledger.ErrInvalid, maxPostings, len(req.Postings))
+		}
+		posts := make([]ledger.Posting, len(req.Postings))
+		for i, p := range req.Postings {
+			posts[i] = posting(p)
+		}
+		answers, err := s.books.PostAll(ctx, m, posts)
+		resp := &api.PostAllResponse{Answers: make([]*api.PostAnswer, len(answers))}
+		for i, a := range answers {
+			resp.Answers[i] = &api.PostAnswer{Answer: &api.PostAnswer_Receipt{Receipt: receipt(a.Receipt)}}
+			if a.Err != nil {
+				resp.Answers[i].Answer = &api.PostAnswer_Error{Error: kindOf(a.Err).name}
+			}
+		}
+		return resp, err
+	})
+}
+
+// Balance is ledger.Balance.
+func (s *Service) Balance(ctx context.Context, req *api.BalanceRequest) (*api.BalanceResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.BalanceResponse, error) {
+		balance, err := s.books.Balance(ctx, m)
+		return &api.BalanceResponse{Balance: balance}, err
+	})
+}
+
+// List is ledger.List, cut to one page.
+func (s *Service) List(ctx context.Context, req *api.ListRequest) (*api.ListResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.ListResponse, error) {
+		entries, err := s.books.ListWithin(ctx, m, int(req.Limit), pageBytes)
+		resp := new(api.ListResponse)
+		for _, e := range entries {
+			resp.Entries = append(resp.Entries, entry(e))
+			resp.Truncated = len(entries) < int(req.Limit) && e.Seq > 1
+		}
+		return resp, err
+	})
+}
+
+// Lookup is ledger.Lookup.
+func (s *Service) Lookup(ctx context.Context, req *api.LookupRequest) (*api.LedgerEntry, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerEntry, error) {
+		e, err := s.books.Lookup(ctx, m, req.Id)
+		return entry(e), err
+	})
+}
+
+// Statement is one page of ledger.Entries.
+func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*api.StatementResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.StatementResponse, error) {
+		if req.Limit < 1 || req.Limit > ledger.MaxList {
+			return nil, fmt.Errorf("%w: a page has 1 to %d entries, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
+		}
+		first, err := s.firstOf(ctx, m, req)
+		if err != nil {
+			return nil, err
+		}
+		// One entry past the page shows whether there is a next page.
+		last := min(first, math.MaxInt64-ledger.MaxList) + int64(req.Limit)
+		resp, size := new(api.StatementResponse), 0
+		for e, err := range s.books.Entries(ctx, m, first, last) {
+			switch {
+			case err != nil:
+				return nil, err
+			case req.UntilUnixMilli != nil && max(0, e.Time.UnixMilli()) >= *req.UntilUnixMilli:
+				return resp, nil
+			case e.Seq == last || size >= pageBytes:
+				resp.NextSeq = e.Seq
+				return resp, nil
+			}
+			resp.Entries, size = append(resp.Entries, entry(e)), size+len(e.ID)+len(e.Data)
+		}
+		return resp, nil
+	})
+}
+
+func (s *Service) firstOf(ctx context.Context, m ledger.Merchant, req *api.StatementRequest) (int64, error) {
+	switch start := req.Start.(type) {
+	case *api.StatementRequest_FirstSeq:
+		return start.FirstSeq, nil
+	case *api.StatementRequest_FromUnixMilli:
+		return s.books.FirstAt(ctx, m, time.UnixMilli(start.FromUnixMilli))
+	}
+	return 1, nil
+}
+
+func posting(p *api.Posting) ledger.Posting {
+	if p == nil {
+		return ledger.Posting{}
+	}
+	out := ledger.Posting{ID: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor}
+	if p.UnixMilli != nil {
+		// One time in the year 1 is Go's zero, which would mean now. It must be refused like the others.
+		out.Time = time.UnixMilli(max(*p.UnixMilli, -1))
+	}
+	return out
+}
+
+func receipt(r ledger.Receipt) *api.Receipt {
+	return &api.Receipt{Seq: r.Seq, Balance: r.Balance, Repeat: r.Repeat}
+}
+
+func entry(e ledger.Entry) *api.LedgerEntry {
+	out := &api.LedgerEntry{Seq: e.Seq, Id: e.ID, Amount: e.Amount, Balance: e.Balance, Data: e.Data}
+	if !e.Time.IsZero() {
+		out.UnixMilli = new(e.Time.UnixMilli())
+	}
+	if !utf8.ValidString(e.ID) {
+		// Most decoders would refuse the whole response.
+		out.Id, out.RawId = "", []byte(e.ID)
+	}
+	return out
+}

@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/attributes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/resolver"
+
+	"tallybrook.example/leasekeeper/internal/net/dial"
+)
+
+// InsistGreeting, as the first byte of a connection, asks a node to take it even while it turns
+// clients away. Operators need such a node most of all, and our own programs can read its errors.
+const InsistGreeting = 2
+
+// Connector opens the socket of a connection.
+type Connector func(ctx context.Context, addr string) (net.Conn, error)
+
+// Dial returns a connection to addr, a host and port. It connects on first use, and
+// insists if it is turned away.
+func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+	insisting := resolver.Address{Addr: addr, Attributes: attributes.New(insistKey{}, true)}
+	return newClient(target{{Addr: addr}, insisting}, security, new(insister).connect, extra)
+}
+
+// DialPeer is Dial for a connection between nodes, which connect opens.
+func DialPeer(addr string, security Security, connect Connector) (*grpc.ClientConn, error) {
+	return newClient(target{{Addr: addr}}, security, connect, nil)
+}
+
+// target lists the ways to reach one host, which gRPC tries in order. Each names the host, so
+// that every attempt resolves it: gRPC's own resolver would take up to 30 s to see a new address.
+type target []resolver.Address
+
+func (target) Scheme() string { return "leasekeeper" }
+
+// Build holds calls back until the name has been looked up, which can take longer than an
+// attempt to connect may.
+func (t target) Build(_ resolver.Target, conn resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() {
+		dial.Prepare(ctx, t[0].Addr)
+		_ = conn.UpdateState(resolver.State{Addresses: t}) // It fails only on an empty list.
+	}()
+	return lookup(cancel), nil
+}
+
+type lookup context.CancelFunc
+
+func (lookup) ResolveNow(resolver.ResolveNowOptions) {}
+func (l lookup) Close()                              { l() }
+
+type insistKey struct{}
+
+// insister greets only after a plain connection has been closed. So it also works through a
+// proxy that understands nothing but HTTP/2, and a slow node gets no second connection.
+type insister struct {
+	mu sync.Mutex
+	// plain and err are the outcome of the last plain dial, and are both nil during one.
+	plain net.Conn
+	err   error
+}
+
+func (i *insister) note(plain net.Conn, err error) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.plain, i.err = plain, err
+}
+
+func (i *insister) connect(ctx context.Context, addr string) (net.Conn, error) {
+	if credentials.ClientHandshakeInfoFromContext(ctx).Attributes.Value(insistKey{}) == nil {
+		i.note(nil, nil)
+		conn, err := dial.TCP(ctx, addr)
+		i.note(conn, err)
+		return conn, err
+	}
+	i.mu.Lock()
+	plain, err := i.plain, i.err
+	i.mu.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	if tcp, ok := plain.(*net.TCPConn); !ok || !IsClosed(tcp) {
+		return nil, errors.New("the node has yet to answer")
+	}
+	conn, err := dial.TCP(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := conn.Write([]byte{InsistGreeting}); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+// IsClosed reports whether this process has closed conn.
+func IsClosed(conn *net.TCPConn) bool {
+	raw, err := conn.SyscallConn()
+	return err != nil || raw.Control(func(uintptr) {}) != nil
+}

@@ -1,0 +1,86 @@
+package rpc
+
+import (
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
+
+// Limits on one message to a server. Its size alone does not bound what decoding it
+// takes: an empty inner message is two bytes long, and takes up to 200 in memory.
+const (
+	// maxInner is about 50 MB once decoded. The largest valid batch has 20,000.
+	maxInner = 1 << 18
+	// maxListed bounds the strings and numbers in lists, which take up to 24 bytes each.
+	maxListed = 1 << 20
+	// maxNesting is the standard decoder's limit. vtprotobuf's has none, and takes up to
+	// 100 times a message's size in stack, so one of 10 MiB could end the process.
+	maxNesting = 10_000
+
+	// maxUncounted is too short to pass maxInner or maxListed, or to overflow the stack.
+	maxUncounted = 2 * maxInner
+)
+
+var (
+	errTooManyInner  = fmt.Errorf("it holds more than the limit of %d messages: send it in parts", maxInner)
+	errTooManyListed = fmt.Errorf("its lists hold more than the limit of %d values: send it in parts", maxListed)
+	errTooDeep       = fmt.Errorf("its messages are nested past the limit of %d", maxNesting)
+)
+
+// CheckParts refuses data that would take a server too much memory or stack to decode as m.
+func CheckParts(data []byte, m proto.Message) error {
+	if len(data) <= maxUncounted {
+		return nil
+	}
+	return new(parts).count(data, m.ProtoReflect().Descriptor(), 1)
+}
+
+// parts counts what an encoded message holds, without allocating.
+type parts struct{ inner, listed int }
+
+// count stops at the first limit that data passes.
+func (p *parts) count(data []byte, of protoreflect.MessageDescriptor, depth int) error {
+	if depth > maxNesting {
+		return errTooDeep
+	}
+	for fields := of.Fields(); len(data) > 0; {
+		number, kind, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return protowire.ParseError(length)
+		}
+		var content []byte
+		if kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data)
+			content, _ = protowire.ConsumeBytes(data[tag:])
+		}
+		if err := p.countField(content, fields.ByNumber(number), depth); err != nil {
+			return err
+		}
+		data = data[length:]
+	}
+	return nil
+}
+
+// countField takes a nil field if it is unknown. Those are kept as they came.
+func (p *parts) countField(content []byte, field protoreflect.FieldDescriptor, depth int) error {
+	switch {
+	case field == nil:
+	case field.Message() != nil:
+		p.inner++
+		if p.inner > maxInner {
+			return errTooManyInner
+		}
+		return p.count(content, field.Message(), depth+1)
+	case !field.IsList():
+	case field.Kind() == protoreflect.BytesKind || field.Kind() == protoreflect.StringKind:
+		p.listed++
+	default:
+		p.listed += max(len(content), 1) // A packed number may be one byte long.
+	}
+	if p.listed > maxListed {
+		return errTooManyListed
+	}
+	return nil
+}

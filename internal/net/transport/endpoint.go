@@ -1,0 +1,250 @@
+// Package transport connects a node to other nodes: frames, snapshots and calls.
+//
+// One port serves clients and nodes. A peer connection, which is one between
+// nodes, opens with a few bytes that say who is calling, and then carries either
+// gRPC or plain frames. Each call, and each connection for frames, names its cluster
+// and the node that it is meant for, and is refused anywhere else, so an address that
+// has changed hands does no harm. It also carries the caller's history, so an old or
+// copied directory does none either.
+//
+// Frames to one node arrive in order or not at all. Sending never blocks.
+package transport
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/internal/net/dial"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+// lane says which of a node's servers a connection is for. The numbers of the lanes between
+// nodes are the wire format.
+type lane byte
+
+const (
+	clientLane lane = iota
+	callLane
+	frameLane
+	heartbeatLane
+	// sessionLane is for clients that speak in frames.
+	sessionLane
+	// refusedLane is for clients past the limit. No caller can ask for it.
+	refusedLane
+	lanes
+)
+
+const (
+	// peerMagic opens a peer connection, and is followed by the lane, the length of
+	// the caller's address, and that address. Neither HTTP/2 nor TLS starts with it.
+	peerMagic = 0
+	// greetTimeout frees a connection that never says what it is.
+	greetTimeout = 10 * time.Second
+	// minSpare lets a few peers connect at once, however few clients may.
+	minSpare = 16
+	// acceptPause waits out a shortage of file descriptors.
+	acceptPause = 50 * time.Millisecond
+)
+
+// Options describe a node's port.
+type Options struct {
+	// Advertise is where other nodes reach the listener.
+	Advertise string
+	// WrapLink may be nil.
+	WrapLink WrapLink
+	Logger   *slog.Logger
+	// ServeClients, ServeNodes and DialNodes secure those connections. Nil is
+	// plain text.
+	ServeClients, ServeNodes, DialNodes rpc.Security
+	// MaxClients bounds clients' connections. Zero is DefaultMaxClients.
+	MaxClients int
+	// Authorize, if set, may refuse each of a client's calls.
+	Authorize func(ctx context.Context, method string) error
+}
+
+// Endpoint is a node's port. It outlives any one identity of the node.
+type Endpoint struct {
+	opts     Options
+	listener net.Listener
+	accepted [lanes]chan net.Conn
+	closed   chan struct{}
+	calls    *rpc.Pool
+
+	// ordinary has those of the clients that may be turned away.
+	clients, ordinary, refused, ungreeted connCount
+	turningAway                           atomic.Bool
+}
+
+// NewEndpoint takes over a TCP listener. Connections wait until Serve.
+func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
+	if len(opts.Advertise) > math.MaxUint8 {
+		return nil, fmt.Errorf("advertised address %q is longer than %d bytes", opts.Advertise, math.MaxUint8)
+	}
+	if opts.WrapLink == nil {
+		opts.WrapLink = func(conn net.Conn, _ string) net.Conn { return conn }
+	}
+	opts.MaxClients = cmp.Or(opts.MaxClients, DefaultMaxClients)
+	e := &Endpoint{opts: opts, listener: listener, closed: make(chan struct{})}
+	for i := range e.accepted {
+		e.accepted[i] = make(chan net.Conn)
+	}
+	e.calls = rpc.NewPeerPool(opts.DialNodes, e.dialer(callLane))
+	go e.accept()
+	return e, nil
+}
+
+// Close frees the port, and ends the calls that this node has made.
+func (e *Endpoint) Close() error {
+	close(e.closed)
+	return errors.Join(e.listener.Close(), e.calls.Close())
+}
+
+// Stranger returns a connection to whatever node is at addr, for the Formation service.
+func (e *Endpoint) Stranger(addr string) (grpc.ClientConnInterface, error) {
+	conn, err := e.calls.Conn(addr)
+	return introduced{conn, handshake{addr: e.opts.Advertise}}, err
+}
+
+// Afresh is Stranger for unary calls that must reach whoever is at addr now. A kept
+// connection would stay with one of the nodes behind a balancer.
+func (e *Endpoint) Afresh(addr string) grpc.ClientConnInterface {
+	return afresh{endpoint: e, addr: addr}
+}
+
+func (e *Endpoint) dialer(l lane) rpc.Connector {
+	greeting := append([]byte{peerMagic, byte(l), byte(len(e.opts.Advertise))}, e.opts.Advertise...)
+	return func(ctx context.Context, addr string) (net.Conn, error) {
+		brief, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		conn, err := dial.TCP(brief, addr)
+		if err != nil {
+			return nil, err
+		}
+		wrapped := e.wrap(conn, l, addr)
+		defer context.AfterFunc(ctx, func() { wrapped.Close() })()
+		if _, err := wrapped.Write(greeting); err != nil {
+			return nil, errors.Join(err, wrapped.Close())
+		}
+		return wrapped, nil
+	}
+}
+
+func (e *Endpoint) wrap(conn net.Conn, l lane, peer string) net.Conn {
+	if l != callLane {
+		conn = framed.Direct(conn)
+	}
+	return e.opts.WrapLink(conn, peer)
+}
+
+func (e *Endpoint) accept() {
+	for {
+		conn, err := e.listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			e.opts.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptPause)
+		default:
+			// A peer greets at once, so those that are displaced are the idle ones.
+			e.ungreeted.displace(conn.(*net.TCPConn), e.spare(maxUngreeted))
+			go e.sort(conn.(*net.TCPConn))
+		}
+	}
+}
+
+// spare scales a limit on connections that do no work to the limit on clients.
+func (e *Endpoint) spare(most int) int { return min(most, max(e.opts.MaxClients/4, minSpare)) }
+
+// sort hands a new connection to the server of its lane.
+func (e *Endpoint) sort(tcp *net.TCPConn) {
+	deadlineErr := tcp.SetReadDeadline(time.Now().Add(greetTimeout))
+	g, err := readGreeting(tcp)
+	e.ungreeted.remove(tcp)
+	l, conn := g.lane, net.Conn(tcp)
+	switch {
+	case errors.Join(deadlineErr, err, tcp.SetReadDeadline(time.Time{})) != nil:
+		tcp.Close()
+		return
+	case l != clientLane && l != sessionLane:
+		conn = e.wrap(conn, l, g.peer)
+	case e.admit(tcp, g):
+		// It is listed before the check, so that a TurnAway at this moment cannot miss it.
+		if l == clientLane && !g.insists && e.turningAway.Load() {
+			tcp.Close()
+			return
+		}
+	case l == clientLane && e.refused.add(tcp, e.spare(maxRefused)):
+		l = refusedLane
+	default:
+		tcp.Close()
+		return
+	}
+	select {
+	case e.accepted[l] <- conn:
+	case <-e.closed:
+		conn.Close()
+	}
+}
+
+// greeting is what the first bytes of a connection say.
+type greeting struct {
+	lane    lane
+	insists bool
+	// peer is the advertised address of a node that calls.
+	peer string
+}
+
+func readGreeting(conn *net.TCPConn) (greeting, error) {
+	var head [3]byte
+	switch first, err := peek(conn); {
+	case err != nil:
+		return greeting{}, err
+	case first == framed.ClientGreeting:
+		_, err = io.ReadFull(conn, head[:1])
+		return greeting{lane: sessionLane}, err
+	case first == rpc.InsistGreeting:
+		_, err = io.ReadFull(conn, head[:1])
+		return greeting{lane: clientLane, insists: true}, err
+	case first != peerMagic:
+		return greeting{lane: clientLane}, nil
+	}
+	if _, err := io.ReadFull(conn, head[:]); err != nil {
+		return greeting{}, err
+	}
+	l := lane(head[1])
+	if l != callLane && l != frameLane && l != heartbeatLane {
+		return greeting{}, fmt.Errorf("unknown lane %d", l)
+	}
+	addr := make([]byte, head[2])
+	_, err := io.ReadFull(conn, addr)
+	return greeting{lane: l, peer: string(addr)}, err
+}
+
+// peek leaves the byte unread, so that gRPC gets the bare connection, whose
+// socket options it sets.
+func peek(conn *net.TCPConn) (byte, error) {
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var first [1]byte
+	var readErr error
+	err = raw.Read(func(fd uintptr) bool {
+		_, _, readErr = syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)
+		return !errors.Is(readErr, syscall.EAGAIN)
+	})
+	return first[0], errors.Join(err, readErr)
+}

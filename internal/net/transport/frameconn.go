@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/net/dial"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+)
+
+// On a connection for frames the caller sends its handshake, and the callee answers with its
+// versions and a gRPC status. From then on only the caller sends frames. An empty one is a
+// ping, which the callee sends back.
+const (
+	// A connection that goes dead is pinged within pingEvery and a beat, and is silent after
+	// silentAfter more. With the jitter, three round trips and lastChance, that is under 2 s.
+	pingEvery   = 400 * time.Millisecond
+	silentAfter = 800 * time.Millisecond
+
+	// TCP repeats its first packet after 1 s and then 3 s. Starting again before that finds
+	// a healed network sooner.
+	dialTimeout = 1500 * time.Millisecond
+	// openTimeout also covers TLS and the handshake, on a busy machine in the farthest region.
+	openTimeout = 3 * time.Second
+	// maxHandshake leaves room for a long history.
+	maxHandshake = 1 << 20
+)
+
+// frameConn is the calling end of a connection for frames.
+type frameConn struct {
+	*framed.Conn
+	addr string
+	// ended gets the reason why the connection has.
+	ended chan error
+	// unanswered means that the ping of pingedAt has yet to return. The sender's mu guards pingedAt.
+	unanswered atomic.Bool
+	pingedAt   time.Time
+}
+
+// connect returns a connection on which the node has accepted this one's handshake.
+func (t *Transport) connect(to destination) (*frameConn, error) {
+	addr, err := t.address(to.to)
+	if err != nil {
+		return nil, err
+	}
+	dial.Prepare(t.ctx, addr)
+	ctx, cancel := context.WithTimeout(t.ctx, openTimeout)
+	defer cancel()
+	raw, err := t.endpoint.dialer(to.lane)(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := framed.Client(ctx, raw, t.endpoint.opts.DialNodes.Config(), addr)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, conn.Close)
+	if err = introduceOn(conn, t.handshake(to.to)); !stop() {
+		err = errors.New("the node does not answer a new connection")
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	c := &frameConn{Conn: conn, addr: addr, ended: make(chan error, 1)}
+	go c.hearPings()
+	return c, nil
+}
+
+// introduceOn returns the callee's refusal as the error that a call would have got.
+func introduceOn(conn *framed.Conn, h handshake) error {
+	if err := conn.Send(h.encode(supported)); err != nil {
+		return err
+	}
+	answer, err := conn.Receive(nil, maxHandshake)
+	if err != nil {
+		return err
+	}
+	r := wire.NewReader(answer)
+	readVersions(&r)
+	verdict := status.New(0, "").Proto()
+	if err := errors.Join(proto.Unmarshal(r.Rest(), verdict), r.Err()); err != nil {
+		return err
+	}
+	return status.ErrorProto(verdict)
+}
+
+func (c *frameConn) hearPings() {
+	for {
+		if _, err := c.Receive(nil, 0); err != nil {
+			c.ended <- err
+			return
+		}
+		c.unanswered.Store(false)
+	}
+}
+
+// send writes frame unless it is nil, and a ping if one is due. An error closes the
+// connection, which hearPings reports.
+func (c *frameConn) send(frame []byte, now time.Time) {
+	var both [2][]byte
+	frames := both[:0]
+	if now.Sub(c.pingedAt) >= pingEvery && c.unanswered.CompareAndSwap(false, true) {
+		c.pingedAt, frames = now, append(frames, nil)
+	}
+	if frame != nil {
+		frames = append(frames, frame)
+	}
+	if len(frames) > 0 {
+		_ = c.Send(frames...)
+	}
+}
+
+func (c *frameConn) silent(now time.Time) bool {
+	return c.unanswered.Load() && now.Sub(c.pingedAt) >= silentAfter
+}

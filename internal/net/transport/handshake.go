@@ -1,0 +1,181 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+const (
+	// handshakeKey names the caller's handshake, and versionsKey the callee's answer.
+	handshakeKey = "leasekeeper-link-bin"
+	versionsKey  = "leasekeeper-versions-bin"
+)
+
+// versions is a range of wire versions, which cover all that nodes send each other.
+// Two nodes speak the newest that both know.
+type versions struct{ newest, oldest int }
+
+var supported = versions{newest: 2, oldest: 2}
+
+// encode puts the newest first, where version 1 had its only number.
+func (v versions) encode() []byte { return wire.Append(wire.Append(nil, v.newest), v.oldest) }
+
+var errNotServing = status.Error(codes.Unavailable, "the node is not serving yet")
+
+// handshake rides on every call that is made on a peer connection, and opens each
+// connection for frames. The caller's versions precede it.
+type handshake struct {
+	// addr is the caller's advertised address.
+	addr string
+	// The rest is zero when a node calls a stranger.
+	cluster  string
+	from, to ranges.NodeID
+	caller   health.Party
+}
+
+func (h handshake) attach(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, handshakeKey, string(h.encode(supported)))
+}
+
+func (h handshake) encode(v versions) []byte {
+	buf := wire.AppendBytes(wire.AppendBytes(v.encode(), []byte(h.addr)), []byte(h.cluster))
+	return h.caller.Encode(wire.Append(wire.Append(buf, h.from), h.to))
+}
+
+func readVersions(r *wire.Reader) (v versions) {
+	wire.Read(r, &v.newest)
+	wire.Read(r, &v.oldest)
+	return v
+}
+
+func readHandshake(ctx context.Context) (handshake, error) {
+	return decodeHandshake([]byte(strings.Join(metadata.ValueFromIncomingContext(ctx, handshakeKey), "")))
+}
+
+func decodeHandshake(opening []byte) (handshake, error) {
+	r := wire.NewReader(opening)
+	theirs := readVersions(&r)
+	if theirs.newest < supported.oldest || theirs.oldest > supported.newest {
+		return handshake{}, refusal("this node speaks wire versions %d to %d, and the caller %d to %d: run matching versions",
+			supported.oldest, supported.newest, min(theirs.oldest, theirs.newest), theirs.newest)
+	}
+	h := handshake{addr: string(r.Bytes()), cluster: string(r.Bytes())}
+	wire.Read(&r, &h.from)
+	wire.Read(&r, &h.to)
+	if err := h.caller.Decode(&r); err != nil {
+		return handshake{}, refusal("handshake: %v", err)
+	}
+	return h, nil
+}
+
+func refusal(format string, args ...any) error {
+	return status.Errorf(codes.FailedPrecondition, format, args...)
+}
+
+// memberCheck decides whether to take a call that only cluster members may make.
+type memberCheck func(handshake) error
+
+func (member memberCheck) guard(ctx context.Context, method string) error {
+	if err := grpc.SetHeader(ctx, metadata.Pairs(versionsKey, string(supported.encode()))); err != nil {
+		return err
+	}
+	h, err := readHandshake(ctx)
+	forStrangers := strings.HasPrefix(method, "/"+peerpb.Formation_ServiceDesc.ServiceName+"/") && method != peerpb.Formation_Gossip_FullMethodName
+	if err != nil || forStrangers {
+		return err
+	}
+	return member(h)
+}
+
+// checkMember refuses a caller unless each node is the one that the other has known.
+// So nothing that an old directory or a copied cluster sends reaches the store.
+func (t *Transport) checkMember(h handshake) error {
+	addr := t.endpoint.opts.Advertise
+	switch {
+	case h.cluster != t.cfg.Cluster:
+		return refusal("%s is in cluster %q, and the caller at %s in %q", addr, t.cfg.Cluster, h.addr, h.cluster)
+	case h.to != t.cfg.Node:
+		return refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to)
+	}
+	self := t.cfg.Party(h.from)
+	if self.Trusts(h.caller) && h.caller.Trusts(self) {
+		return nil
+	}
+	refused := status.Newf(codes.FailedPrecondition,
+		"node %d at %s and node %d at %s do not share one history: one of them is an old directory, or belongs to a copy of the cluster", h.to, addr, h.from, h.addr)
+	var err error
+	if self.MisledBy(h.caller) {
+		t.cfg.MisledBy(h.from)
+	}
+	if h.caller.ProvesOld(self) {
+		t.cfg.ProvedOld(proof(h.from, h.to, h.caller))
+	}
+	if self.ProvesOld(h.caller) {
+		refused, err = status.New(codes.FailedPrecondition, proof(h.to, h.from, self)).WithDetails(&peerpb.Outdated{})
+	} else if h.caller.MisledBy(self) {
+		refused, err = refused.WithDetails(&peerpb.Misled{Node: uint32(h.to)})
+	}
+	return cmp.Or(err, refused.Err())
+}
+
+func proof(witness, old ranges.NodeID, p health.Party) string {
+	return fmt.Sprintf("node %d saw write %d of node %d, which this directory does not have", witness, p.Saw.Position, old)
+}
+
+// Heed passes on what a peer's refusal proves of either node, and returns it.
+func (t *Transport) Heed(refused error) error {
+	s := status.Convert(refused)
+	for _, detail := range s.Details() {
+		switch detail := detail.(type) {
+		case *peerpb.Outdated:
+			t.cfg.ProvedOld(s.Message())
+		case *peerpb.Misled:
+			t.cfg.MisledBy(ranges.NodeID(detail.Node))
+		}
+	}
+	return refused
+}
+
+// afresh makes each call on a connection of its own.
+type afresh struct {
+	grpc.ClientConnInterface
+	endpoint *Endpoint
+	addr     string
+}
+
+func (a afresh) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
+	e := a.endpoint
+	conn, err := rpc.DialPeer(a.addr, e.opts.DialNodes, e.dialer(callLane))
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return introduced{conn, handshake{addr: e.opts.Advertise}}.Invoke(ctx, method, req, reply, opts...)
+}
+
+// introduced is a connection whose calls carry a handshake.
+type introduced struct {
+	conn *grpc.ClientConn
+	handshake
+}
+
+func (c introduced) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
+	return c.conn.Invoke(c.attach(ctx), method, req, reply, opts...)
+}
+
+func (c introduced) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	return c.conn.NewStream(c.attach(ctx), desc, method, opts...)
+}

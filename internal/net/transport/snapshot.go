@@ -1,0 +1,134 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+)
+
+const (
+	chunkBytes = 256 << 10
+	// progressTimeout frees a snapshot's slot, at both ends, when the other end or
+	// the network has stopped. It also bounds the install, which moves no data.
+	progressTimeout = 15 * time.Second
+	// drainTimeout is the wait for the answer. A whole window may still be on its way
+	// by then, which takes this long at 70 KB/s.
+	drainTimeout = time.Minute
+)
+
+var errNoProgress = errors.New("the snapshot has stopped making progress")
+
+// SendSnapshot streams snap from a new goroutine. It calls done once it has
+// finished with snap, with nil if the receiver installed it.
+func (t *Transport) SendSnapshot(to ranges.NodeID, snap io.WriterTo, done func(error)) {
+	t.sending.Go(func() {
+		ctx, cancel := context.WithCancelCause(t.ctx)
+		defer cancel(nil)
+		stuck := time.AfterFunc(progressTimeout, func() { cancel(errNoProgress) })
+		defer stuck.Stop()
+		err := t.sendSnapshot(ctx, to, snap, stuck)
+		if err != nil && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		done(err)
+	})
+}
+
+// AwaitSnapshots returns once every SendSnapshot has called its done. Close hastens that.
+func (t *Transport) AwaitSnapshots() { t.sending.Wait() }
+
+func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.WriterTo, stuck *time.Timer) error {
+	peer, err := t.reach(to, t.snapshots.Conn)
+	if err != nil {
+		return err
+	}
+	stream, err := peerpb.NewPeerClient(peer).Snapshot(ctx)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriterSize(chunkWriter(func(data []byte) error {
+		stuck.Stop()
+		if err := t.snapshotRate.WaitN(ctx, len(data)); err != nil {
+			return err
+		}
+		stuck.Reset(progressTimeout)
+		return stream.Send(&peerpb.Chunk{Data: data})
+	}), chunkBytes)
+	if _, err = snap.WriteTo(w); err == nil {
+		err = w.Flush()
+	}
+	// Send gives io.EOF when the receiver has answered early.
+	if err == nil || errors.Is(err, io.EOF) {
+		stuck.Reset(drainTimeout)
+		_, err = stream.CloseAndRecv()
+	}
+	return err
+}
+
+// chunkWriter is called with at most chunkBytes at a time.
+type chunkWriter func([]byte) error
+
+func (send chunkWriter) Write(data []byte) (n int, err error) {
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		if err := send(chunk); err != nil {
+			return n, err
+		}
+		n += len(chunk)
+	}
+	return n, nil
+}
+
+// peerServer passes members' snapshots to the store.
+type peerServer struct {
+	peerpb.UnimplementedPeerServer
+	store Receiver
+}
+
+func (p *peerServer) Snapshot(stream peerpb.Peer_SnapshotServer) error {
+	stuck := time.NewTimer(progressTimeout)
+	defer stuck.Stop()
+	result := make(chan error, 1)
+	p.store.ReceiveSnapshot(&chunkReader{stream: stream, stuck: stuck}, func(err error) { result <- err })
+	// Returning ends the stream, and with it any read that the store is waiting on.
+	select {
+	case err := <-result:
+		if err != nil {
+			return status.Error(codes.Aborted, err.Error())
+		}
+		return stream.SendAndClose(new(peerpb.Done))
+	case <-stuck.C:
+		return status.Error(codes.DeadlineExceeded, errNoProgress.Error())
+	case <-stream.Context().Done():
+		return stream.Context().Err()
+	}
+}
+
+type chunkReader struct {
+	stream peerpb.Peer_SnapshotServer
+	stuck  *time.Timer
+	chunk  peerpb.Chunk
+	unread []byte
+}
+
+func (r *chunkReader) Read(buf []byte) (int, error) {
+	for len(r.unread) == 0 {
+		r.chunk.Data = r.chunk.Data[:0]
+		if err := r.stream.RecvMsg(&r.chunk); err != nil {
+			return 0, err
+		}
+		r.stuck.Reset(progressTimeout)
+		r.unread = r.chunk.Data
+	}
+	n := copy(buf, r.unread)
+	r.unread = r.unread[n:]
+	return n, nil
+}

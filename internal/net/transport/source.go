@@ -1,0 +1,126 @@
+package transport
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+// HeardEvery spaces the reports of where a node's frames come from.
+const HeardEvery = time.Second
+
+// frameReceiver passes the frames of one lane to the store.
+type frameReceiver struct {
+	member memberCheck
+	// store and heard are nil if member refuses everyone.
+	store Receiver
+	heard func(ranges.NodeID, string)
+
+	mu      sync.Mutex
+	sources map[ranges.NodeID]*frameSource
+	// accepted counts connections, and so numbers them.
+	accepted uint64
+}
+
+// frameSource lets only the latest of a node's connections deliver, from its first frame on. An
+// older one can still have frames in flight, which would otherwise arrive after later ones.
+type frameSource struct {
+	// conns counts those that use it, under frameReceiver.mu. The last one removes it.
+	conns int
+
+	mu     sync.Mutex
+	latest uint64
+	conn   *framed.Conn
+}
+
+// attach numbers a connection, and must be followed by detach.
+func (r *frameReceiver) attach(from ranges.NodeID) (*frameSource, uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sources == nil {
+		r.sources = map[ranges.NodeID]*frameSource{}
+	}
+	if r.sources[from] == nil {
+		r.sources[from] = new(frameSource)
+	}
+	r.sources[from].conns++
+	r.accepted++
+	return r.sources[from], r.accepted
+}
+
+func (r *frameReceiver) detach(from ranges.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.sources[from].conns--; r.sources[from].conns == 0 {
+		delete(r.sources, from)
+	}
+}
+
+// serve returns when the connection is of no more use. Its caller learns why by dialling again.
+func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
+	impatient := time.AfterFunc(rpc.HandshakeTimeout, conn.Close)
+	defer impatient.Stop()
+	opening, err := conn.Receive(nil, maxHandshake)
+	if err != nil {
+		return
+	}
+	h, err := decodeHandshake(opening)
+	if err == nil {
+		err = r.member(h)
+	}
+	if err != nil {
+		// The caller hangs up once it has read this. To hang up first could discard it.
+		if answer, err := (proto.MarshalOptions{}).MarshalAppend(supported.encode(), status.Convert(err).Proto()); err == nil && conn.Send(answer) == nil {
+			_, _ = conn.Receive(nil, 0)
+		}
+		return
+	}
+	impatient.Stop()
+	// The number is taken before the answer, so that the caller's next connection gets a higher one.
+	source, number := r.attach(h.from)
+	defer r.detach(h.from)
+	if conn.Send(supported.encode()) != nil {
+		return
+	}
+	for heardAt := (time.Time{}); ; {
+		frame, err := conn.Receive(nil, rpc.MaxMessage)
+		switch {
+		case err != nil:
+			return
+		case len(frame) > 0:
+			if !source.deliver(r.store, h.from, frame, conn, number) {
+				return
+			}
+		case conn.Send(nil) != nil || conn.Backlog() > maxHandshake:
+			return
+		case time.Since(heardAt) >= HeardEvery-pingEvery/2:
+			heardAt = time.Now()
+			r.heard(h.from, h.addr)
+		}
+	}
+}
+
+// deliver reports false if a later connection has taken over.
+func (s *frameSource) deliver(to Receiver, from ranges.NodeID, frame []byte, conn *framed.Conn, number uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if number < s.latest {
+		return false
+	}
+	if number > s.latest {
+		// The old one may be half open, and would then never end by itself.
+		if s.conn != nil {
+			s.conn.Close()
+		}
+		s.latest, s.conn = number, conn
+	}
+	to.Deliver(from, frame)
+	return true
+}

@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// Config is a cluster member's identity and address book.
+type Config struct {
+	Cluster string
+	Node    ranges.NodeID
+	// Resolve returns a node's address, or "" if it is not known.
+	Resolve func(ranges.NodeID) string
+	// Heard is told the address of each member that sends frames, about every
+	// HeardEvery while it does. It must not block.
+	Heard func(node ranges.NodeID, addr string)
+	// Party returns this node's history, and what it has seen of the given node.
+	Party func(ranges.NodeID) health.Party
+	// ProvedOld is told of a peer's proof that this node has lost what it
+	// acknowledged. It must not block.
+	ProvedOld func(proof string)
+	// MisledBy is told of a peer that has taken part since it lost what it acknowledged.
+	// It must not block.
+	MisledBy func(ranges.NodeID)
+	// SnapshotBytesPerSecond is shared by all outgoing snapshots.
+	SnapshotBytesPerSecond int
+}
+
+// Receiver is the store that frames and snapshots are for.
+type Receiver interface {
+	Deliver(from ranges.NodeID, frame []byte)
+	ReceiveSnapshot(r io.Reader, done func(error))
+}
+
+// Transport sends as one member of one cluster. It is safe for concurrent use.
+type Transport struct {
+	sending sync.WaitGroup // of snapshots
+
+	cfg      Config
+	endpoint *Endpoint
+	ctx      context.Context
+	cancel   context.CancelFunc
+
+	snapshots    *rpc.Pool
+	snapshotRate *rate.Limiter
+
+	// mu guards senders. It is taken before any sender's own.
+	mu      sync.Mutex
+	senders map[destination]*frameSender
+}
+
+// New returns a transport, which dials a node when it first has something for it.
+func New(e *Endpoint, cfg Config) *Transport {
+	t := &Transport{
+		cfg: cfg, endpoint: e,
+		snapshots:    rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
+		snapshotRate: rate.NewLimiter(rate.Limit(cfg.SnapshotBytesPerSecond), chunkBytes),
+		senders:      map[destination]*frameSender{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Close ends every outgoing connection for frames, and every snapshot.
+func (t *Transport) Close() error {
+	t.cancel()
+	return t.snapshots.Close()
+}
+
+// Conn returns a connection for calls that only that node will take.
+func (t *Transport) Conn(to ranges.NodeID) (grpc.ClientConnInterface, error) {
+	return t.reach(to, t.endpoint.calls.Conn)
+}
+
+func (t *Transport) address(of ranges.NodeID) (string, error) {
+	addr := t.cfg.Resolve(of)
+	if addr == "" {
+		return "", fmt.Errorf("the address of node %d is not known", of)
+	}
+	return addr, nil
+}
+
+func (t *Transport) reach(to ranges.NodeID, connect func(addr string) (*grpc.ClientConn, error)) (introduced, error) {
+	addr, err := t.address(to)
+	if err != nil {
+		return introduced{}, err
+	}
+	conn, err := connect(addr)
+	return introduced{conn, t.handshake(to)}, err
+}
+
+// ConnAt is Conn for a node that has been found at addr.
+func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterface, error) {
+	conn, err := t.endpoint.calls.Conn(addr)
+	return introduced{conn, t.handshake(to)}, err
+}
+
+func (t *Transport) handshake(to ranges.NodeID) handshake {
+	return handshake{addr: t.endpoint.opts.Advertise, cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to)}
+}

@@ -1,0 +1,54 @@
+package datadir
+
+import (
+	"bytes"
+	"fmt"
+	"hash/crc32"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
+)
+
+// File names a small file that is replaced whole.
+type File string
+
+// The files that a node keeps beside its log and state.
+const (
+	// PlanFile is the plan of a new cluster that the node has promised to follow.
+	PlanFile File = "plan"
+	// CacheFile is the node's last view of the system ranges.
+	CacheFile File = "cache"
+
+	identityFile File = "identity"
+)
+
+const (
+	// format is the version of the directory's layout. Version 1 had no history and no
+	// birth times in its identity, and reads as one that has yet to record them.
+	format, oldestFormat = 2, 1
+	// header is each file's first line: the format, then the CRC of the rest.
+	header = "leasekeeper %d %08x\n"
+)
+
+// Write replaces the file, atomically and durably. Calls for one file must not
+// overlap.
+func (d *Dir) Write(file File, data []byte) error {
+	return disk.WriteFile(d.fs, d.join(string(file)), append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...))
+}
+
+// Read returns what Write saved, or an error that wraps fs.ErrNotExist.
+func (d *Dir) Read(file File) ([]byte, error) {
+	content, err := disk.ReadFile(d.fs, d.join(string(file)))
+	if err != nil {
+		return nil, err
+	}
+	first, data, _ := bytes.Cut(content, []byte("\n"))
+	var version, sum uint32
+	fields, _ := fmt.Sscanf(string(first), header, &version, &sum)
+	if fields > 0 && (version < oldestFormat || version > format) {
+		return nil, fmt.Errorf("its %s file has format %d, and this version reads formats %d to %d: run the version that wrote it", file, version, oldestFormat, format)
+	}
+	if fields < 2 || sum != crc32.ChecksumIEEE(data) {
+		return nil, fmt.Errorf("its %s file is damaged or not a node's: start on an empty directory to join as a new node", file)
+	}
+	return data, nil
+}

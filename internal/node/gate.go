@@ -1,0 +1,36 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+)
+
+const (
+	// gateEvery is how often a node that serves looks at itself, and gateRecheck one that does not.
+	gateEvery   = 500 * time.Millisecond
+	gateRecheck = 50 * time.Millisecond
+	// gatePatience lets a hiccup pass without costing clients their connections.
+	gatePatience = 250 * time.Millisecond
+)
+
+// keepGate turns clients away while the store cannot serve, so that those with other addresses
+// use them. Until it first can, the gate stays as the lobby left it: an init may be under way.
+func (m *member) keepGate(ctx context.Context) {
+	var failingSince time.Time
+	for served, running := false, true; running; {
+		pause := gateRecheck
+		switch {
+		case !m.store.Status().Unable:
+			served, failingSince, pause = true, time.Time{}, gateEvery
+			m.endpoint.TurnNewAway(false)
+		case !served:
+		case failingSince.IsZero():
+			failingSince = time.Now()
+		case time.Since(failingSince) >= gatePatience:
+			m.endpoint.TurnAway()
+		}
+		running = system.Pause(ctx, pause)
+	}
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/formation"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/recovery"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// conflictsEvery is how soon a node notices that an operator has deleted a kept history.
+const conflictsEvery = 5 * time.Second
+
+// recoveryWhileWaiting serves a recovery from the files of a node that has no store.
+func (p *process) recoveryWhileWaiting(l *lobby) *recovery.Service {
+	return &recovery.Service{Clock: p.cfg.Clock, Hold: func(ctx context.Context, use func(recovery.Directory) error) error {
+		if err := await(ctx, l.opened); err != nil {
+			return err
+		}
+		p.files.Lock()
+		defer p.files.Unlock()
+		if !p.waiting {
+			return status.Errorf(codes.Unavailable, "the node is %s", *p.phase.Load())
+		}
+		stores, err := datadir.Stores(p.cfg.FS, p.cfg.Dir)
+		if err != nil {
+			return err
+		}
+		dir := p.forRecovery(p.cachedView(p.dir.Identity().Cluster), stores)
+		dir.Enlist = func(view *membership.View) (*membership.View, error) { return p.enlist(l.formation, view) }
+		return use(dir)
+	}}
+}
+
+func (m *member) recovery() *recovery.Service {
+	return &recovery.Service{
+		Clock:  m.cfg.Clock,
+		Member: &recovery.Member{Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do},
+		Hold: func(_ context.Context, use func(recovery.Directory) error) error {
+			m.files.Lock()
+			defer m.files.Unlock()
+			stores, err := m.dir.SetAside()
+			if err != nil {
+				return err
+			}
+			return use(m.forRecovery(m.tracker.View(), stores))
+		},
+	}
+}
+
+func (p *process) forRecovery(view *membership.View, unused []datadir.Store) recovery.Directory {
+	id := p.dir.Identity()
+	dir := recovery.Directory{Cluster: id.Cluster, Region: id.Region, View: view}
+	for _, s := range unused {
+		dir.Old = append(dir.Old, store.OldFiles{Node: s.Node, FS: p.cfg.FS, LogDir: s.Log, StateDir: s.State})
+	}
+	return dir
+}
+
+// enlist admits the directory as the successor of the node that it was.
+func (p *process) enlist(f *formation.Node, view *membership.View) (*membership.View, error) {
+	id, self := p.dir.Identity(), f.Candidate()
+	replaces := id.Node
+	if replaces == 0 {
+		replaces = id.Replaces
+	}
+	var node ranges.NodeID
+	view, node = view.Enlist(membership.Applicant{Directory: self.GetDirectory(), Addr: self.GetAddr(), Region: self.GetRegion(), Replaces: replaces})
+	if !f.Admit(&peerpb.JoinResponse{Node: uint32(node), View: view.Encode()}) {
+		return nil, status.Error(codes.Unavailable, "the node has just been given an ID")
+	}
+	return view, nil
+}
+
+// barLost has the node refuse those that a recovery gave up, though it may have joined since.
+// Their disks may still be a majority of a range as it was, and would serve it.
+func (m *member) barLost(ctx context.Context) {
+	for {
+		view, outdated := m.tracker.Watch()
+		var lost []ranges.NodeID
+		for _, node := range view.Nodes {
+			if node.Lost && node.ID != m.id.Node && m.store.Witness(node.ID) != ranges.Barred {
+				lost = append(lost, node.ID)
+			}
+		}
+		if len(lost) > 0 && m.store.Bar(ctx, lost) != nil {
+			return // The node is stopping.
+		}
+		select {
+		case <-outdated:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// countConflicts keeps the number of kept histories in the node's status current.
+func (m *member) countConflicts(ctx context.Context) {
+	system.Repeat(ctx, m.log, "listing the histories that lost a conflict", conflictsEvery, func(context.Context) error {
+		_, err := m.store.Conflicts()
+		return err
+	})
+}

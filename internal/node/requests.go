@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"io"
+
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/memory"
+	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+// requestMemory returns the budget for requests and responses.
+func requestMemory() int64 {
+	limit, _ := memory.Limit()
+	return admission.Budget(limit)
+}
+
+// registerKV adds the APIs that read and write keys. A node that has no store yet has no responses to count.
+func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer) {
+	var controller *admission.Controller
+	if serving, ok := kv.(*server.Server); ok {
+		s, controller = serving.Counting(s), serving.Admission()
+	}
+	api.RegisterKVServer(s, kv)
+	etcdkv.Register(s, kv, controller, id.Cluster, id.Node)
+	api.RegisterLedgerServer(s, ledgerapi.New(id.Cluster, kv.Do))
+}
+
+// yielding is a snapshot that gives way to requests, unless its range needs it for a majority.
+type yielding struct {
+	*state.Snapshot
+	controller *admission.Controller
+}
+
+func (y yielding) WriteTo(w io.Writer) (int64, error) {
+	if !y.Urgent {
+		w = y.controller.NewPacer().Writer(context.Background(), w)
+	}
+	return y.Snapshot.WriteTo(w)
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/formation"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// stand records the start of a member whose store has opened and has yet to run, and
+// has it answer as its node.
+func (m *member) stand() error {
+	if starts := m.id.History; len(starts) > 0 && m.store.Started() < starts[len(starts)-1].Position {
+		return errors.Join(fmt.Errorf("%w: its log has fewer writes than it had at an earlier start", store.ErrOldDisk), m.store.Stop())
+	}
+	if err := m.dir.RecordStart(m.store.Started()); err != nil {
+		return errors.Join(err, m.store.Stop())
+	}
+	m.id = m.dir.Identity()
+	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
+		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
+	}})
+	return nil
+}
+
+// party is what the member shows a peer in each handshake.
+func (m *member) party(peer ranges.NodeID) health.Party {
+	return health.Party{History: m.id.History, Saw: m.store.Witness(peer), Voting: m.store.Status().Vetted}
+}
+
+func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", store.ErrOldDisk, proof)) }
+
+func (m *member) misledBy(peer ranges.NodeID) {
+	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
+	m.store.Doubt(peer)
+}
+
+// excused reports whether a copy need not wait for a peer. That takes an operator's
+// word, since a peer that is merely silent or succeeded may yet bring proof.
+func (m *member) excused(peer ranges.NodeID) bool {
+	record, _ := m.tracker.View().Node(peer)
+	return record.Decommissioning
+}

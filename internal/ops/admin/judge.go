@@ -1,0 +1,203 @@
+package admin
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// judge says what one node's reports mean. Only a holder's word on its range's
+// other replicas counts, since only a leader knows how far they have got.
+type judge struct {
+	self  ranges.NodeID
+	rules placement.Rules
+	// topology fails if there are too few nodes to arrange.
+	topology func() (*placement.Topology, error)
+	// regions counts those that have a staying node.
+	regions int
+}
+
+func newJudge(self ranges.NodeID, view *membership.View) judge {
+	return judge{self, view.Rules, sync.OnceValues(func() (*placement.Topology, error) { return view.Topology() }), len(view.Regions())}
+}
+
+// follower returns what the holder knows of a replica, itself included.
+func (j judge) follower(r *store.Report, member ranges.Replica) store.FollowerReport {
+	if member.Node == j.self {
+		return store.FollowerReport{Healthy: true, CaughtUp: true}
+	}
+	if i := slices.IndexFunc(r.Followers, func(f store.FollowerReport) bool { return f.Replica.ID == member.ID }); i >= 0 {
+		return r.Followers[i]
+	}
+	return store.FollowerReport{}
+}
+
+// survives reports whether the range has a caught-up majority without the nodes.
+func (j judge) survives(r *store.Report, without ...uint32) bool {
+	return r.Desc.Majority(func(member ranges.Replica) bool {
+		f := j.follower(r, member)
+		return !slices.Contains(without, uint32(member.Node)) && f.Healthy && f.CaughtUp
+	})
+}
+
+// vitalRegion returns a region without which the range's voters have no majority, or
+// nothing. With fewer than three regions no layout avoids that, so it is not reported.
+func (j judge) vitalRegion(desc *ranges.Descriptor) string {
+	if j.regions < regionsToLoseOne {
+		return ""
+	}
+	for _, member := range desc.Replicas {
+		if !desc.Majority(func(other ranges.Replica) bool { return other.Region != member.Region }) {
+			return member.Region
+		}
+	}
+	return ""
+}
+
+// flags sums up a range that the node serves.
+func (j judge) flags(r *store.Report) (found flags) {
+	if !r.Preferred {
+		found |= away
+	}
+	if slices.ContainsFunc(r.Desc.Replicas, func(member ranges.Replica) bool { return !j.survives(r, uint32(member.Node)) }) {
+		found |= atRisk
+	}
+	copies := 0
+	for _, member := range r.Desc.Replicas {
+		if f := j.follower(r, member); member.Votes() && f.Healthy && !f.NeedsSnapshot {
+			copies++
+		}
+	}
+	if copies < placement.Replicas {
+		found |= underReplicated
+	}
+	if j.vitalRegion(r.Desc) != "" {
+		found |= regionBound
+	}
+	return found
+}
+
+// answer returns what the survey's question finds in a range that the node
+// serves, or nothing.
+func (j judge) answer(req *api.SurveyRequest, r *store.Report) string {
+	switch req.GetQuestion() {
+	case api.SurveyQuestion_SURVEY_QUESTION_STOP:
+		if !j.survives(r, append(slices.Clip(req.GetSilent()), req.GetAbout())...) {
+			return "no caught-up majority would be left"
+		}
+	case api.SurveyQuestion_SURVEY_QUESTION_LEAVE:
+		return j.moveStage(r)
+	case api.SurveyQuestion_SURVEY_QUESTION_PLACEMENT:
+		return j.misplaced(r, req.GetRulesVersion())
+	case api.SurveyQuestion_SURVEY_QUESTION_STATUS:
+		if region := j.vitalRegion(r.Desc); region != "" {
+			return fmt.Sprintf("the loss of %s would leave no majority. %s", region, spreadAdvice)
+		}
+	}
+	return ""
+}
+
+const notStarted = "waiting for a replica's move to start"
+
+// moveStage tells a slow move from a stuck one.
+func (j judge) moveStage(r *store.Report) string {
+	learner := slices.IndexFunc(r.Desc.Replicas, func(member ranges.Replica) bool { return !member.Votes() })
+	switch {
+	case r.Desc.Joint():
+		return "changing voters"
+	case learner < 0:
+		return notStarted
+	}
+	switch f := j.follower(r, r.Desc.Replicas[learner]); {
+	case !f.Healthy:
+		return "blocked: the new replica's node is silent"
+	case f.NeedsSnapshot:
+		return "the new replica is waiting for its snapshot"
+	}
+	return "the new replica is catching up"
+}
+
+func (j judge) misplaced(r *store.Report, version uint64) string {
+	preferred := j.rules.Table.Preferred(r.Desc)
+	switch stage := j.moveStage(r); {
+	case j.rules.Version < version:
+		return "the holder has not yet heard of the policy"
+	case j.rules.Table.Boundary(r.Desc.Span) != nil:
+		return "waiting to split where the policy changes"
+	case preferred == nil:
+		return ""
+	case stage != notStarted:
+		return stage
+	}
+	topology, err := j.topology()
+	if err != nil {
+		return "blocked: " + err.Error()
+	}
+	spread := map[string]int{}
+	for _, member := range r.Desc.Replicas {
+		spread[member.Region]++
+	}
+	if slices.ContainsFunc(topology.Shares(preferred), func(s placement.Share) bool { return spread[s.Region] != s.Replicas }) {
+		return notStarted
+	}
+	// r.Preferred may still be by the rules before.
+	if self, _ := r.Desc.On(j.self); self.Region != preferred[0] {
+		return "the lease is away: " + string(r.Reason)
+	}
+	return ""
+}
+
+// brief returns a replica's line of a listing.
+func (j judge) brief(r *store.Report) *api.ReplicaView {
+	v := &api.ReplicaView{
+		NodeId: uint32(j.self), Range: r.Desc.Proto(), Serving: r.Serving, Holder: uint32(r.Holder), Leader: uint32(r.Leader),
+		LeaseSequence: uint64(r.Lease.Sequence), LeaseExpiresUnixMilli: r.Lease.Expires.UnixMilli(),
+		Reason: string(r.Reason), PreferredRegions: j.rules.Table.Preferred(r.Desc), Load: float64(r.Load), Applied: r.Applied,
+	}
+	if r.Serving {
+		show(v, j.flags(r))
+	}
+	return v
+}
+
+// show makes v the view that stands for its range.
+func show(v *api.ReplicaView, found flags) {
+	v.AtHome = v.GetServing() && found&away == 0
+	v.UnderReplicated, v.AtRisk, v.RegionBound = found&underReplicated != 0, found&atRisk != 0, found&regionBound != 0
+}
+
+func (j judge) detailed(r *store.Report) *api.ReplicaView {
+	v := j.brief(r)
+	for _, f := range r.Followers {
+		v.Followers = append(v.Followers, &api.FollowerView{
+			NodeId: uint32(f.Replica.Node), Lag: f.Lag, Healthy: f.Healthy, NeedsSnapshot: f.NeedsSnapshot, CaughtUp: f.CaughtUp,
+		})
+	}
+	for _, c := range r.History {
+		v.History = append(v.History, &api.LeaseChange{
+			UnixMilli: c.At.UnixMilli(), Sequence: uint64(c.Sequence), Holder: uint32(c.Holder), Cause: c.Cause,
+			Released: c.Released, Target: uint32(c.Target),
+		})
+	}
+	return v
+}
+
+func encodeTraffic(t measure.Traffic) *api.Traffic {
+	encoded := &api.Traffic{}
+	for _, g := range t.Groups {
+		encoded.Groups = append(encoded.Groups, &api.GroupTraffic{Group: []byte(g.Group), Requests: g.Requests})
+	}
+	for stage, s := range t.Stages {
+		encoded.Stages = append(encoded.Stages, &api.StageTraffic{
+			Stage: measure.Stage(stage).String(), Requests: s.Requests, TotalNanos: int64(s.Total), LongestNanos: int64(s.Longest),
+		})
+	}
+	return encoded
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"context"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// maxMissingSpans bounds how many spans of missing keys a status names.
+const maxMissingSpans = 100
+
+// Status sums up the nodes and ranges.
+func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
+	req := &api.SurveyRequest{Question: api.SurveyQuestion_SURVEY_QUESTION_STATUS}
+	c := s.census(ctx, req)
+	// A lease on the move is no problem. With a node silent, answer without delay.
+	if !c.whole() && len(silentNodes(c.answers)) == 0 {
+		s.lookAgain(ctx, c, req)
+	}
+	named := map[uint32]bool{}
+	for _, a := range c.answers {
+		for _, member := range a.report.GetMembers() {
+			named[member] = true
+		}
+	}
+	resp, whole := &api.StatusResponse{User: c.user.counts(), System: c.system.counts(), Findings: c.findings.sorted()}, c.whole()
+	missing, err := s.missingKeys(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	resp.Missing, resp.MissingCount = missing[:min(len(missing), maxMissingSpans)], uint64(len(missing))
+	for _, a := range c.answers {
+		id, mark := uint32(a.node.ID), markOf(a.node)
+		switch {
+		case mark == api.NodeMark_NODE_MARK_REPLACED && !named[id]:
+			continue
+		case mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && !named[id] && whole:
+			mark = api.NodeMark_NODE_MARK_DECOMMISSIONED
+		}
+		resp.Nodes = append(resp.Nodes, &api.NodeSummary{
+			Node: &api.NodeAddress{Id: id, Addr: a.node.Addr, Region: a.node.Region},
+			Mark: mark, Vitals: a.report.GetVitals(), Error: a.silence,
+		})
+	}
+	return resp, nil
+}
+
+func (t *tally) counts() *api.RangeCounts {
+	leased := uint64(len(t.served))
+	return &api.RangeCounts{
+		Total: leased + uint64(len(t.unserved)), Leased: leased, AtHome: leased - t.count(away),
+		UnderReplicated: t.count(underReplicated) + t.countUnserved(underReplicated),
+		AtRisk:          t.count(atRisk) + t.countUnserved(atRisk), RegionBound: t.count(regionBound),
+	}
+}

@@ -1,0 +1,180 @@
+// Package backup copies a running cluster into a directory, and fills a new cluster
+// from one.
+//
+// A backup is the whole cluster at one instant during the command: if it has a write, it
+// has every write that was acknowledged before that one began. Package cut has the rules
+// that make it so. Take coordinates them, and Service is each node's part. A directory
+// is a backup only once it has a manifest, which is written last.
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/rules/cut"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+const (
+	// Every format from 1 on is read.
+	format       = 2
+	manifestName = "manifest"
+	// manifestHeader is its first line: the format, then the SHA-256 of the JSON after it.
+	manifestHeader = "leasekeeper backup %d %x\n"
+
+	// revisionGap puts a restored cluster's revisions also above those that the old one
+	// gave out after the backup, for 23 days of one range's 5,000 writes a second.
+	// Otherwise a client's remembered revision could match another value.
+	revisionGap = 10_000_000_000
+)
+
+// ErrUnusable means that a directory is not a whole backup that this version reads.
+var ErrUnusable = errors.New("the backup cannot be restored")
+
+// Manifest lists all that a backup holds.
+type Manifest struct {
+	ID      string    `json:"id"`
+	Cluster string    `json:"cluster"`
+	Began   time.Time `json:"began"`
+	// Instant is by the clock of the machine that ran the command. It is zero in format
+	// 1, whose ranges were each copied at a different moment.
+	Instant  time.Time          `json:"instant,omitzero"`
+	Policies []placement.Policy `json:"policies"`
+	Nearness placement.Nearness `json:"round_trips"`
+	// PlacementCached means that the placement range was down, so Policies and Nearness
+	// are one node's last copy.
+	PlacementCached bool `json:"placement_cached,omitempty"`
+	// Pieces and Missing are each in key order, and together cover every key once.
+	Pieces  []Piece `json:"ranges"`
+	Missing []Gap   `json:"missing,omitempty"`
+}
+
+// Piece is one range's export, and where it is kept.
+type Piece struct {
+	state.Exported
+	File   int   `json:"file"`
+	Offset int64 `json:"offset"`
+	Bytes  int64 `json:"bytes"`
+	// Size is the export's length, and Bytes what it takes in the file.
+	Size int64 `json:"size"`
+	// Compressed means that the file has the export as a Zstandard frame, whose CRC-32C
+	// is StoredChecksum. Format 1 has it as it is.
+	Compressed     bool   `json:"compressed"`
+	StoredChecksum uint32 `json:"stored_checksum"`
+}
+
+// Gap is a span of keys whose ranges were down.
+type Gap struct {
+	// End is exclusive, and empty at the end of the space.
+	Start []byte `json:"start"`
+	End   []byte `json:"end"`
+	// Ranges leaves out any that no node which answered has a replica of.
+	Ranges []ranges.ID `json:"ranges"`
+}
+
+func (g Gap) span() keys.Span { return keys.Span{Start: g.Start, End: g.End} }
+
+func (g Gap) String() string {
+	switch len(g.Ranges) {
+	case 0:
+		return g.span().String()
+	case 1:
+		return fmt.Sprintf("%v, range %d", g.span(), g.Ranges[0])
+	}
+	return fmt.Sprintf("%v, ranges %s", g.span(), strings.Trim(fmt.Sprint(g.Ranges), "[]"))
+}
+
+func dataPath(dir string, file int) string { return filepath.Join(dir, fmt.Sprintf("data-%02d", file)) }
+
+// Size returns how many keys the backup has, and the size of its data files.
+func (m *Manifest) Size() (count, stored int64) {
+	for _, p := range m.Pieces {
+		count, stored = count+p.Keys, stored+p.Bytes
+	}
+	return count, stored
+}
+
+// Layout returns the cluster that a restore starts from. Each gap is one empty range.
+func (m *Manifest) Layout() bootstrap.Layout {
+	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID}}
+	for _, p := range m.Pieces {
+		l.Source.Revision = max(l.Source.Revision, p.Revision+revisionGap)
+		l.Splits = append(l.Splits, p.Start)
+	}
+	for _, gap := range m.Missing {
+		l.Splits = append(l.Splits, gap.Start)
+	}
+	slices.SortFunc(l.Splits, bytes.Compare)
+	l.Splits = l.Splits[1:]
+	return l
+}
+
+func (m *Manifest) checkCoverage() error {
+	spans := make([]keys.Span, len(m.Pieces))
+	for i, p := range m.Pieces {
+		spans[i] = p.span()
+	}
+	gaps, err := cut.Gaps(spans)
+	listed := func(found keys.Span, gap Gap) bool {
+		return bytes.Equal(found.Start, gap.Start) && bytes.Equal(found.End, gap.End)
+	}
+	if err == nil && (len(spans) == 0 || !slices.EqualFunc(gaps, m.Missing, listed)) {
+		err = fmt.Errorf("its ranges leave out %v, and it lists %v as missing", gaps, m.Missing)
+	}
+	return err
+}
+
+func (m *Manifest) save(dir string) error {
+	body, err := json.Marshal(m)
+	if err := errors.Join(err, m.checkCoverage()); err != nil {
+		return err
+	}
+	return disk.WriteFile(vfs.Default, filepath.Join(dir, manifestName), append(fmt.Appendf(nil, manifestHeader, format, sha256.Sum256(body)), body...))
+}
+
+func loadManifest(dir string) (*Manifest, error) {
+	content, err := os.ReadFile(filepath.Join(dir, manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no manifest, so it is not a backup, or is one that never finished", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	first, body, _ := bytes.Cut(content, []byte("\n"))
+	var version int
+	var sum []byte
+	if fields, _ := fmt.Sscanf(string(first), manifestHeader, &version, &sum); fields > 0 && (version < 1 || version > format) {
+		return nil, fmt.Errorf("it has format %d, and this version reads formats 1 to %d: run the version that wrote it", version, format)
+	}
+	if want := sha256.Sum256(body); !bytes.Equal(sum, want[:]) {
+		return nil, errors.New("its manifest is damaged")
+	}
+	m := new(Manifest)
+	if err := json.Unmarshal(body, m); err != nil {
+		return nil, fmt.Errorf("its manifest: %w", err)
+	}
+	if version == 1 {
+		for i := range m.Pieces {
+			m.Pieces[i].Size = m.Pieces[i].Bytes
+		}
+	}
+	if (version == 1) != m.Instant.IsZero() {
+		return nil, errors.New("its manifest is damaged")
+	}
+	return m, m.checkCoverage()
+}

@@ -1,0 +1,143 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+const (
+	// loadBytes bounds a batch's keys and values. A range takes one batch for each
+	// commit, so this sets its speed. The rest of a request is for their framing.
+	loadBytes = batch.MaxRequestBytes - 8*batch.MaxImportKeys
+	// A small range costs only the wait for its commit, so up to smallPerPlace of
+	// them share the place, and the memory, of a large one.
+	smallPerPlace = 16
+)
+
+// Outcome says what a restore did.
+type Outcome struct {
+	Cluster string
+	// Repeated means that the cluster was already whole, and was left alone.
+	Repeated bool
+}
+
+// Restore fills a cluster that was created with v.Layout, and opens it to clients.
+// It goes on from wherever an earlier call stopped, and changes no other cluster.
+func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress) (Outcome, error) {
+	r := restorer{newCluster(opts), v.dir, newMeter(opts.BytesPerSecond, progress)}
+	defer r.conns.Close()
+	about, err := r.describe(ctx, &api.DescribeRequest{})
+	switch {
+	case err != nil:
+		return Outcome{}, err
+	case about.RestoredFrom == v.ID:
+	case about.Restoring:
+		return Outcome{}, fmt.Errorf("cluster %s holds part of backup %s, and this is backup %s: finish that restore, or start the nodes on empty directories", r.id, about.RestoredFrom, v.ID)
+	default:
+		return Outcome{}, fmt.Errorf("cluster %s exists already, and was not changed. A restore makes a new cluster: start nodes on empty directories, and do not run init", r.id)
+	}
+	if about.Restoring {
+		if err := r.fill(ctx, v.Pieces); err != nil {
+			return Outcome{}, fmt.Errorf("%w\nThe cluster refuses clients until the restore is finished: repeat the command to go on from here", err)
+		}
+	}
+	return Outcome{Cluster: r.id, Repeated: !about.Restoring}, nil
+}
+
+type restorer struct {
+	*cluster
+	dir   string
+	meter meter
+}
+
+func (r restorer) fill(ctx context.Context, pieces []Piece) error {
+	places, err := r.places(ctx)
+	if err != nil {
+		return err
+	}
+	room := semaphore.NewWeighted(int64(r.opts.Parallel) * loadBytes)
+	err = spread(ctx, r.opts.Parallel*smallPerPlace, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
+		p, share := pieces[i], min(pieces[i].Size, loadBytes)
+		if err := room.Acquire(ctx, share); err != nil {
+			return err
+		}
+		defer room.Release(share)
+		after := sort.Search(len(places), func(j int) bool { return bytes.Compare(places[j].span.Start, p.Start) > 0 })
+		if err := r.load(ctx, p, r.near(ctx, places[after-1], p.Start)); err != nil {
+			return fmt.Errorf("restoring range %v: %w", p.span(), err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{}); err != nil {
+		return fmt.Errorf("opening the cluster to clients: %w", err)
+	}
+	r.announce(ctx)
+	return nil
+}
+
+// load sends one batch at a time, so the keys that a range has are always the first
+// of its piece.
+func (r restorer) load(ctx context.Context, p Piece, nodes func(int) ([]string, error)) error {
+	if p.Keys == 0 {
+		return nil
+	}
+	loaded, err := call(ctx, r.cluster, nodes, api.BackupClient.LastLoaded, &api.LastLoadedRequest{Start: p.Start, End: p.End})
+	if err != nil {
+		return err
+	}
+	var kvs []*api.KeyValue
+	size := 0
+	send := func() error {
+		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: kvs})
+		kvs, size = kvs[:0], 0
+		return err
+	}
+	err = p.read(ctx, r.dir, r.meter, func(kv *api.KeyValue) error {
+		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
+			return nil
+		}
+		if size+kv.SizeVT() > loadBytes || len(kvs) == batch.MaxImportKeys {
+			if err := send(); err != nil {
+				return err
+			}
+		}
+		kvs = append(kvs, &api.KeyValue{
+			Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version,
+		})
+		size += kv.SizeVT()
+		return nil
+	})
+	if err != nil || len(kvs) == 0 {
+		return err
+	}
+	return send()
+}
+
+// announce spares the nodes the second that they take to notice the end by themselves.
+func (r restorer) announce(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(rpc.ForCluster(ctx, r.id), time.Second)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, addr := range r.known() {
+		telling.Go(func() {
+			if conn, err := r.conns.Conn(addr); err == nil {
+				_, _ = api.NewBackupClient(conn).Describe(ctx, &api.DescribeRequest{})
+			}
+		})
+	}
+	telling.Wait()
+}

@@ -1,0 +1,166 @@
+// Package recovery rebuilds ranges that have lost their majority for good, from the
+// newest copy of each that is left. It runs only when an operator asks.
+//
+// It keeps no state of its own and relies on no system range. Each step is decided from
+// what the nodes report of their disks, so a recovery that was interrupted is finished by
+// running it again. The caller must be sure that the nodes it names as lost are not running
+// where the others cannot reach them.
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+)
+
+// maxCalling lets a silent third of 1,000 nodes time out together.
+const maxCalling = 384
+
+// Options says how to reach a cluster, and what the operator has given up on.
+type Options struct {
+	// Addrs are where to start. The other nodes are found from their answers.
+	Addrs []string
+	Dial  func(addr string) (api.RecoveryClient, error)
+	// Timeout bounds each call that copies no data.
+	Timeout time.Duration
+	// Lost are the nodes that will never return.
+	Lost []ranges.NodeID
+	// CreateEmpty lets users' keys that have no copy at all become an empty range.
+	CreateEmpty bool
+}
+
+// Host is a process that answered, with or without a node ID.
+type Host struct {
+	Addr string
+	*api.ListCopiesResponse
+}
+
+// Node is zero while the host waits for an ID.
+func (h *Host) Node() ranges.NodeID { return ranges.NodeID(h.GetNodeId()) }
+
+// Census is what all the hosts of one cluster reported.
+type Census struct {
+	// View has the latest that any host knows of each node.
+	View *membership.View
+	// Hosts is in order of node ID.
+	Hosts []*Host
+	// Silences says why nothing of this cluster answered at an address.
+	Silences map[string]string
+}
+
+// host returns the one that runs as the given node, or nil.
+func (c *Census) host(id ranges.NodeID) *Host {
+	i, found := slices.BinarySearchFunc(c.Hosts, id, func(h *Host, id ranges.NodeID) int { return cmp.Compare(h.Node(), id) })
+	if !found || id == 0 {
+		return nil
+	}
+	return c.Hosts[i]
+}
+
+// barred reports whether a recovery has given the node up, so that it can never return as itself.
+func (c *Census) barred(id ranges.NodeID) bool {
+	return slices.ContainsFunc(c.Hosts, func(h *Host) bool { return slices.Contains(h.GetBarred(), uint32(id)) })
+}
+
+// members returns the hosts that have a node ID.
+func (c *Census) members() []*Host {
+	return slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return h.Node() == 0 })
+}
+
+// TakeCensus asks every node that the first addresses lead to.
+func TakeCensus(ctx context.Context, opts Options) (*Census, error) {
+	c, asked := &Census{Silences: map[string]string{}}, map[string]bool{}
+	for addrs, first := slices.Clone(opts.Addrs), true; ; first = false {
+		addrs = slices.DeleteFunc(addrs, func(addr string) bool {
+			skip := addr == "" || asked[addr]
+			asked[addr] = true
+			return skip
+		})
+		if len(addrs) == 0 {
+			break
+		}
+		for _, answer := range askAll(ctx, opts, addrs) {
+			if err := c.add(answer, first); err != nil {
+				return nil, err
+			}
+		}
+		if c.View == nil {
+			return nil, fmt.Errorf("no node of a cluster answered at %s: %s\nName a surviving node with --addr", addrs[0], c.Silences[addrs[0]])
+		}
+		addrs = nil
+		for _, node := range c.View.Nodes {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	slices.SortStableFunc(c.Hosts, func(a, b *Host) int { return cmp.Compare(a.Node(), b.Node()) })
+	// A node can be reached under several names.
+	c.Hosts = slices.CompactFunc(c.Hosts, func(a, b *Host) bool { return a.Node() != 0 && a.Node() == b.Node() })
+	return c, context.Cause(ctx)
+}
+
+type answer struct {
+	host *Host
+	// silence is empty if the host answered.
+	silence string
+}
+
+func askAll(ctx context.Context, opts Options, addrs []string) []answer {
+	answers := make([]answer, len(addrs))
+	var asking errgroup.Group
+	asking.SetLimit(maxCalling)
+	for i, addr := range addrs {
+		asking.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, opts.Timeout)
+			defer cancel()
+			host := &Host{Addr: addr}
+			node, err := opts.Dial(addr)
+			if err == nil {
+				host.ListCopiesResponse, err = node.ListCopies(ctx, &api.ListCopiesRequest{})
+			}
+			answers[i].host = host
+			if err != nil {
+				answers[i].silence = cmp.Or(status.Convert(err).Message(), err.Error())
+			}
+			return nil
+		})
+	}
+	_ = asking.Wait() // Failures are in the answers.
+	return answers
+}
+
+// add takes in one answer. given means that the operator named its address.
+func (c *Census) add(a answer, given bool) error {
+	h := a.host
+	switch {
+	case a.silence != "":
+		c.Silences[h.Addr] = a.silence
+		return nil
+	case h.GetClusterId() == "":
+		c.Silences[h.Addr] = "an empty directory runs there"
+		return nil
+	case c.View != nil && h.GetClusterId() != c.View.Cluster && given:
+		return errors.New("the addresses belong to two clusters: name the nodes of one")
+	case c.View != nil && h.GetClusterId() != c.View.Cluster:
+		c.Silences[h.Addr] = "a node of another cluster runs there"
+		return nil
+	}
+	view, err := membership.DecodeView(h.GetView())
+	if err != nil {
+		return fmt.Errorf("the node at %s: %w", h.Addr, err)
+	}
+	if h.Node() == 0 {
+		c.Silences[h.Addr] = "its directory has lost what the node acknowledged, and waits for a new ID"
+	}
+	c.Hosts, c.View = append(c.Hosts, h), cmp.Or(c.View, view).Merge(view)
+	return nil
+}

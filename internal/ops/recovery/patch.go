@@ -1,0 +1,90 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// Patch is keys that a range's source has lost, and that another copy of the same moment can
+// give it. Without that, a key group that is damaged in every copy would lose keys that some have.
+type Patch struct {
+	Span keys.Span
+	From *Copy
+}
+
+// planPatches divides the source's damage into r.Patches and r.Damaged.
+func (p *Plan) planPatches(r *Rebuild) {
+	r.Damaged = r.Source.damageIn(r.Desc.Span)
+	if r.Source.ruined() || r.CatchingUp {
+		return
+	}
+	for _, c := range r.Copies {
+		if !sameData(c, r.Source) || p.catchingUp(c) {
+			continue
+		}
+		sound := []keys.Span{SpanOf(c.GetSpan())}
+		for _, damaged := range c.GetDamaged() {
+			_, sound = cutEach(sound, SpanOf(damaged))
+		}
+		for _, span := range sound {
+			var given []keys.Span
+			given, r.Damaged = cutEach(r.Damaged, span)
+			for _, part := range given {
+				r.Patches = append(r.Patches, Patch{part, c})
+			}
+		}
+	}
+}
+
+// cutEach divides spans into their parts inside other, and their parts outside it.
+func cutEach(spans []keys.Span, other keys.Span) (inside, outside []keys.Span) {
+	for _, span := range spans {
+		if !span.Overlaps(other) {
+			outside = append(outside, span)
+			continue
+		}
+		in, out := span.Cut(other)
+		inside, outside = append(inside, in), append(outside, out...)
+	}
+	return inside, outside
+}
+
+// patch comes before any range is rebuilt, since a rebuilt range replaces the other copies.
+func (r *round) patch(ctx context.Context) error {
+	for _, next := range r.Ranges {
+		for _, patch := range next.Patches {
+			if err := r.carry(ctx, next, patch); err != nil {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("%w damaged keys from other copies", errRebuilding)
+}
+
+// carry takes one patch to a range's source, a piece at a time.
+func (r *round) carry(ctx context.Context, to *Rebuild, patch Patch) error {
+	rest := to.Desc.Proto()
+	rest.Start, rest.End = patch.Span.Start, patch.Span.End
+	for {
+		var part *api.CopyPart
+		err := r.call(patch.From.Host, func(node api.RecoveryClient) (err error) {
+			part, err = node.ReadCopy(ctx, &api.CopyPart{ClusterId: r.View.Cluster, Range: rest, Copy: patch.From.RangeCopy})
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		part.Copy = to.Source.RangeCopy
+		err = r.call(to.Source.Host, func(node api.RecoveryClient) error {
+			_, err := node.MendCopy(ctx, part)
+			return err
+		})
+		if rest.Start = part.GetRange().GetEnd(); err != nil || bytes.Equal(rest.Start, rest.End) {
+			return err
+		}
+	}
+}

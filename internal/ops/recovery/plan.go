@@ -1,0 +1,264 @@
+package recovery
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+)
+
+// The lost nodes may have gone further than any survivor saw. A rebuilt range leaps past
+// all that they can have used, so that caches take its descriptor for the latest, and so
+// that it shows each of their replicas to be removed.
+const (
+	generationLeap = 1 << 20
+	replicaLeap    = 1 << 12
+	// madeUpIDs is where the IDs begin that a recovery gives to keys whose range it does
+	// not know. The cluster's counter never gets there, and JSON holds them exactly.
+	madeUpIDs = 1 << 48
+)
+
+// Plan is what a recovery would do.
+type Plan struct {
+	*Census
+	// Lost are the nodes that the operator has given up on.
+	Lost []ranges.NodeID
+	// Running has those among them that answered, and Silent the other nodes that did not.
+	// A recovery needs both to be empty: a silent node may bring a majority back, or hold
+	// a newer copy than any that was found.
+	Running []ranges.NodeID
+	Silent  []membership.Node
+	// Ranges are those that cannot serve again without the silent and lost nodes.
+	Ranges []*Rebuild
+	// Missing lists users' keys that have no copy, unless they are among Ranges.
+	Missing []keys.Span
+
+	// healthy has the descriptors of all other ranges, and starting counts those among
+	// them that were rebuilt and have no holder yet.
+	healthy  []*ranges.Descriptor
+	starting int
+	// latest has each range's last descriptor on any disk that is in use.
+	latest map[ranges.ID]*api.Range
+	// The rest are the highest that any copy has.
+	lastRange        ranges.ID
+	generation, term uint64
+	revision         int64
+}
+
+// Rebuild is one range that would start afresh.
+type Rebuild struct {
+	// Desc has no replicas until the host of Source has a node ID.
+	Desc *ranges.Descriptor
+	// Source is nil if the range would start empty.
+	Source *Copy
+	// Copies has every copy of any of the keys, Source included.
+	Copies []*Copy
+	// Damaged are the keys that Source cannot read, which would be dropped. Those that
+	// Patches can give it are left out.
+	Damaged []keys.Span
+	Patches []Patch
+	// Older means that a copy with later writes was passed over, because it is damaged here.
+	Older bool
+	// Complete means that no acknowledged write can be missing from Source's log.
+	Complete bool
+	// CatchingUp means that Source is a replica of a working range, from before a split.
+	// It has yet to hand these keys on, and its log is not a recovery's to commit.
+	CatchingUp bool
+}
+
+// NewPlan decides from a census alone.
+func NewPlan(c *Census, opts Options) (*Plan, error) {
+	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}}
+	for _, id := range opts.Lost {
+		if _, known := c.View.Node(id); !known {
+			return nil, fmt.Errorf("no surviving node has heard of a node %d: run the command without --lost to see which are silent", id)
+		}
+		if c.host(id) != nil {
+			p.Running = append(p.Running, id)
+		}
+	}
+	for _, h := range c.Hosts {
+		for _, held := range h.GetCopies() {
+			desc := held.GetApplied()
+			if id := ranges.ID(desc.GetId()); held.GetOldFiles() == nil && desc.GetGeneration() > p.latest[id].GetGeneration() {
+				p.latest[id] = desc
+			}
+			if id := ranges.ID(held.GetRange().GetId()); id < madeUpIDs {
+				p.lastRange = max(p.lastRange, id)
+			}
+			p.generation, p.term = max(p.generation, held.GetRange().GetGeneration()), max(p.term, held.GetLast().GetTerm())
+			p.revision = max(p.revision, held.GetRevision())
+		}
+	}
+	named := map[ranges.NodeID]bool{}
+	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
+		for _, s := range c.stretches(space) {
+			if desc := s.current(); p.works(&s, desc) {
+				p.keep(&s, desc)
+			} else {
+				p.lose(&s, opts.CreateEmpty)
+			}
+		}
+	}
+	for _, r := range p.Ranges {
+		p.describe(r)
+		r.noteMembers(named)
+	}
+	for _, node := range c.View.Nodes {
+		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && len(p.Missing) == 0
+		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
+			p.Silent = append(p.Silent, node)
+		}
+	}
+	return p, nil
+}
+
+// noteMembers adds the nodes that may still be members of the range. Old files that have been
+// superseded name nodes that left it long ago, such as those of an earlier recovery.
+func (r *Rebuild) noteMembers(named map[ranges.NodeID]bool) {
+	for _, c := range r.Copies {
+		if !c.live() && c != r.Source {
+			continue
+		}
+		for _, member := range c.GetApplied().GetReplicas() {
+			named[ranges.NodeID(member.GetNodeId())] = true
+		}
+	}
+}
+
+// works reports whether a stretch is served, or will be with only the nodes that answered.
+// desc is its current descriptor.
+func (p *Plan) works(s *stretch, desc *ranges.Descriptor) bool {
+	if desc == nil || s.served() {
+		return desc != nil
+	}
+	// A voter that has no replica yet is given one by a candidate. One that was removed is not,
+	// and nor is one whose log, after damage, starts later than any replica has applied.
+	var furthest uint64
+	for _, c := range s.copies {
+		if c.live() {
+			furthest = max(furthest, c.GetAppliedIndex())
+		}
+	}
+	able := func(r ranges.Replica) bool {
+		h := p.host(r.Node)
+		return h != nil && ranges.ReplicaID(h.GetTombstones()[uint64(desc.ID)]) < r.ID && h.GetLogStarts()[uint64(desc.ID)] <= furthest
+	}
+	// If the range has split these keys off, its voters say nothing about theirs.
+	now := p.latest[desc.ID]
+	return keys.Span{Start: now.GetStart(), End: now.GetEnd()}.Covers(s.span) && desc.Majority(able) && !s.stranded()
+}
+
+func (p *Plan) keep(s *stretch, desc *ranges.Descriptor) {
+	if n := len(p.healthy); n == 0 || p.healthy[n-1].ID != desc.ID {
+		p.healthy = append(p.healthy, desc)
+		if wasRebuilt(desc) && !s.served() {
+			p.starting++
+		}
+	}
+}
+
+// wasRebuilt reports whether the range, or one that it was split from, has been recovered.
+func wasRebuilt(desc *ranges.Descriptor) bool { return desc.Generation >= generationLeap }
+
+// lose adds a stretch to the plan, as part of the last range if they have one source.
+func (p *Plan) lose(s *stretch, createEmpty bool) {
+	source := s.newest()
+	if source == nil && s.space == api.Space_SPACE_USER && !createEmpty {
+		p.Missing = append(p.Missing, s.span)
+		return
+	}
+	older := source != nil && !sameData(source, slices.MaxFunc(s.copies, byLog))
+	if n := len(p.Ranges); n > 0 && source != nil {
+		if last := p.Ranges[n-1]; last.Source == source && last.Older == older && bytes.Equal(last.Desc.Span.End, s.span.Start) {
+			last.Desc.Span.End = s.span.End
+			for _, c := range s.copies {
+				if !slices.Contains(last.Copies, c) {
+					last.Copies = append(last.Copies, c)
+				}
+			}
+			return
+		}
+	}
+	p.Ranges = append(p.Ranges, &Rebuild{Desc: &ranges.Descriptor{Space: s.space, Span: s.span}, Source: source, Copies: s.copies, Older: older})
+}
+
+// describe fills in all that depends on the range's final span.
+func (p *Plan) describe(r *Rebuild) {
+	desc := r.Desc
+	desc.Generation = p.generation + generationLeap
+	for _, c := range r.Copies {
+		desc.NextReplica = max(desc.NextReplica, ranges.ReplicaID(c.GetRange().GetNextReplicaId()))
+	}
+	desc.NextReplica += replicaLeap
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", desc.Generation, desc.Space, desc.Span.Start))
+	desc.ID = madeUpIDs + ranges.ID(binary.BigEndian.Uint64(sum[:])%madeUpIDs)
+
+	var voters []*Host
+	if source := r.Source; source != nil {
+		if bytes.Equal(source.GetRange().GetStart(), desc.Span.Start) {
+			desc.ID = ranges.ID(source.GetRange().GetId())
+		}
+		applied := ranges.FromProto(source.GetApplied())
+		r.Complete, r.CatchingUp = !r.Older && p.complete(r, applied), p.catchingUp(source)
+		p.planPatches(r)
+		if source.Host.Node() == 0 {
+			return
+		}
+		voters = append(voters, source.Host)
+	}
+	// Every survivor votes from the start, so that no new write rests on one disk.
+	for _, c := range r.Copies {
+		if c.Host.Node() != 0 && !c.GetRemnant() && !slices.Contains(voters, c.Host) {
+			voters = append(voters, c.Host)
+		}
+	}
+	for _, h := range p.members() {
+		if len(voters) < 2 && !slices.Contains(voters, h) {
+			voters = append(voters, h)
+		}
+	}
+	for _, h := range voters {
+		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: h.Node(), Region: h.GetRegion(), Role: api.Role_ROLE_VOTER})
+		desc.NextReplica++
+	}
+}
+
+func (p *Plan) catchingUp(c *Copy) bool {
+	return c.live() && slices.ContainsFunc(p.healthy, func(d *ranges.Descriptor) bool { return uint64(d.ID) == c.GetApplied().GetId() })
+}
+
+// complete reports whether the voters with no live replica are too few to have committed
+// anything by themselves. Then some survivor, and so the newest, has every committed entry.
+func (p *Plan) complete(r *Rebuild, applied *ranges.Descriptor) bool {
+	return r.Source.live() && applied.Generation == p.latest[applied.ID].GetGeneration() && !applied.Majority(func(member ranges.Replica) bool {
+		return !slices.ContainsFunc(r.Copies, func(c *Copy) bool { return c.live() && c.Host.Node() == member.Node })
+	})
+}
+
+// Refusal says why the plan must not be carried out, or is nil.
+func (p *Plan) Refusal() error {
+	switch {
+	case len(p.Running) > 0:
+		return fmt.Errorf("node %d is running, so it is not lost: leave it out of --lost", p.Running[0])
+	case len(p.Silent) > 0:
+		node := p.Silent[0]
+		return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost",
+			node.ID, p.WhySilent(node))
+	}
+	return nil
+}
+
+// WhySilent says what was found at the address of a node that did not answer.
+func (p *Plan) WhySilent(node membership.Node) string {
+	if why, silent := p.Silences[node.Addr]; silent {
+		return why
+	}
+	return "another node runs at its address"
+}

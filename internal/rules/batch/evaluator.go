@@ -1,0 +1,138 @@
+package batch
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// Evaluator runs batches, one at a time. It carries nothing from one to the next
+// but spare memory. The zero value is ready.
+type Evaluator struct {
+	// Rules must be those under which each batch passed Check. It may be changed
+	// between batches.
+	Rules Rules
+
+	data    overlay
+	results results
+
+	bounds   keys.Span
+	revision int64
+	lone     bool
+	// deleted counts toward MaxDeleteKeys.
+	deleted int
+	// at is the position in its branch of the operation that is running.
+	at int
+}
+
+// undone is an error that undoes the batch, where any other is the view's.
+type undone struct {
+	code    api.Code
+	message string
+}
+
+func (u *undone) Error() string { return u.message }
+
+func undo(code api.Code, message string) error { return &undone{code, message} }
+
+var (
+	errResultSize = undo(api.Code_CODE_INVALID,
+		fmt.Sprintf("the batch would return more than the limit of %d bytes: ask for less", MaxResultBytes))
+	errDeleteKeys = undo(api.Code_CODE_INVALID,
+		fmt.Sprintf("the batch would delete more than the limit of %d keys: send the range delete alone", MaxDeleteKeys))
+	errExamined = undo(api.Code_CODE_INVALID,
+		fmt.Sprintf("the batch would read more than the limit of %d keys or %d bytes: narrow its spans", MaxExaminedKeys, MaxExaminedBytes))
+)
+
+// Run evaluates b, which passed Check and whose shape is In bounds. It sets either
+// resp.Result or, if the batch was undone, resp.Error. What it writes has the given
+// revision. The error is the view's.
+//
+// The next Run overwrites resp.Result, unless Keep is called first.
+func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int64, resp *api.Response) error {
+	e.data.reset(view)
+	e.results.release(false)
+	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
+
+	result, err := e.decide(b, false)
+	if err == nil {
+		err = e.run(b, result)
+	}
+	if err == nil {
+		resp.Result = result
+		return nil
+	}
+	e.data.reset(nil)
+	if u, ok := errors.AsType[*undone](err); ok {
+		resp.Error = &api.Error{Code: u.code, Message: u.message, Op: uint32(e.at)}
+		return nil
+	}
+	return err
+}
+
+// Keep gives the caller the last result for good. It shares no memory with the
+// batch or the view.
+func (e *Evaluator) Keep() { e.results.release(true) }
+
+// Writes yields, in key order, the last batch's final record for each key that it
+// changed: the zero Record for a deletion. The memory lasts until the next Run.
+func (e *Evaluator) Writes() iter.Seq2[[]byte, Record] {
+	return func(yield func([]byte, Record) bool) {
+		for _, entry := range e.data.entries {
+			if entry.written && !yield(entry.key, entry.now) {
+				return
+			}
+		}
+	}
+}
+
+// Growth returns what the last batch added to the sum of every key's Record.Size.
+// It is 0 if the batch was undone.
+func (e *Evaluator) Growth() int64 { return e.data.growth }
+
+// nested runs a batch inside another, and first decides it if that has not been done.
+func (e *Evaluator) nested(b *api.Batch, out *api.OpResult) (err error) {
+	if out.Batch == nil {
+		if out.Batch, err = e.decide(b, false); err != nil {
+			return err
+		}
+	}
+	return e.run(b, out.Batch)
+}
+
+// run fills in the result that decide began.
+func (e *Evaluator) run(b *api.Batch, result *api.BatchResult) error {
+	for i, op := range branch(b, result) {
+		e.at = i
+		out, earlier := result.Results[i], result.Results[:i]
+		var err error
+		switch op := op.Op.(type) {
+		case *api.Op_Get:
+			err = e.get(op.Get, earlier, out)
+		case *api.Op_Put:
+			err = e.put(op.Put, earlier, out)
+		case *api.Op_PutMany:
+			err = e.putMany(op.PutMany, out)
+		case *api.Op_Add:
+			err = e.add(op.Add, out)
+		case *api.Op_Delete:
+			err = e.delete(op.Delete, out)
+		case *api.Op_Scan:
+			err = e.scan(op.Scan, out)
+		case *api.Op_DeleteRange:
+			err = e.deleteRange(op.DeleteRange, out)
+		case *api.Op_Batch:
+			err = e.nested(op.Batch, out)
+		}
+		if err != nil {
+			return err
+		}
+		if e.data.exhausted() && !e.lone {
+			return errExamined
+		}
+	}
+	return nil
+}

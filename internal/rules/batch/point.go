@@ -1,0 +1,82 @@
+package batch
+
+import (
+	"fmt"
+	"strconv"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult) error {
+	found, err := e.data.load(e.splice(get.Key, get.KeySplices, earlier))
+	if err != nil {
+		return err
+	}
+	return e.results.report(out, found)
+}
+
+func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult) error {
+	found, err := e.data.load(e.splice(put.Key, put.KeySplices, earlier))
+	if err != nil {
+		return err
+	}
+	value := e.splice(put.Value, put.ValueSplices, earlier)
+	if put.KeepValue {
+		if !found.now.Exists() {
+			return undo(api.Code_CODE_KEY_NOT_FOUND, fmt.Sprintf("key %q has no value to keep", found.key))
+		}
+		value = found.now.Value
+	}
+	if put.ReturnPrevious {
+		err = e.results.report(out, found)
+	}
+	e.set(found, value)
+	return err
+}
+
+func (e *Evaluator) set(found *entry, value []byte) {
+	next := Record{Value: value, CreateRevision: e.revision, ModRevision: e.revision, Version: found.now.Version + 1}
+	if found.now.Exists() {
+		next.CreateRevision = found.now.CreateRevision
+	}
+	e.data.write(found, next)
+}
+
+func (e *Evaluator) delete(del *api.Delete, out *api.OpResult) error {
+	found, err := e.data.load(del.Key)
+	if err != nil || !found.now.Exists() {
+		return err
+	}
+	if del.ReturnPrevious {
+		err = e.results.report(out, found)
+	}
+	out.Number = 1
+	e.data.write(found, Record{})
+	return err
+}
+
+// splice returns text with the results of earlier adds put in.
+func (e *Evaluator) splice(text []byte, splices []*api.Splice, earlier []*api.OpResult) []byte {
+	if len(splices) == 0 {
+		return text
+	}
+	buf := e.data.scratch.take(len(text)+len(splices)*(1+MaxSpliceWidth), chunkBytes)[:0]
+	var done uint32
+	for _, s := range splices {
+		buf = appendPadded(append(buf, text[done:s.Offset]...), earlier[s.Op].Number, int(s.Width))
+		done = s.Offset
+	}
+	return append(buf, text[done:]...)
+}
+
+func appendPadded(buf []byte, n int64, width int) []byte {
+	var room [1 + maxDigits]byte
+	digits := strconv.AppendInt(room[:0], n, 10)
+	if n < 0 {
+		buf, digits = append(buf, '-'), digits[1:]
+	}
+	for range width - len(digits) {
+		buf = append(buf, '0')
+	}
+	return append(buf, digits...)
+}

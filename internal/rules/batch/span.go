@@ -1,0 +1,101 @@
+package batch
+
+import (
+	"bytes"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// clip returns the part of span that is in the range. If span goes on past the
+// range, in the given direction, it also returns the range's edge.
+func (e *Evaluator) clip(span keys.Span, reverse bool) (inside keys.Span, edge []byte) {
+	switch {
+	case empty(span):
+	case reverse && bytes.Compare(span.Start, e.bounds.Start) < 0:
+		span.Start, edge = e.bounds.Start, e.bounds.Start
+	case !reverse && !e.bounds.ContainsBefore(span.End):
+		span.End, edge = e.bounds.End, e.bounds.End
+	}
+	return span, edge
+}
+
+// scan sets a resume key at a limit only on finding a key that it cannot return,
+// so within one range a resume key always means that there is more.
+func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
+	span, edge := e.clip(keys.Span{Start: scan.Start, End: scan.End}, scan.Reverse)
+	out.Kvs = e.results.kvLists.take(int(min(scan.MaxKeys, 2*chunkValues)), chunkValues)[:0]
+	var size int
+	var full, stopped bool
+	err := e.data.scan(span, scan.Reverse, func(key []byte, r Record) bool {
+		if scan.KeysOnly {
+			r.Value = nil
+		}
+		if !stopped {
+			full = scan.MaxKeys > 0 && len(out.Kvs) >= int(scan.MaxKeys) || scan.MaxBytes > 0 && size >= int(scan.MaxBytes)
+			stopped = full || !e.results.add(out, key, r)
+			if stopped && !scan.Reverse {
+				out.Resume = e.results.resume(key)
+			}
+			size += len(key) + len(r.Value)
+		}
+		if scan.Count {
+			out.Number++
+		}
+		return (!stopped || scan.Count) && (e.lone || !e.data.exhausted())
+	})
+	switch {
+	case err != nil:
+		return err
+	case !stopped:
+		out.Resume = e.results.resume(edge)
+	case len(out.Kvs) == 0, scan.Count && !e.lone && !full:
+		// A transaction of etcd's has no way to resume a read, so it must not write
+		// and then return part of one.
+		return errResultSize
+	case scan.Reverse:
+		out.Resume = e.results.resume(out.Kvs[len(out.Kvs)-1].Key)
+	}
+	if scan.Count {
+		out.CountResume = e.results.resume(edge)
+	}
+	return nil
+}
+
+func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
+	span, resume := e.clip(keys.Span{Start: del.Start, End: del.End}, false)
+	type victim struct {
+		key  []byte
+		size int64
+	}
+	var doomed []victim
+	var limit error
+	err := e.data.scan(span, false, func(key []byte, r Record) bool {
+		key = clone(&e.data.scratch, key)
+		switch {
+		case e.deleted == MaxDeleteKeys:
+			limit = errDeleteKeys
+		case e.data.exhausted():
+			limit = errExamined
+		case del.ReturnPrevious && !e.results.add(out, key, r):
+			limit = errResultSize
+		default:
+			e.deleted++
+			doomed = append(doomed, victim{key, r.Size(key)})
+			return true
+		}
+		resume = key
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	if limit != nil && !e.lone {
+		return limit
+	}
+	for _, v := range doomed {
+		e.data.remove(v.key, v.size)
+	}
+	out.Number, out.Resume = int64(len(doomed)), e.results.resume(resume)
+	return nil
+}

@@ -1,0 +1,72 @@
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// A peer is late while its heartbeats are overdue for more than lateShare of the time,
+	// averaged over about lateMemory. A hiccup of 500 ms every 1.5 s stays below that.
+	lateShare  = 0.5
+	lateMemory = 2 * time.Second
+
+	// A node is degraded once most of its peers have found it late for degradedAfter. It stays
+	// so for minDegraded after they last did, and for twice as long each time that it relapses.
+	degradedAfter            = 2 * time.Second
+	minDegraded, maxDegraded = 15 * time.Second, 8 * time.Minute
+)
+
+// Lateness is how one node sees a peer, for Outliers.
+type Lateness struct {
+	Region string
+	Late   bool
+}
+
+// Outlier reports whether peer is late while at least half of its region is not. peers has all
+// that the observer hears, peer included. If most of a region is late the cause is shared, or is
+// the observer's own, and moving leases would only load the nodes that are left.
+func Outlier(peer Lateness, peers []Lateness) bool {
+	late, timely := 0, 0
+	for _, other := range peers {
+		switch {
+		case other.Region != peer.Region:
+		case other.Late:
+			late++
+		default:
+			timely++
+		}
+	}
+	return peer.Late && late <= timely
+}
+
+// Degradation is a node's verdict on itself, from its peers' evidence. A node that is throttled,
+// or whose link loses packets, is alive enough to keep its leases and too slow to serve them.
+type Degradation struct {
+	// accusedSince is zero unless most peers find the node an outlier.
+	accusedSince clock.Mono
+	until        clock.Mono
+	length       time.Duration
+}
+
+// Judge takes whether most peers find the node an outlier at now.
+func (d *Degradation) Judge(accused bool, now clock.Mono) {
+	switch {
+	case !accused:
+		d.accusedSince = 0
+	case d.accusedSince == 0:
+		d.accusedSince = now
+	case now.Sub(d.accusedSince) >= degradedAfter:
+		if !d.Degraded(now) {
+			if since(d.until, now) > maxDegraded {
+				d.length = 0
+			}
+			d.length = min(max(2*d.length, minDegraded), maxDegraded)
+		}
+		d.until = now.Add(d.length)
+	}
+}
+
+// Degraded reports whether the node should give its leases away.
+func (d *Degradation) Degraded(now clock.Mono) bool { return now < d.until }

@@ -1,0 +1,90 @@
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// QuickBeat is how often a node that is serving requests sends each peer a quick heartbeat.
+	QuickBeat = 30 * time.Millisecond
+	// MinTimeout is the least time without one after which it counts as silent. It outlasts a
+	// hiccup of 200 ms that begins just before a heartbeat is due.
+	MinTimeout = 250 * time.Millisecond
+
+	// A heartbeat that is more than usualJitter late lengthens the timeout by half as much
+	// again, and the timeout then shrinks by one part in forgetting of the time that passes.
+	usualJitter = 15 * time.Millisecond
+	forgetting  = 20
+	// A peer that has timed out and then proved to be alive gets the longest timeout for this long.
+	falseAlarmMemory = time.Minute
+)
+
+// Detector times a peer's quick heartbeats. Its timeout follows how late they have recently
+// been, from MinTimeout up to Silence. A fixed short timeout would take a machine that is only
+// short of CPU for dead, and the elections that followed would leave it shorter still.
+type Detector struct {
+	heard      clock.Mono
+	allowance  time.Duration
+	overloaded bool
+	// excusedUntil ends the latest quiet that says nothing of the peer's jitter.
+	excusedUntil clock.Mono
+	// falseAlarmAt is when the peer last came back from a timeout that Silence would have outlasted.
+	falseAlarmAt clock.Mono
+	// overdue is the recent share of the time for which a heartbeat has been overdue.
+	overdue float64
+}
+
+// Hear takes a heartbeat that arrives at now, and shows the peer to have been working at the
+// given time. A peer that is overloaded gets the longest timeout.
+func (d *Detector) Hear(worked, now clock.Mono, overloaded bool) {
+	d.overloaded = overloaded
+	if since(d.heard, now) >= Silence {
+		d.excusedUntil = now
+	}
+	// What no timeout would have outlasted is a failure, and not jitter. The heartbeats that end
+	// one can be dated anywhere within it, and its pieces must not be taken for hiccups.
+	if from := max(d.heard, d.excusedUntil); worked > from {
+		d.noteGap(worked.Sub(from), worked)
+	}
+	d.heard = max(d.heard, worked)
+}
+
+func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
+	// The longest timeout is left out of this, or a node that woke to a backlog would never be
+	// remembered, and one that hiccups all day would be forgotten once a minute.
+	if gap >= MinTimeout+d.allowance {
+		d.falseAlarmAt = end
+	}
+	late := max(gap-QuickBeat-usualJitter, 0)
+	d.allowance = max(d.allowance-gap/forgetting, min(late*3/2, Silence-MinTimeout))
+	d.overdue += (late.Seconds() - d.overdue*gap.Seconds()) / lateMemory.Seconds()
+}
+
+// Timeout returns how long the peer may now go without a heartbeat.
+func (d *Detector) Timeout() time.Duration {
+	if d.overloaded || since(d.falseAlarmAt, d.heard) < falseAlarmMemory {
+		return Silence
+	}
+	return MinTimeout + d.allowance
+}
+
+// Late reports whether the peer's heartbeats have lately been overdue for much of the time.
+func (d *Detector) Late() bool { return d.overdue > lateShare }
+
+// Left returns how long it is until the peer has timed out, which is negative afterwards.
+func (d *Detector) Left(now clock.Mono) time.Duration { return d.Timeout() - since(d.heard, now) }
+
+// Quiet returns the time since the last heartbeat, stretched so that the timeout falls at
+// Silence. Every rule about quiet peers then holds for short timeouts as it does for long ones.
+func (d *Detector) Quiet(now clock.Mono) time.Duration {
+	switch quiet := max(since(d.heard, now), 0); {
+	case d.heard == 0:
+		return quiet
+	case quiet < d.Timeout():
+		return quiet * Silence / d.Timeout()
+	default:
+		return Silence + quiet - d.Timeout()
+	}
+}

@@ -1,0 +1,209 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+const ms = time.Millisecond
+
+// beating drives a Detector.
+type beating struct {
+	Detector
+	now clock.Mono
+}
+
+func newBeating() *beating {
+	b := &beating{now: start}
+	b.every(QuickBeat, time.Second)
+	return b
+}
+
+func (b *beating) every(gap, length time.Duration) {
+	for range length / gap {
+		b.now = b.now.Add(gap)
+		b.Hear(b.now, b.now, false)
+	}
+}
+
+func TestTimeoutFollowsLateness(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		gap, since time.Duration
+		want       time.Duration
+	}{
+		{"usual jitter", QuickBeat + usualJitter, 0, MinTimeout},
+		{"a late heartbeat", 145 * ms, 0, MinTimeout + 150*ms},
+		{"which is soon forgotten", 145 * ms, 3 * time.Second, MinTimeout},
+		{"a false alarm", MinTimeout, 0, Silence},
+		{"which is remembered", MinTimeout, falseAlarmMemory - time.Second, Silence},
+		{"but not for ever", MinTimeout, falseAlarmMemory + time.Second, MinTimeout},
+		{"a real failure", Silence, 0, MinTimeout},
+	} {
+		b := newBeating()
+		b.every(c.gap, c.gap)
+		if b.every(QuickBeat, c.since); b.Timeout() != c.want {
+			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
+		}
+	}
+}
+
+func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
+	const failure = 1500 * ms
+	for worked := time.Duration(0); worked <= failure; worked += 50 * ms {
+		b := newBeating()
+		began := b.now
+		b.now = began.Add(failure)
+		b.Hear(began.Add(worked), b.now, false)
+		if b.every(QuickBeat, QuickBeat); b.Timeout() != MinTimeout {
+			t.Errorf("with a heartbeat from %v into the failure, the timeout is %v", worked, b.Timeout())
+		}
+	}
+}
+
+func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
+	for overloaded, timeout := range map[bool]time.Duration{false: MinTimeout, true: Silence} {
+		b := newBeating()
+		b.Hear(b.now, b.now, overloaded)
+		if before, at := b.Quiet(b.now.Add(timeout-ms)), b.Quiet(b.now.Add(timeout)); before >= Silence || at != Silence {
+			t.Errorf("overloaded %t: it is quiet for %v just before %v, and then %v", overloaded, before, timeout, at)
+		}
+	}
+}
+
+func TestOnlyAPeerThatIsOftenOverdueIsLate(t *testing.T) {
+	throttled, hiccuping := newBeating(), newBeating()
+	throttled.every(200*ms, 3*time.Second)
+	for range 20 {
+		if hiccuping.every(500*ms, 500*ms); hiccuping.Late() {
+			t.Fatal("a hiccup every 1.5 s makes a peer late")
+		}
+		hiccuping.every(QuickBeat, time.Second)
+	}
+	if !throttled.Late() {
+		t.Error("a peer that runs once in 200 ms is not late")
+	}
+}
+
+func TestOutlier(t *testing.T) {
+	late, timely, elsewhere := Lateness{"east", true}, Lateness{"east", false}, Lateness{"west", false}
+	for _, c := range []struct {
+		name  string
+		peers []Lateness
+		want  bool
+	}{
+		{"one of three", []Lateness{late, timely, timely}, true},
+		{"one of two", []Lateness{late, timely}, true},
+		{"two of three", []Lateness{late, late, timely, elsewhere, elsewhere}, false},
+		{"alone in its region", []Lateness{late, elsewhere}, false},
+		{"timely", []Lateness{timely, timely}, false},
+	} {
+		if got := Outlier(c.peers[0], c.peers); got != c.want {
+			t.Errorf("%s: got %t", c.name, got)
+		}
+	}
+}
+
+func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
+	var d Degradation
+	now := start
+	judge := func(accused bool, length time.Duration) bool {
+		for range length / Beat {
+			now = now.Add(Beat)
+			d.Judge(accused, now)
+		}
+		return d.Degraded(now)
+	}
+	if judge(true, degradedAfter-Beat) || judge(false, Beat) {
+		t.Error("a short accusation degrades it")
+	}
+	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, 4 * minDegraded} {
+		if !judge(true, degradedAfter+Beat) || !judge(false, wait-Beat) || judge(false, Beat) {
+			t.Errorf("it is not degraded for exactly %v", wait)
+		}
+	}
+}
+
+func TestPeerThatKeepsCrashingWaitsLongerEachTime(t *testing.T) {
+	r, process := fit(t), 20
+	r.beat(shortLife)
+	// life restarts the peer, and returns how long it took to be fit.
+	life := func(length time.Duration) (waited time.Duration) {
+		process++
+		r.spoil = func(h *Header) { h.Process = ranges.ProcessID(process) }
+		r.wait(time.Second)
+		for range length / Beat {
+			if r.beat(Beat) != Fit {
+				waited += Beat
+			}
+		}
+		return waited
+	}
+	const lifetime = 12 * time.Second
+	if waited := life(lifetime); waited > minProbation+Beat {
+		t.Errorf("after one crash it waits %v", waited)
+	}
+	for range 3 {
+		life(lifetime)
+	}
+	if waited := life(lifetime); waited != lifetime {
+		t.Errorf("after five crashes it waits only %v", waited)
+	}
+	if waited := life(2 * shortLife); waited > maxCrashProbation+Beat {
+		t.Errorf("once it stays up it waits %v", waited)
+	}
+	if waited := life(lifetime); waited > minProbation+Beat {
+		t.Errorf("after a long life it waits %v", waited)
+	}
+}
+
+func TestHiccupsAreRememberedThoughThePeerWakesOverloaded(t *testing.T) {
+	var d Detector
+	now := clock.Mono(time.Hour)
+	for hiccup := range 20 {
+		for range 10 * time.Second / QuickBeat {
+			now = now.Add(QuickBeat)
+			d.Hear(now, now, false)
+		}
+		if hiccup > 0 && d.Timeout() != Silence {
+			t.Fatalf("after %d hiccups the timeout is %v", hiccup, d.Timeout())
+		}
+		now = now.Add(500 * time.Millisecond)
+		d.Hear(now, now, true)
+	}
+}
+
+func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
+	var h Hearing
+	var near, far Detector
+	now := start
+	beat := func(length time.Duration, heard ...*Detector) {
+		for range length / QuickBeat {
+			now = now.Add(QuickBeat)
+			for _, d := range heard {
+				h.Touch(d, now, now)
+				d.Hear(now, now, false)
+			}
+		}
+	}
+	expect := func(when string, given, want time.Duration) {
+		t.Helper()
+		if d := h.Adjust(far, given, now); d.Timeout() != want {
+			t.Errorf("%s, the timeout is %v, want %v", when, d.Timeout(), want)
+		}
+	}
+	beat(time.Second, &near, &far)
+	beat(400 * ms)
+	expect("while it is deaf and is given the shortest", MinTimeout, MinTimeout)
+	expect("while it is deaf and is given the longest", Silence, Silence)
+	beat(QuickBeat, &near)
+	expect("just after it hears again", MinTimeout, Silence)
+	beat(MinTimeout+QuickBeat, &near, &far)
+	expect("after its own hiccup", Silence, MinTimeout)
+	beat(400*ms, &near)
+	beat(QuickBeat, &near, &far)
+	expect("after the peer's hiccup", MinTimeout, Silence)
+}

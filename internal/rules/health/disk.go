@@ -1,0 +1,80 @@
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// A disk is slow while its syncs take longer than slowSync.
+	slowSync = 100 * time.Millisecond
+	// It counts as ailing once they all have for ailingAfter, which no hiccup
+	// lasts, and as well again after wellAfter without a slow one.
+	ailingAfter = 10 * time.Second
+	wellAfter   = 2 * time.Second
+)
+
+// Disk watches this node's own storage. There is no stall timeout: a disk that
+// stops simply stops making progress, and the node's frames stop counting.
+type Disk struct {
+	syncedAt clock.Mono
+	// applyingSince and readingSince are zero unless work is pending, and then
+	// say how long it has been since any finished.
+	applyingSince, readingSince clock.Mono
+	readsFinished               uint64
+
+	// slowSince is when the present run of slow syncs began, and slowAt when the
+	// latest ended.
+	slowSince, slowAt clock.Mono
+	ailing            bool
+}
+
+// Synced records a finished sync of the log.
+func (d *Disk) Synced(started, now clock.Mono) {
+	d.syncedAt = now
+	if now.Sub(started) < slowSync {
+		d.slowSince, d.ailing = 0, d.ailing && d.Slow(now)
+		return
+	}
+	d.slowAt = now
+	if d.slowSince == 0 {
+		d.slowSince = started
+	}
+	d.ailing = d.ailing || now.Sub(d.slowSince) >= ailingAfter
+}
+
+// Applying records that a batch of writes began to apply at since. Zero means
+// that none is applying.
+func (d *Disk) Applying(since clock.Mono) { d.applyingSince = since }
+
+// Reading records how many reads have ever started and finished.
+func (d *Disk) Reading(started, finished uint64, now clock.Mono) {
+	switch {
+	case started == finished:
+		d.readingSince = 0
+	case d.readingSince == 0 || finished != d.readsFinished:
+		d.readingSince = now
+	}
+	d.readsFinished = finished
+}
+
+// Progress returns when the disk was last seen to do all that is asked of it.
+func (d *Disk) Progress() clock.Mono {
+	progress := d.syncedAt
+	for _, pending := range [...]clock.Mono{d.applyingSince, d.readingSince} {
+		if pending != 0 {
+			progress = min(progress, pending)
+		}
+	}
+	return progress
+}
+
+// Quiet returns how long ago that was.
+func (d *Disk) Quiet(now clock.Mono) time.Duration { return since(d.Progress(), now) }
+
+// Slow reports whether the node should take no more leases for now.
+func (d *Disk) Slow(now clock.Mono) bool { return since(d.slowAt, now) < wellAfter }
+
+// Ailing reports whether the node should give away the leases that it has.
+func (d *Disk) Ailing() bool { return d.ailing }

@@ -1,0 +1,109 @@
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+)
+
+// Flags are what a frame's sender says of itself, and of the receiver.
+type Flags uint8
+
+const (
+	// Sharing means that the sender has a range with a replica on the receiver,
+	// and so wants frames back.
+	Sharing Flags = 1 << iota
+	// Willing means that the sender would take more leases.
+	Willing
+	// Behind means that the receiver lags in some range that the sender leads.
+	Behind
+	// Full means that the sender's disk is nearly full.
+	Full
+	// Unproved means that the sender's directory is a copy, which may be old.
+	Unproved
+	// Quick means that the sender's quick heartbeats reach the receiver, which is to judge it by those.
+	Quick
+	// Lagging means that the sender finds the receiver an Outlier.
+	Lagging
+)
+
+// Strain says how far a node is from keeping up with its work.
+type Strain uint8
+
+const (
+	AtEase Strain = iota
+	// Busy nodes are spared work that can wait: more leases, and entries to catch up on.
+	Busy
+	// Strained nodes get entries faster than they can apply them.
+	Strained
+)
+
+// Header opens every frame.
+type Header struct {
+	Process ranges.ProcessID
+	// Sent is on the sender's clocks.
+	Sent clock.Time
+	// Progress is when the sender's disk was last seen to work.
+	Progress clock.Mono
+
+	// Echo is the Sent of the latest frame that the sender has from the receiver's
+	// process EchoProcess. It had been with the sender for EchoHeld.
+	EchoProcess ranges.ProcessID
+	Echo        clock.Mono
+	EchoHeld    time.Duration
+
+	// Started and Synced are the sender's log position when it started, and now.
+	Started, Synced ranges.LogPosition
+	// Witness is the furthest that the sender has seen the receiver's log reach.
+	Witness ranges.Witness
+
+	Flags  Flags
+	Strain Strain
+	Work   Work
+}
+
+// Work is how busy a node is.
+type Work struct {
+	Leases int
+	// Load is in requests a second.
+	Load int
+}
+
+// Encode appends h to buf.
+func (h *Header) Encode(buf []byte) []byte {
+	buf = wire.Append(wire.Append(wire.Append(buf, h.Process), h.Sent.Wall), h.Sent.Mono)
+	buf = wire.Append(buf, h.Progress)
+	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
+	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
+	buf = wire.Append(wire.Append(buf, h.Witness.Process), h.Witness.Position)
+	buf = wire.Append(wire.Append(buf, h.Flags), h.Strain)
+	return wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
+}
+
+// Decode is the inverse of Encode.
+func (h *Header) Decode(r *wire.Reader) error {
+	wire.Read(r, &h.Process)
+	wire.Read(r, &h.Sent.Wall)
+	wire.Read(r, &h.Sent.Mono)
+	wire.Read(r, &h.Progress)
+	wire.Read(r, &h.EchoProcess)
+	wire.Read(r, &h.Echo)
+	wire.Read(r, &h.EchoHeld)
+	wire.Read(r, &h.Started)
+	wire.Read(r, &h.Synced)
+	wire.Read(r, &h.Witness.Process)
+	wire.Read(r, &h.Witness.Position)
+	wire.Read(r, &h.Flags)
+	wire.Read(r, &h.Strain)
+	wire.Read(r, &h.Work.Leases)
+	wire.Read(r, &h.Work.Load)
+	return r.Err()
+}
+
+// RolledBack reports whether a process that started at the given log position
+// has lost writes, since w saw an earlier process get further.
+func RolledBack(process ranges.ProcessID, started ranges.LogPosition, w ranges.Witness) bool {
+	return w.Process != process && w.Position > started
+}

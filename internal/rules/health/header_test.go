@@ -1,0 +1,49 @@
+package health
+
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+)
+
+func TestRolledBack(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		saw  ranges.Witness
+		want bool
+	}{
+		{"never seen", ranges.Witness{}, false},
+		{"it started where it was last seen", ranges.Witness{Process: 1, Position: 50}, false},
+		{"it lost one write", ranges.Witness{Process: 1, Position: 51}, true},
+		{"it has written since it started", ranges.Witness{Process: 2, Position: 51}, false},
+		{"its process ID was rolled back too", ranges.Witness{Process: 3, Position: 51}, true},
+	} {
+		if got := RolledBack(2, 50, c.saw); got != c.want {
+			t.Errorf("%s: got %t", c.name, got)
+		}
+	}
+}
+
+func FuzzHeader(f *testing.F) {
+	check := func(t testing.TB, want Header) {
+		var got Header
+		r := wire.NewReader(want.Encode(nil))
+		if err := got.Decode(&r); err != nil || r.More() || got != want {
+			t.Fatalf("%+v came back as %+v, %v", want, got, err)
+		}
+	}
+	seed := Header{
+		Process: 1, Sent: clock.Time{Wall: -2, Mono: 3}, Progress: 4, EchoProcess: 5, Echo: 6, EchoHeld: 7, Started: 8, Synced: 9,
+		Witness: ranges.Witness{Process: 10, Position: 11}, Flags: Sharing | Behind, Strain: Strained, Work: Work{Leases: 12, Load: 13},
+	}
+	check(f, seed)
+	f.Add(seed.Encode(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var h Header
+		if r := wire.NewReader(data); h.Decode(&r) == nil {
+			check(t, h)
+		}
+	})
+}

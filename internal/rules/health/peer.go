@@ -1,0 +1,253 @@
+// Package health answers three questions from frames and times that it is given:
+// is my disk working, is my clock sane, and which peers do I hear. It does no I/O
+// and reads no clock, so nothing on the way to falling silent can wait on a disk.
+package health
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+const (
+	// Beat is how often a node syncs its log and sends each peer a frame, at least.
+	Beat = 100 * time.Millisecond
+	// Silence is how long a node may go without a heartbeat before its ranges
+	// elect others. It outlasts a hiccup of 500 ms, with a beat on either side.
+	Silence = 750 * time.Millisecond
+
+	// slowRoundTrip is twice the longest that regions may be apart. A slower peer
+	// gets no new leases, and its clock cannot be judged.
+	slowRoundTrip = 300 * time.Millisecond
+	// staleEcho is the oldest echo that still counts. Frames that all arrive
+	// seconds late keep coming in order, and prove nothing about the present.
+	staleEcho = Silence + slowRoundTrip
+
+	// Over a round trip longer than UsableTrip, vouching runs out before it can be
+	// renewed. A peer is Distant after distantAfter with no quicker one, which is
+	// Silence and the round trip that ends a hiccup.
+	UsableTrip   = 400 * time.Millisecond
+	distantAfter = Silence + 250*time.Millisecond
+
+	// A peer gets leases again after minProbation of heartbeats. The wait doubles
+	// each time it falls silent within flapWindow of the time before.
+	minProbation = 2 * time.Second
+	maxProbation = 8 * time.Second
+	flapWindow   = 20 * time.Second
+	// The wait also doubles for each process in a row that has lasted less than shortLife. Even
+	// maxCrashProbation leaves time for the leases to be home within a minute.
+	shortLife         = time.Minute
+	maxCrashProbation = 32 * time.Second
+)
+
+// Peer is what this node knows of another's health.
+//
+// A heartbeat proves that a node can work, which takes two things: that it hears
+// us, shown by echoing a newer frame of ours, and that its disk makes progress.
+// A node that only sends frames could otherwise go on leading ranges that it can
+// no longer serve.
+type Peer struct {
+	// Latest is the newest header, and LatestAt when it arrived.
+	Latest   Header
+	LatestAt clock.Mono
+	// RoundTrip is the latest measured.
+	RoundTrip time.Duration
+	// Patience is how much of the peer's quiet may be this node's own slowness. The
+	// caller sets it. It puts off every judgement, and no heartbeat rests on it.
+	Patience time.Duration
+	// QuickQuiet is what the Detector of its quick heartbeats says. The caller sets it.
+	QuickQuiet time.Duration
+
+	// echoed and progressed are the latest frames to bring each half of a heartbeat.
+	echoed, progressed passage
+	// unhurriedAt is when the last heartbeat arrived that was not marked Quick.
+	unhurriedAt clock.Mono
+	// usableAt is when a round trip last took less than UsableTrip.
+	usableAt clock.Mono
+	// wallAhead is the peer's wall clock less our monotonic one, so that a step of
+	// our own wall clock does not move it. It is zero until measured.
+	wallAhead time.Duration
+
+	condition Condition
+	// steadyFrom is when the present run of timely heartbeats will be long enough.
+	steadyFrom clock.Mono
+	silencedAt clock.Mono
+	probation  time.Duration
+	// startedAt is when its present process was first heard. crashProbation is the wait that its
+	// earlier ones have earned it, or zero.
+	startedAt      clock.Mono
+	crashProbation time.Duration
+}
+
+// passage is when a frame was sent, on the sender's clocks, and when it arrived.
+type passage struct {
+	sent    clock.Time
+	arrived clock.Mono
+	quick   bool
+}
+
+// Condition sums up a node for the keeper.
+type Condition uint8
+
+const (
+	// Silent nodes have sent no heartbeat for Silence.
+	Silent Condition = iota
+	// Distant nodes send heartbeats over a link too congested to hold a lease by.
+	// They are sent entries, and are otherwise taken for silent.
+	Distant
+	// Healthy nodes keep the leases that they have.
+	Healthy
+	// Fit nodes may be given more.
+	Fit
+)
+
+// Hear takes in a header that arrived at the given time, for our process self. It
+// reports false for one that a newer header has overtaken, whose frame must be
+// dropped.
+func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
+	switch last := &p.Latest; {
+	// An earlier process that has written past the later one's start is the original of a copy.
+	case h.Process < last.Process && h.Synced <= last.Started, h.Process == last.Process && h.Sent.Mono < last.Sent.Mono:
+		return false
+	case h.Process != last.Process:
+		p.noteRestart(at)
+		*last, p.echoed, p.progressed = Header{}, passage{}, passage{}
+	}
+	if h.Progress > p.Latest.Progress {
+		p.progressed = passage{h.Sent, at, h.Flags&Quick != 0}
+	}
+	if h.EchoProcess == self && (p.Latest.EchoProcess != self || h.Echo > p.Latest.Echo) {
+		p.RoundTrip = at.Sub(h.Echo) - h.EchoHeld
+		if at.Sub(h.Echo) < staleEcho {
+			p.echoed = passage{h.Sent, at, h.Flags&Quick != 0}
+		}
+		if p.RoundTrip < UsableTrip {
+			p.usableAt = at
+		}
+		if p.RoundTrip < slowRoundTrip {
+			p.wallAhead = time.Duration(h.Sent.Wall) + p.RoundTrip/2 - time.Duration(at)
+		}
+	}
+	p.Latest, p.LatestAt = *h, at
+	if _, arrived := p.Heartbeat(); arrived != 0 {
+		p.unhurriedAt = arrived
+	}
+	return true
+}
+
+// noteRestart makes a peer that keeps crashing wait longer each time. It would otherwise win its
+// leases back after every start, and each crash would stall their requests.
+func (p *Peer) noteRestart(now clock.Mono) {
+	if p.Latest.Process != 0 && since(p.startedAt, p.LatestAt) < shortLife {
+		p.crashProbation = min(max(2*p.crashProbation, minProbation), maxCrashProbation)
+	} else {
+		p.crashProbation = 0
+	}
+	p.startedAt = now
+}
+
+// Echo fills in the part of h that answers the peer's latest frame.
+func (p *Peer) Echo(h *Header) {
+	h.EchoProcess, h.Echo, h.EchoHeld = p.Latest.Process, p.Latest.Sent.Mono, h.Sent.Mono.Sub(p.LatestAt)
+}
+
+// Heartbeat returns when the older half of the peer's last heartbeat was sent, and when it
+// arrived. Both are zero if there has been none, or if quick heartbeats stand in for it.
+func (p *Peer) Heartbeat() (sent clock.Time, arrived clock.Mono) {
+	older := p.progressed
+	if p.echoed.arrived < p.progressed.arrived {
+		older = p.echoed
+	}
+	if older.quick {
+		return clock.Time{}, 0
+	}
+	return older.sent, older.arrived
+}
+
+// Heard returns when the last heartbeat in a frame arrived.
+func (p *Peer) Heard() clock.Mono { return min(p.echoed.arrived, p.progressed.arrived) }
+
+// grace is how much later than Silence the peer's frames may be. While quick heartbeats show
+// that it works, late frames are a backlog, and taking its leases would add to that.
+func (p *Peer) grace() time.Duration {
+	if p.Latest.Flags&Quick != 0 && p.QuickQuiet < Silence {
+		return Silence
+	}
+	return 0
+}
+
+// unheard returns how long the peer has been without heartbeats of either kind, given patience.
+func (p *Peer) unheard(now clock.Mono, patience time.Duration) time.Duration {
+	return max(since(p.Heard(), now)-patience-p.grace(), min(p.QuickQuiet, since(p.unhurriedAt, now)-patience))
+}
+
+func (p *Peer) quiet(now clock.Mono, patience time.Duration) time.Duration {
+	return max(p.unheard(now, patience), since(p.usableAt, now)-(distantAfter-Silence)-patience-p.grace())
+}
+
+// Quiet returns how long ago the peer's last heartbeat was, less Patience. It is Silence or more
+// for a peer that is Distant, or whose quick heartbeats have timed out.
+func (p *Peer) Quiet(now clock.Mono) time.Duration { return p.quiet(now, p.Patience) }
+
+// Excused returns how much Patience has taken off Quiet.
+func (p *Peer) Excused(now clock.Mono) time.Duration { return p.quiet(now, 0) - p.Quiet(now) }
+
+// FramesUntil returns when the peer falls silent for want of frames, however timely its quick heartbeats.
+func (p *Peer) FramesUntil() clock.Mono { return p.Heard().Add(Silence + p.Patience + p.grace()) }
+
+// SilentAt returns when the peer falls silent, unless a heartbeat comes first. timesOut is when
+// its quick heartbeats do, or clock.Never if they already have.
+func (p *Peer) SilentAt(timesOut clock.Mono) clock.Mono {
+	unhurried := p.unhurriedAt.Add(Silence + p.Patience)
+	if timesOut == clock.Never {
+		return unhurried
+	}
+	return min(p.FramesUntil(), max(unhurried, timesOut))
+}
+
+// Condition returns what Judge last found.
+func (p *Peer) Condition() Condition { return p.condition }
+
+// Judge brings the peer's condition up to now, and returns what it was before.
+func (p *Peer) Judge(now clock.Mono) (was Condition) {
+	was = p.condition
+	switch {
+	case p.Quiet(now) >= Silence:
+		if was >= Healthy {
+			p.probation = min(2*max(p.probation, minProbation), maxProbation)
+			if since(p.silencedAt, now) > flapWindow {
+				p.probation = minProbation
+			}
+			p.silencedAt = now
+		}
+		p.condition = Distant
+		if p.unheard(now, p.Patience) >= Silence {
+			p.condition = Silent
+		}
+	case was < Healthy && p.quiet(now, 0) >= Silence:
+		// More patience is no sign of life.
+	case was < Healthy:
+		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
+	case p.RoundTrip >= slowRoundTrip:
+		p.condition, p.steadyFrom = Healthy, max(p.steadyFrom, now.Add(minProbation))
+	case now < max(p.steadyFrom, p.startedAt.Add(p.crashProbation)) || p.Latest.Flags&Willing == 0:
+		p.condition = Healthy
+	default:
+		p.condition = Fit
+	}
+	return was
+}
+
+// Wall returns what the peer's wall clock reads at now, if that is known.
+func (p *Peer) Wall(now clock.Mono) (clock.Wall, bool) {
+	return clock.Wall(now).Add(p.wallAhead), p.wallAhead != 0 && p.condition != Silent
+}
+
+// since is now less then, where a zero then is longer ago than anything.
+func since(then, now clock.Mono) time.Duration {
+	if then == 0 {
+		return time.Duration(clock.Never)
+	}
+	return now.Sub(then)
+}

@@ -1,0 +1,85 @@
+package health
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+func TestDiskProgress(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		work func(*Disk)
+		want clock.Mono
+	}{
+		{"only syncs", func(*Disk) {}, 100},
+		{"a commit is stuck", func(d *Disk) { d.Applying(10) }, 10},
+		{"it has finished", func(d *Disk) { d.Applying(10); d.Applying(0) }, 100},
+		{"reads are stuck, and more pile up", func(d *Disk) { d.Reading(5, 4, 10); d.Reading(9, 4, 20) }, 10},
+		{"reads are always pending, and some finish", func(d *Disk) { d.Reading(5, 4, 10); d.Reading(9, 8, 20) }, 20},
+		{"they all have", func(d *Disk) { d.Reading(5, 4, 10); d.Reading(5, 5, 20) }, 100},
+	} {
+		var d Disk
+		c.work(&d)
+		d.Synced(99, 100)
+		if d.Progress() != c.want {
+			t.Errorf("%s: got %d", c.name, d.Progress())
+		}
+	}
+	if new(Disk).Quiet(1) < Silence {
+		t.Error("a disk that has never synced counts as working")
+	}
+}
+
+func TestSlowAndAilingDisks(t *testing.T) {
+	type run struct {
+		syncs int
+		each  time.Duration
+	}
+	const quick, toAil, toHeal = slowSync / 2, int(ailingAfter / slowSync), int(2 * wellAfter / slowSync)
+	for _, c := range []struct {
+		name         string
+		runs         []run
+		slow, ailing bool
+	}{
+		{"just quick enough", []run{{2 * toAil, slowSync - 1}}, false, false},
+		{"one slow sync", []run{{1, slowSync}}, true, false},
+		{"slow for almost too long", []run{{toAil - 1, slowSync}}, true, false},
+		{"slow for too long", []run{{toAil, slowSync}}, true, true},
+		{"a quick one starts the count again", []run{{toAil - 1, slowSync}, {1, quick}, {toAil - 1, slowSync}}, true, false},
+		{"almost well again", []run{{toAil, slowSync}, {toHeal - 1, quick}}, true, true},
+		{"well again", []run{{toAil, slowSync}, {toHeal, quick}}, false, false},
+	} {
+		d, now := Disk{}, start
+		for _, r := range c.runs {
+			for range r.syncs {
+				d.Synced(now, now.Add(r.each))
+				now = now.Add(r.each)
+			}
+		}
+		if d.Slow(now) != c.slow || d.Ailing() != c.ailing {
+			t.Errorf("%s: slow is %t and ailing %t", c.name, d.Slow(now), d.Ailing())
+		}
+	}
+}
+
+func TestAgree(t *testing.T) {
+	const limit, hour = clock.Wall(maxDisagreement), clock.Wall(time.Hour)
+	for _, c := range []struct {
+		name  string
+		peers []clock.Wall // ours reads zero
+		want  Agreement
+	}{
+		{"one peer cannot say who is wrong", []clock.Wall{hour}, Agreement{}},
+		{"one wrong peer", []clock.Wall{hour, 1}, Agreement{Median: 1, Known: true}},
+		{"half are far", []clock.Wall{hour, 1, hour, 2}, Agreement{Median: 2, Known: true}},
+		{"at the limit", []clock.Wall{limit, limit}, Agreement{Median: limit, Known: true}},
+		{"behind", []clock.Wall{limit + 1, limit + 1}, Agreement{Median: limit + 1, Known: true, Astray: true}},
+		{"ahead", []clock.Wall{-hour, -hour, 0}, Agreement{Median: -hour, Known: true, Astray: true}},
+	} {
+		if got := Agree(0, c.peers); got != c.want {
+			t.Errorf("%s: got %+v", c.name, got)
+		}
+	}
+}

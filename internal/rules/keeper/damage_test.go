@@ -1,0 +1,18 @@
+package keeper
+
+import "testing"
+
+func TestDamagedLeaderNeverAcquires(t *testing.T) {
+	checkDecisions(t, 1, 1, []decisionCase{
+		{name: "sound", change: func(s *scene) { s.Tenure = Vacant }, action: Acquire, reason: Committing},
+		{name: "damaged", change: func(s *scene) { s.Tenure, s.Damaged = Vacant, true }, action: Wait, reason: Damaged},
+	})
+}
+
+func TestDamagedReplicaCampaignsLast(t *testing.T) {
+	damaged, leaving := newScene(2, 1), newScene(5, 1)
+	damaged.Damaged, leaving.nodes[5].Leaving = true, true
+	if got, other := rank(&damaged.Range, damaged.node), rank(&leaving.Range, leaving.node); got <= other {
+		t.Errorf("a damaged replica at home has rank %d, and a draining one far away %d", got, other)
+	}
+}

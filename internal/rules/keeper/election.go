@@ -1,0 +1,127 @@
+package keeper
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
+	grace := TimingOf(r.Desc).Grace
+	// vacant is when the range was left without a working leader.
+	var vacant clock.Mono
+	var reason Reason
+	switch leader := nodes(r.Leader.Node); {
+	case !r.Self.Votes():
+		return wait(Learning, clock.Never)
+	case r.Leader.ID == 0:
+		vacant, reason = r.Since, NoLeader
+	case leader.Condition < health.Healthy:
+		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
+	default:
+		// This catches a single stuck range on a node whose heartbeats are fine.
+		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
+		if now < vacant {
+			return wait(Following, onBeat(vacant))
+		}
+	}
+
+	// A node that cannot work would win only to be replaced, and one that hears no
+	// majority or lacks entries cannot win.
+	switch {
+	case r.Outdated:
+		return wait(CatchingUp, onBeat(now.Add(grace)))
+	case nodes(r.Self.Node).Condition == health.Silent:
+		return wait(DiskStalled, clock.Never)
+	case nodes(r.Self.Node).Stalled:
+		return wait(DiskStalled, onBeat(now+1))
+	case !hearsMajority(r, nodes, health.Silence):
+		if r.Desc.System() {
+			// Its peers may be healthy by patience, so that no event will come.
+			return wait(NoMajority, onBeat(now+1))
+		}
+		return wait(NoMajority, clock.Never)
+	}
+	ahead := rank(r, nodes)
+	if turn := max(vacant, r.Restraint).Add(time.Duration(ahead) * stagger); now < turn {
+		return wait(reason, turn)
+	}
+	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
+}
+
+// rank returns how many replicas should get to campaign before this one. Every
+// follower works out nearly the same order, so votes are seldom split.
+func rank(r *Range, nodes Nodes) (ahead int) {
+	for _, other := range r.Desc.Replicas {
+		if other.Votes() && other.ID != r.Leader.ID && nodes(other.Node).Quiet < deposeAfter && compareCandidates(r, other, r.Self) < 0 {
+			ahead++
+		}
+	}
+	if r.Damaged {
+		ahead += 2 * len(r.Desc.Replicas)
+	} else if nodes(r.Self.Node).Leaving {
+		ahead += len(r.Desc.Replicas) // It is the holder of last resort.
+	}
+	return ahead
+}
+
+func compareCandidates(r *Range, a, b ranges.Replica) int {
+	return cmp.Or(
+		compareBool(a.ID != r.Heir, b.ID != r.Heir),
+		compareBool(a.Role == api.Role_ROLE_OUTGOING, b.Role == api.Role_ROLE_OUTGOING),
+		cmp.Compare(Preference(r.Preferred, a.Region), Preference(r.Preferred, b.Region)),
+		cmp.Compare(shuffle(r.Desc.ID, a.Node), shuffle(r.Desc.ID, b.Node)),
+	)
+}
+
+func compareBool(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return 1
+	default:
+		return -1
+	}
+}
+
+// Preference returns region's place among the preferred ones, where 0 is home.
+func Preference(preferred []string, region string) int {
+	if i := slices.Index(preferred, region); i >= 0 {
+		return i
+	}
+	return len(preferred)
+}
+
+// shuffle orders nodes differently for each range, so that a dead node's leases
+// spread over its peers.
+func shuffle(id ranges.ID, node ranges.NodeID) uint64 {
+	const golden = 0x9e3779b97f4a7c15
+	x := (uint64(id)<<32 ^ uint64(node)) * golden
+	return (x ^ x>>32) * golden
+}
+
+// MayDepose reports whether the replica should heed candidate's pre-vote. Without
+// this guard one broken link would let a follower unseat a holder that still has
+// its majority.
+func MayDepose(r *Range, candidate ranges.ReplicaID, nodes Nodes, now clock.Mono) bool {
+	switch r.Leader.ID {
+	case 0, candidate:
+		return true
+	case r.Self.ID:
+		return false
+	}
+	return nodes(r.Leader.Node).Quiet >= deposeAfter || now >= max(r.Promised, r.Since).Add(TimingOf(r.Desc).Grace/2)
+}
+
+// Shuns reports whether a follower should ignore its leader, which has been
+// quiet for so long. A leader that hears nothing or has a stalled disk still sends. One
+// entry from it would end a campaign, or leave the candidate's log too short to win.
+func Shuns(restraint clock.Mono, quiet time.Duration, now clock.Mono) bool {
+	return now < restraint && quiet >= deposeAfter
+}

@@ -1,0 +1,215 @@
+// Package keeper is the eager scheduler: it decides what to acquire, renew, give
+// up or send home, and in which order, so that no request ever has to.
+//
+// Decisions are pure functions of what one replica and its node know. The caller
+// carries them out, asks again when the answer says to, and asks at once when the
+// range's leader or lease changes or a peer's condition does. Nothing here affects
+// safety, which packages lease and vouch decide, except that Acquire waits for Range.Free.
+package keeper
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// Range is what a replica knows when the keeper looks at it.
+type Range struct {
+	Desc *ranges.Descriptor
+	Self ranges.Replica
+	// Preferred lists the regions where the lease belongs, best first.
+	Preferred []string
+	// Load is in requests a second.
+	Load int
+
+	// Damaged means that the replica's data waits to be repaired. It leads only if no
+	// sound replica can, to bring the others' logs up to date, and never acquires.
+	Damaged bool
+
+	// Leader is zero if none is known. Since is when that last changed.
+	Leader ranges.Replica
+	Since  clock.Mono
+
+	// The rest of this block is for followers.
+
+	// Promised is when the lease that the log shows runs out. It counts the first
+	// extension that has not committed, and no later one.
+	Promised clock.Mono
+	// Outdated means that the log lacks a committed entry.
+	Outdated bool
+	// Heir campaigns first. It is usually the replica that a released lease names.
+	Heir ranges.ReplicaID
+	// Restraint is the earliest time for this replica's next campaign.
+	Restraint clock.Mono
+
+	// The rest is for leaders.
+
+	Tenure Tenure
+	// Free is when the last holder is sure to have stopped serving.
+	Free clock.Mono
+	// DoubtedAt is when another replica was last known to campaign, or zero.
+	DoubtedAt clock.Mono
+	// RenewAt is when a held lease is due for renewal, and Lapses when it runs out.
+	RenewAt, Lapses clock.Mono
+	// Unservable means that the lease cannot be served until it has been renewed.
+	Unservable bool
+	// AcquiredAt is when a held lease's acquisition applied.
+	AcquiredAt clock.Mono
+	// MoveDeadline is when a leader that is Moving gives the move up.
+	MoveDeadline clock.Mono
+	// Busy means that a split or membership change is in the log.
+	Busy bool
+	// CaughtUp reports whether a follower could take over at once.
+	CaughtUp func(ranges.ReplicaID) bool
+}
+
+// Tenure is how far a leader has got with its range's lease, in this term.
+type Tenure uint8
+
+const (
+	// Elected leaders have yet to apply an entry of their own term, and so may not
+	// know the latest lease.
+	Elected Tenure = iota
+	// Vacant leaders know the latest lease, and it is not theirs to serve.
+	Vacant
+	Acquiring
+	Holding
+	// Moving leaders have released the lease and are handing over.
+	Moving
+)
+
+// Node is what is known of a node, which may be this one.
+type Node struct {
+	Condition health.Condition
+	// Quiet is the time since its last heartbeat.
+	Quiet time.Duration
+	// Patience has been taken off Quiet, because this node lags.
+	Patience time.Duration
+	// Leaving means that it should give its leases away, and Stalled that its peers are about
+	// to time it out for its disk. Both are known only of this node.
+	Leaving, Stalled bool
+	// Work counts the moves that this node has started as made.
+	Work health.Work
+}
+
+// Nodes looks a node up.
+type Nodes func(ranges.NodeID) Node
+
+// Action is something for a replica to do now. Of two in the same key space, the
+// lower comes first.
+type Action uint8
+
+const (
+	Wait Action = iota
+	StepDown
+	// Revive is a renewal that requests are waiting for.
+	Revive
+	Renew
+	AbortMove
+	Acquire
+	// Ask asks whether the last holder has given up, or is no longer vouched for.
+	Ask
+	Campaign
+	Move
+)
+
+// Decision is the keeper's answer for one replica.
+type Decision struct {
+	Action Action
+	Reason Reason
+	// Target is where to Move.
+	Target ranges.Replica
+	// Rank is how many replicas had their turn to Campaign before this one.
+	Rank int
+	// Next is when to look again if nothing else happens.
+	Next clock.Mono
+}
+
+// Decide says what the replica should do at now.
+func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
+	if r.Leader.ID != r.Self.ID {
+		return follow(r, nodes, now)
+	}
+	d := lead(r, nodes, now)
+	if r.Desc.System() && !hearsMajority(r, nodes, health.Silence) {
+		// It must resign on time, since a follower that still hears it backs nobody else.
+		d.Next = min(d.Next, onBeat(now+1))
+	}
+	return d
+}
+
+func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
+	timing, self := TimingOf(r.Desc), nodes(r.Self.Node)
+	switch {
+	case self.Quiet >= resignAfter:
+		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
+	case !hearsMajority(r, nodes, resignAfter), doubted(r, now) && !hearsMajority(r, nodes, health.Silence):
+		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
+	case r.Damaged:
+		return wait(Damaged, now.Add(resignAfter))
+	}
+	switch r.Tenure {
+	case Elected, Acquiring:
+		return wait(Committing, now.Add(resignAfter))
+	case Vacant:
+		if now < r.Free {
+			return Decision{Action: Ask, Reason: WaitingOut, Next: min(r.Free, now.Add(askEvery))}
+		}
+		return Decision{Action: Acquire, Reason: Committing, Next: now.Add(resignAfter)}
+	case Moving:
+		if now < r.MoveDeadline {
+			return wait(HandingOver, r.MoveDeadline)
+		}
+		return Decision{Action: AbortMove, Reason: MoveFailed, Next: now}
+	case Holding:
+	}
+
+	switch {
+	case now >= r.Lapses.Add(timing.Grace):
+		return Decision{Action: StepDown, Reason: Stuck, Next: now}
+	case self.Condition == health.Silent:
+		return wait(DiskStalled, onBeat(now.Add(retryEvery)))
+	case !hearsMajority(r, nodes, health.Silence):
+		return wait(NoMajority, onBeat(now.Add(retryEvery)))
+	case r.Unservable:
+		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
+	case now >= r.RenewAt && (self.Stalled || !hearsMajority(r, nodes, deposeAfter)):
+		// If we are deaf or stalled, an election is about to start. An entry that reached some
+		// followers and not the candidate would cost it their votes.
+		return wait(Renewing, onBeat(now+1))
+	case now >= r.RenewAt:
+		// Before the next renewal is due, or the lease would never be placed.
+		return Decision{Action: Renew, Reason: Renewing, Next: onBeat(now + 1)}
+	}
+	d := place(r, nodes, now)
+	d.Next = onBeat(min(d.Next, r.RenewAt))
+	return d
+}
+
+// doubted reports whether another replica has lately campaigned. A leader without a majority
+// then steps down at once, since a follower that still hears it backs nobody else.
+func doubted(r *Range, now clock.Mono) bool {
+	return r.DoubtedAt != 0 && now.Sub(r.DoubtedAt) < health.Silence
+}
+
+// hearsMajority gives a system range no patience. It has 3 s to find a holder, and
+// must look for a quicker one than a node that lags.
+func hearsMajority(r *Range, nodes Nodes, within time.Duration) bool {
+	return r.Desc.Majority(func(member ranges.Replica) bool {
+		node := nodes(member.Node)
+		if r.Desc.System() {
+			return node.Quiet < within-node.Patience
+		}
+		return node.Quiet < within
+	})
+}
+
+func wait(reason Reason, until clock.Mono) Decision { return Decision{Reason: reason, Next: until} }
+
+// onBeat rounds t up to the node's next beat, when it wakes anyway.
+func onBeat(t clock.Mono) clock.Mono {
+	const beat = clock.Mono(health.Beat)
+	return (t + beat - 1) / beat * beat
+}

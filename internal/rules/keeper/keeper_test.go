@@ -1,0 +1,251 @@
+package keeper
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// now is on a beat.
+const now = clock.Mono(time.Hour)
+
+// scene is one replica's view. Nodes 1 and 2 are at home in the east, 3 and 4 in the
+// second choice, and 5 in neither. Each has the replica of its own number.
+type scene struct {
+	Range
+	nodes   [6]Node
+	lagging []ranges.ReplicaID
+}
+
+// newScene has every node fit, and leader holding a fresh lease that has settled.
+func newScene(self, leader int) *scene {
+	s, desc := new(scene), &ranges.Descriptor{ID: 7}
+	for i, region := range []string{"east", "east", "central", "central", "west"} {
+		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Region: region})
+		s.nodes[i+1].Condition = health.Fit
+	}
+	s.Range = Range{
+		Desc: desc, Self: desc.Replicas[self-1], Preferred: []string{"east", "central"}, Leader: desc.Replicas[leader-1], Since: now.Add(-time.Minute),
+		Promised: now.Add(userTiming.Lease), Tenure: Holding, RenewAt: now.Add(userTiming.Renew), Lapses: now.Add(userTiming.Lease), AcquiredAt: now.Add(-settle),
+		CaughtUp: func(id ranges.ReplicaID) bool { return !slices.Contains(s.lagging, id) },
+	}
+	return s
+}
+
+func (s *scene) node(id ranges.NodeID) Node { return s.nodes[id] }
+
+func (s *scene) decide(at clock.Mono) Decision { return Decide(&s.Range, s.node, at) }
+
+func (s *scene) quiet(length time.Duration, nodes ...int) {
+	for _, id := range nodes {
+		s.nodes[id].Quiet = length
+		if length >= health.Silence {
+			s.nodes[id].Condition = health.Silent
+		}
+	}
+}
+
+func (s *scene) recast(id int, role api.Role) {
+	s.Desc.Replicas[id-1].Role = role
+	if int(s.Self.ID) == id {
+		s.Self.Role = role
+	}
+}
+
+type decisionCase struct {
+	name   string
+	change func(*scene)
+	action Action
+	reason Reason
+	target ranges.NodeID
+}
+
+func checkDecisions(t *testing.T, self, leader int, cases []decisionCase) {
+	t.Helper()
+	for _, c := range cases {
+		s := newScene(self, leader)
+		c.change(s)
+		switch d := s.decide(now); {
+		case d.Action != c.action || d.Reason != c.reason || d.Target.Node != c.target:
+			t.Errorf("%s: got %+v", c.name, d)
+		case d.Action == Wait && d.Next <= now:
+			t.Errorf("%s: waits for %v, which would spin", c.name, d.Next.Sub(now))
+		}
+	}
+}
+
+func TestLeader(t *testing.T) {
+	checkDecisions(t, 1, 1, []decisionCase{
+		{"may not know the latest lease", func(s *scene) { s.Tenure = Elected }, Wait, Committing, 0},
+		{"the last holder may still serve", func(s *scene) { s.Tenure, s.Free = Vacant, now+1 }, Ask, WaitingOut, 0},
+		{"it has stopped", func(s *scene) { s.Tenure, s.Free = Vacant, now }, Acquire, Committing, 0},
+		{"acquires only once", func(s *scene) { s.Tenure = Acquiring }, Wait, Committing, 0},
+		{"a renewal is nearly due", func(s *scene) { s.RenewAt = now + 1 }, Wait, AtHome, 0},
+		{"it is due", func(s *scene) { s.RenewAt = now }, Renew, Renewing, 0},
+		{"requests wait for one", func(s *scene) { s.Unservable = true }, Revive, Renewing, 0},
+		{"the target still has time", func(s *scene) { s.Tenure, s.MoveDeadline = Moving, now+1 }, Wait, HandingOver, 0},
+		{"its time is up", func(s *scene) { s.Tenure = Moving }, AbortMove, MoveFailed, 0},
+		{"no renewal with a stalled disk", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 1) }, Wait, DiskStalled, 0},
+		{"stalled for too long", func(s *scene) { s.quiet(resignAfter, 1) }, StepDown, DiskStalled, 0},
+		{"a bare majority", func(s *scene) { s.RenewAt = now; s.quiet(time.Hour, 4, 5) }, Renew, Renewing, 0},
+		{"a majority was heard lately", func(s *scene) { s.RenewAt = now; s.quiet(deposeAfter-1, 3, 4, 5) }, Renew, Renewing, 0},
+		{"it may be about to elect another", func(s *scene) { s.RenewAt = now; s.quiet(deposeAfter, 3, 4, 5) }, Wait, Renewing, 0},
+		{"no renewal without one", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 3, 4, 5) }, Wait, NoMajority, 0},
+		{"without one for too long", func(s *scene) { s.quiet(resignAfter, 3, 4, 5) }, StepDown, NoMajority, 0},
+		{"doubted, with a majority", func(s *scene) { s.DoubtedAt = now; s.quiet(time.Hour, 4, 5) }, Wait, AtHome, 0},
+		{"doubted, without one", func(s *scene) { s.DoubtedAt = now; s.quiet(health.Silence, 3, 4, 5) }, StepDown, NoMajority, 0},
+		{"doubted long ago", func(s *scene) { s.DoubtedAt = now.Add(-health.Silence); s.quiet(health.Silence, 3, 4, 5) }, Wait, NoMajority, 0},
+		{"lapsed, within the grace", func(s *scene) { s.RenewAt, s.Lapses = now, now.Add(1-userTiming.Grace) }, Renew, Renewing, 0},
+		{"past it", func(s *scene) { s.RenewAt, s.Lapses = now, now.Add(-userTiming.Grace) }, StepDown, Stuck, 0},
+	})
+}
+
+func TestLeaderOfASystemRangeResignsOnTime(t *testing.T) {
+	for _, tenure := range []Tenure{Acquiring, Holding} {
+		s := newScene(1, 1)
+		s.Desc.Space, s.Tenure = api.Space_SPACE_SYSTEM, tenure
+		s.quiet(resignAfter-1, 3, 4, 5)
+		if next := s.decide(now).Next.Sub(now); next > health.Beat {
+			t.Errorf("in tenure %d it looks again after %v", tenure, next)
+		}
+	}
+}
+
+func TestHolderAtHome(t *testing.T) {
+	checkDecisions(t, 1, 1, []decisionCase{
+		{"draining serves a new lease first", func(s *scene) { s.nodes[1].Leaving, s.AcquiredAt = true, now }, Wait, Leaving, 0},
+		{"draining prefers home", func(s *scene) { s.nodes[1].Leaving, s.nodes[2].Work.Leases = true, 99 }, Move, Leaving, 2},
+		{"and then the second choice", func(s *scene) { s.nodes[1].Leaving, s.lagging = true, []ranges.ReplicaID{2, 3} }, Move, Leaving, 4},
+		{"and then stays", func(s *scene) {
+			s.nodes = [6]Node{1: {Condition: health.Healthy, Leaving: true}}
+		}, Wait, LastResort, 0},
+		{"an outgoing voter", func(s *scene) { s.recast(1, api.Role_ROLE_OUTGOING) }, Move, Leaving, 2},
+		{"three leases apart", func(s *scene) { s.nodes[1].Work.Leases = 3 }, Wait, AtHome, 0},
+		{"four apart", func(s *scene) { s.nodes[1].Work.Leases = 4 }, Move, Balancing, 2},
+		{"not yet settled", func(s *scene) { s.nodes[1].Work.Leases, s.AcquiredAt = 99, s.AcquiredAt+1 }, Wait, AtHome, 0},
+		{"balance never leaves home", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 99, 99 }, Wait, AtHome, 0},
+		{"nor moves a system range", func(s *scene) { s.nodes[1].Work.Leases, s.Desc.Space = 99, api.Space_SPACE_SYSTEM }, Wait, AtHome, 0},
+		{"half of the gap in load", func(s *scene) { s.nodes[1].Work.Load, s.Load = 2000, 1000 }, Move, Balancing, 2},
+		{"more would overshoot", func(s *scene) { s.nodes[1].Work.Load, s.Load = 2000, 1001 }, Wait, AtHome, 0},
+	})
+}
+
+func TestHolderAway(t *testing.T) {
+	checkDecisions(t, 3, 3, []decisionCase{
+		{"goes to the home node with fewer leases", func(s *scene) { s.nodes[1].Work.Leases = 1 }, Move, GoingHome, 2},
+		{"or to the one that has caught up", func(s *scene) { s.nodes[1].Work.Leases, s.lagging = 1, []ranges.ReplicaID{2} }, Move, GoingHome, 1},
+		{"both lag", func(s *scene) { s.lagging = []ranges.ReplicaID{1, 2} }, Wait, TargetLagging, 0},
+		{"both have only just returned", func(s *scene) { s.nodes[1].Condition, s.nodes[2].Condition = health.Healthy, health.Healthy }, Wait, NoFitTarget, 0},
+		{"neither may hold", func(s *scene) { s.recast(1, api.Role_ROLE_LEARNER); s.recast(2, api.Role_ROLE_OUTGOING) }, Wait, NoFitTarget, 0},
+		{"an incoming voter may", func(s *scene) { s.recast(1, api.Role_ROLE_OUTGOING); s.recast(2, api.Role_ROLE_INCOMING) }, Move, GoingHome, 2},
+		{"a split is in the log", func(s *scene) { s.Busy = true }, Wait, Committing, 0},
+		{"with no preference anywhere is home", func(s *scene) { s.Preferred = nil }, Wait, AtHome, 0},
+	})
+}
+
+func TestFollower(t *testing.T) {
+	lapsed := func(ago time.Duration) func(*scene) { return func(s *scene) { s.Promised = now.Add(-ago) } }
+	checkDecisions(t, 2, 1, []decisionCase{
+		{"the leader is nearly silent", func(s *scene) { s.quiet(health.Silence-1, 1) }, Wait, Following, 0},
+		{"it is silent", func(s *scene) { s.quiet(health.Silence, 1) }, Campaign, LeaderSilent, 0},
+		{"it is too distant", func(s *scene) { s.nodes[1] = Node{Condition: health.Distant, Quiet: health.Silence} }, Campaign, LeaderSilent, 0},
+		{"a healthy leader's lease has lapsed", lapsed(userTiming.Grace - 1), Wait, Following, 0},
+		{"and the grace is over", lapsed(userTiming.Grace), Campaign, Stuck, 0},
+		{"a new leader gets a grace of its own", func(s *scene) { s.Promised, s.Since = 1, now }, Wait, Following, 0},
+		{"none is known", func(s *scene) { s.Leader = ranges.Replica{}; s.quiet(time.Hour, 1) }, Campaign, NoLeader, 0},
+		{"it has just backed another", func(s *scene) { s.Restraint = now + 1; s.quiet(time.Hour, 1) }, Wait, LeaderSilent, 0},
+		{"it could not win", func(s *scene) { s.quiet(health.Silence, 1, 3, 4) }, Wait, NoMajority, 0},
+		{"it could not serve", func(s *scene) { s.quiet(health.Silence, 1, 2) }, Wait, DiskStalled, 0},
+		{"it is a learner", func(s *scene) { s.recast(2, api.Role_ROLE_LEARNER); s.quiet(time.Hour, 1) }, Wait, Learning, 0},
+	})
+}
+
+func TestFollowersTakeTurns(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		change func(*scene)
+		want   []int // in order, without 4, which ties with 3
+	}{
+		{"by region", func(*scene) {}, []int{2, 3, 5}},
+		{"the heir first", func(s *scene) { s.Heir = 5 }, []int{5, 2, 3}},
+		{"an outgoing voter last", func(s *scene) { s.recast(2, api.Role_ROLE_OUTGOING) }, []int{3, 5, 2}},
+		{"a draining node last", func(s *scene) { s.nodes[2].Leaving = true }, []int{3, 5, 2}},
+	} {
+		var turns []clock.Mono
+		for _, self := range c.want {
+			s := newScene(self, 1)
+			s.quiet(health.Silence, 1)
+			s.Restraint = now + 1
+			c.change(s)
+			turns = append(turns, s.decide(now).Next)
+		}
+		if turns[1].Sub(turns[0]) < stagger || turns[2].Sub(turns[1]) < stagger {
+			t.Errorf("%s: replicas %v campaign at %v", c.name, c.want, turns)
+		}
+	}
+}
+
+func TestDeadNodesRangesSpreadOverItsPeers(t *testing.T) {
+	var won [6]int
+	for id := range ranges.ID(1000) {
+		for self := 2; self <= 5; self++ {
+			s := newScene(self, 1)
+			s.Desc.ID, s.Preferred = id, nil
+			s.quiet(health.Silence, 1)
+			if s.decide(now).Action == Campaign {
+				won[self]++
+			}
+		}
+	}
+	if won[2]+won[3]+won[4]+won[5] != 1000 || slices.Min(won[2:]) < 200 {
+		t.Errorf("of 1,000 ranges, the four followers campaign first in %v", won[2:])
+	}
+}
+
+func TestMayDepose(t *testing.T) {
+	for _, c := range []struct {
+		name   string
+		self   int
+		change func(*scene)
+		want   bool
+	}{
+		{"it still hears the leader", 2, func(s *scene) { s.quiet(deposeAfter-1, 1) }, false},
+		{"it does not", 2, func(s *scene) { s.quiet(deposeAfter, 1) }, true},
+		{"it knows of none", 2, func(s *scene) { s.Leader = ranges.Replica{} }, true},
+		{"the candidate was the leader", 2, func(s *scene) { s.Leader = s.Desc.Replicas[2] }, true},
+		{"the lease has just lapsed", 2, func(s *scene) { s.Promised = now.Add(1 - userTiming.Grace/2) }, false},
+		{"half the grace is over", 2, func(s *scene) { s.Promised = now.Add(-userTiming.Grace / 2) }, true},
+		{"it is the leader", 1, func(s *scene) { s.Promised = 0 }, false},
+	} {
+		s := newScene(c.self, 1)
+		c.change(s)
+		if MayDepose(&s.Range, 3, s.node, now) != c.want {
+			t.Errorf("%s: want %t", c.name, c.want)
+		}
+	}
+}
+
+func TestPatienceLetsNoSlowNodeLeadASystemRange(t *testing.T) {
+	lagging := func(space api.Space, patience time.Duration) func(*scene) {
+		return func(s *scene) {
+			s.Desc.Space = space
+			for id := 3; id <= 5; id++ {
+				s.nodes[id].Quiet, s.nodes[id].Patience = health.Silence-1, patience
+			}
+			s.quiet(time.Hour, 3-int(s.Self.ID))
+		}
+	}
+	checkDecisions(t, 2, 1, []decisionCase{
+		{"a user range", lagging(api.Space_SPACE_USER, 1), Campaign, LeaderSilent, 0},
+		{"a system range, heard just in time", lagging(api.Space_SPACE_SYSTEM, 0), Campaign, LeaderSilent, 0},
+		{"a system range, heard only by patience", lagging(api.Space_SPACE_SYSTEM, 1), Wait, NoMajority, 0},
+	})
+	checkDecisions(t, 1, 1, []decisionCase{
+		{"its leader does not wait longer either", lagging(api.Space_SPACE_SYSTEM, time.Second), StepDown, NoMajority, 0},
+	})
+}

@@ -1,0 +1,73 @@
+package keeper
+
+import (
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+func move(from, to *health.Work, load int) {
+	from.Leases, from.Load = from.Leases-1, from.Load-load
+	to.Leases, to.Load = to.Leases+1, to.Load+load
+}
+
+func TestMoveNeverMakesTheCaseForItsReversal(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		work := func(label string) health.Work {
+			return health.Work{Leases: rapid.IntRange(1, 2000).Draw(t, label+" leases"), Load: rapid.IntRange(0, 50_000).Draw(t, label+" load")}
+		}
+		a, b := work("a"), work("b")
+		for load := range a.Load + 1 {
+			if from, to := a, b; evensOut(from, to, load) {
+				move(&from, &to, load)
+				if evensOut(to, from, load) {
+					t.Fatalf("a range with load %d moves, and then back from %+v to %+v", load, to, from)
+				}
+			}
+		}
+	})
+}
+
+func TestHotHolderShedsItsLightRangesAndTakesNoneBack(t *testing.T) {
+	hot, other := health.Work{Leases: 1000, Load: 28_000}, health.Work{Leases: 1000, Load: 3000}
+	for hot.Leases > 1 && evensOut(hot, other, 3) {
+		move(&hot, &other, 3)
+	}
+	if hot.Leases != 1 || evensOut(hot, other, 25_000) || evensOut(other, hot, 3) || evensOut(other, hot, 0) {
+		t.Errorf("the nodes have not settled at %+v and %+v", hot, other)
+	}
+}
+
+// Moves for count and moves for load could also undo each other through different ranges.
+func TestBalancingComesToRest(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		type held struct{ node, load int }
+		var leases []held
+		nodes := make([]health.Work, rapid.IntRange(2, 4).Draw(t, "nodes"))
+		for range rapid.IntRange(1, 8).Draw(t, "kinds of range") {
+			h := held{rapid.IntRange(0, len(nodes)-1).Draw(t, "node"), rapid.IntRange(0, 5000).Draw(t, "load")}
+			for range rapid.IntRange(1, 200).Draw(t, "ranges") {
+				leases = append(leases, h)
+				nodes[h.node].Leases++
+				nodes[h.node].Load += h.load
+			}
+		}
+		for moves, before := 0, -1; moves != before; {
+			before = moves
+			for i := range leases {
+				for to := range nodes {
+					if h := &leases[i]; evensOut(nodes[h.node], nodes[to], h.load) {
+						move(&nodes[h.node], &nodes[to], h.load)
+						h.node, moves = to, moves+1
+						break
+					}
+				}
+			}
+			if moves > 2*len(nodes)*len(leases) {
+				t.Fatalf("%d leases have made %d moves, and the nodes have %+v", len(leases), moves, nodes)
+			}
+		}
+	})
+}

@@ -1,0 +1,69 @@
+package keeper
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// Timing is how one kind of range keeps its lease.
+type Timing struct {
+	Lease time.Duration
+	// Renew is how long after one extension the next is due.
+	Renew time.Duration
+	// Grace is how long a range may be without a lease before its leader is
+	// replaced, however healthy its node looks.
+	Grace time.Duration
+}
+
+var (
+	// 120,000 idle ranges then write 24,000 renewals a second.
+	userTiming   = Timing{Lease: 8 * time.Second, Renew: 5 * time.Second, Grace: 1500 * time.Millisecond}
+	systemTiming = Timing{Lease: 2 * time.Second, Renew: 500 * time.Millisecond, Grace: 700 * time.Millisecond}
+)
+
+// TimingOf returns the timing for the range.
+func TimingOf(desc *ranges.Descriptor) Timing {
+	if desc.System() {
+		return systemTiming
+	}
+	return userTiming
+}
+
+// Piggyback is how long after one extension a write may carry the next.
+func (t Timing) Piggyback() time.Duration { return t.Renew / 5 }
+
+const (
+	// resignAfter is how long a leader goes on without its disk or its majority.
+	// Followers that can replace it do so sooner, and when they cannot, stepping
+	// down early would only turn a shared hiccup into thousands of elections.
+	resignAfter = 2 * health.Silence
+
+	// deposeAfter is how quiet a leader must be for a follower to back another's
+	// campaign. It is well under Silence, since followers notice at different times.
+	deposeAfter = 400 * time.Millisecond
+	// stagger lets each follower's pre-vote arrive before the next one campaigns.
+	stagger = 120 * time.Millisecond
+	// VoteTime is how long a replica holds back after refusing a candidate with a shorter log. If the
+	// others elect it all the same, they have heard from it by then, and will back no rival.
+	VoteTime = 100 * time.Millisecond
+	// ElectionTime is how long a replica holds back after backing a candidate: a
+	// pre-vote, a vote and a first append, at the longest round trip.
+	ElectionTime = 400 * time.Millisecond
+	maxBackoff   = 3200 * time.Millisecond
+
+	askEvery   = 250 * time.Millisecond
+	retryEvery = 500 * time.Millisecond
+)
+
+// Backoff returns how long to wait after a replica's attempts-th campaign in a
+// row, given a random share in [0, 1).
+func Backoff(attempts int, share float64) time.Duration {
+	base := min(ElectionTime<<min(attempts/2, 8), maxBackoff)
+	return base + time.Duration(share*float64(base)/2)
+}
+
+// MoveTime returns how long a holder waits for a target to take over before it
+// takes the lease back.
+func MoveTime(roundTrip time.Duration) time.Duration { return 4*roundTrip + 2*health.Beat }

@@ -1,0 +1,282 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// Reason says why a replica should move. The more urgent come first.
+type Reason uint8
+
+const (
+	// Missing means that the range has too few voters on the topology's nodes.
+	Missing Reason = iota + 1
+	// Cramped means that a voter is on a full disk, and another node of its region has room.
+	Cramped
+	// Surplus means that a region, or the range, has more voters than its share.
+	Surplus
+	// Stretched means that joins and departures have left two replicas far apart.
+	Stretched
+	// Uneven means that a neighbour has clearly fewer replicas.
+	Uneven
+)
+
+func (r Reason) String() string {
+	return [...]string{"in place", "missing a replica", "a replica on a full disk", "replicas in the wrong regions", "replicas far apart", "nodes unevenly full"}[r]
+}
+
+// Move swaps one voter for another. Either may be zero.
+type Move struct {
+	Add    Node
+	Remove ranges.NodeID
+	Reason Reason
+}
+
+// Condition is what the caller of Next makes of a node.
+type Condition uint8
+
+const (
+	// Usable nodes may be given replicas.
+	Usable Condition = iota
+	// Resting nodes keep their replicas, and are given no more.
+	Resting
+	// Full nodes give theirs to the nodes of their region that have room.
+	Full
+	// Dead nodes have theirs replaced, but still count towards their region's
+	// share. So losing a region moves nothing to the others.
+	Dead
+	// Lost nodes are dead, but keep their replicas, since their region as a whole is
+	// down or only just back. Its first nodes to return could not hold them all.
+	Lost
+)
+
+// Standing is how a node is doing.
+type Standing struct {
+	Condition Condition
+	Replicas  int
+	// Burdened means that it is short of room, or has far more replicas or load than
+	// its region's other nodes. It takes only a replica that has nowhere else to go.
+	Burdened bool
+}
+
+// Next returns the move that brings a range's voters closer to where they belong,
+// or false if they are there or no node can take one. It needs no agreement between
+// callers to keep peers few. Voters on nodes that are not in t are replaced first,
+// then those on dead nodes. Without a preference, a range keeps to the regions that
+// it is in.
+//
+// Callers that share stale counts will all pick the same node, so they must pace
+// their Uneven moves. They should also put those off until repairs are done, which
+// fill an empty node anyway.
+func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(ranges.NodeID) Standing) (Move, bool) {
+	l := layout{Topology: t, nodes: nodes, salt: uint64(desc.ID), shares: t.Shares(preferred)}
+	if l.shares == nil {
+		l.shares = t.divide(t.presentOrder(desc))
+	}
+	var lost ranges.NodeID
+	for _, r := range desc.Replicas {
+		switch s := t.spots[r.Node]; {
+		case !r.Votes():
+		case s == nil:
+			lost = r.Node
+		default:
+			l.members = append(l.members, s)
+		}
+	}
+	if move, ok := l.refill(lost); ok {
+		return move, true
+	}
+	if move, ok := l.replaceDead(); ok {
+		return move, true
+	}
+	if lost != 0 || len(l.members) < Replicas {
+		return Move{}, false
+	}
+	if move, ok := l.shed(); ok {
+		return move, true
+	}
+	if move, ok := l.relieve(); ok {
+		return move, true
+	}
+	return l.tidy()
+}
+
+// layout is one range's voters, of those that are in the topology.
+type layout struct {
+	*Topology
+	nodes   func(ranges.NodeID) Standing
+	salt    uint64
+	shares  []Share
+	members []*spot
+}
+
+func (l *layout) replicas(id ranges.NodeID) int { return l.nodes(id).Replicas }
+
+// pick returns the best node of region to join others, or nil.
+func (l *layout) pick(region string, others []*spot) *spot {
+	if to := l.pickUnburdened(region, others); to != nil {
+		return to
+	}
+	return l.pickAmong(region, others, func(s *spot) bool { return l.nodes(s.ID).Condition == Usable })
+}
+
+// pickUnburdened is pick for a move that the range can do without.
+func (l *layout) pickUnburdened(region string, others []*spot) *spot {
+	return l.pickAmong(region, others, func(s *spot) bool {
+		standing := l.nodes(s.ID)
+		return standing.Condition == Usable && !standing.Burdened
+	})
+}
+
+func (l *layout) pickAmong(region string, others []*spot, usable func(*spot) bool) *spot {
+	if candidates := l.closest(nil, region, others, usable); len(candidates) > 0 {
+		return emptiest(candidates, l.replicas, l.salt)
+	}
+	return nil
+}
+
+func (l *layout) voters(region string) (n int) {
+	for _, s := range l.members {
+		if s.Region == region {
+			n++
+		}
+	}
+	return n
+}
+
+// spare returns how many voters region has beyond its share.
+func (l *layout) spare(region string) int {
+	if i := slices.IndexFunc(l.shares, func(s Share) bool { return s.Region == region }); i >= 0 {
+		return l.voters(region) - l.shares[i].Replicas
+	}
+	return l.voters(region)
+}
+
+// pickShort returns a node in a region that is short of its share, or nil.
+func (l *layout) pickShort(others []*spot) *spot {
+	for _, share := range l.shares {
+		if l.spare(share.Region) < 0 {
+			if to := l.pick(share.Region, others); to != nil {
+				return to
+			}
+		}
+	}
+	return nil
+}
+
+// refill makes up the number of voters, and retires lost unless it is zero.
+func (l *layout) refill(lost ranges.NodeID) (Move, bool) {
+	if len(l.members) >= Replicas {
+		return Move{Remove: lost, Reason: Surplus}, lost != 0
+	}
+	if to := l.pickShort(l.members); to != nil {
+		return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
+	}
+	// A node that is only resting is worth the wait. If all are dead, then lost was
+	// taken out of a lost region, which is the order to rebuild it elsewhere.
+	for _, share := range l.shares {
+		if l.spare(share.Region) < 0 && slices.ContainsFunc(l.rings[share.Region], func(s *spot) bool {
+			return !slices.Contains(l.members, s) && l.nodes(s.ID).Condition < Dead
+		}) {
+			return Move{}, false
+		}
+	}
+	for _, region := range slices.SortedStableFunc(slices.Values(l.regions), func(a, b string) int { return cmp.Compare(l.voters(a), l.voters(b)) }) {
+		if to := l.pick(region, l.members); to != nil {
+			return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
+		}
+	}
+	return Move{}, false
+}
+
+// replaceDead keeps within the dead node's region, unless that has too many anyway.
+func (l *layout) replaceDead() (Move, bool) {
+	for i, s := range l.members {
+		if l.nodes(s.ID).Condition != Dead {
+			continue
+		}
+		var to *spot
+		if l.spare(s.Region) > 0 {
+			to = l.pickShort(without(l.members, i))
+		}
+		if to = cmp.Or(to, l.pick(s.Region, without(l.members, i))); to != nil {
+			return Move{Add: to.Node, Remove: s.ID, Reason: Missing}, true
+		}
+	}
+	return Move{}, false
+}
+
+// shed takes a voter from the fullest node of the regions that have too many.
+func (l *layout) shed() (Move, bool) {
+	from := -1
+	for i, s := range l.members {
+		if l.spare(s.Region) > 0 && (from < 0 || l.replicas(s.ID) > l.replicas(l.members[from].ID)) {
+			from = i
+		}
+	}
+	if from < 0 {
+		return Move{}, false
+	}
+	move := Move{Remove: l.members[from].ID, Reason: Surplus}
+	if to := l.pickShort(without(l.members, from)); to != nil {
+		move.Add = to.Node
+	}
+	return move, move.Add.ID != 0 || len(l.members) > Replicas
+}
+
+// relieve takes a voter off a full disk.
+func (l *layout) relieve() (Move, bool) {
+	for i, s := range l.members {
+		if l.nodes(s.ID).Condition != Full {
+			continue
+		}
+		if to := l.pickUnburdened(s.Region, without(l.members, i)); to != nil {
+			return Move{Add: to.Node, Remove: s.ID, Reason: Cramped}, true
+		}
+	}
+	return Move{}, false
+}
+
+// tidy returns the best swap within one region. Each lowers the range's stretch, or
+// keeps it and evens two nodes out, so a run of them comes to an end.
+func (l *layout) tidy() (best Move, found bool) {
+	var bestSlack, bestRelief int
+	for i, s := range l.members {
+		others := without(l.members, i)
+		to := l.pickUnburdened(s.Region, others)
+		if to == nil {
+			continue
+		}
+		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)
+		move := Move{Add: to.Node, Remove: s.ID, Reason: Stretched}
+		if slack <= 0 {
+			if slack < 0 || !Lopsided(l.replicas(s.ID), l.replicas(to.ID)) {
+				continue
+			}
+			move.Reason = Uneven
+		}
+		if !found || cmp.Or(cmp.Compare(slack, bestSlack), cmp.Compare(relief, bestRelief)) > 0 {
+			best, found, bestSlack, bestRelief = move, true, slack, relief
+		}
+	}
+	return best, found
+}
+
+// Lopsided reports whether two nodes' counts of replicas are worth a move from the
+// one to the other. Counts within 4% are not.
+func Lopsided(from, to int) bool { return from-to > max(1, from/25) }
+
+// presentOrder ranks t's regions by how many voters the range has in each.
+func (t *Topology) presentOrder(desc *ranges.Descriptor) []string {
+	voters := map[string]int{}
+	for _, r := range desc.Replicas {
+		if r.Votes() {
+			voters[r.Region]++
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(t.regions), func(a, b string) int { return cmp.Compare(voters[b], voters[a]) })
+}
+
+func without(members []*spot, i int) []*spot { return slices.Concat(members[:i], members[i+1:]) }

@@ -1,0 +1,36 @@
+package placement
+
+import "encoding/json"
+
+// Rules is what the placement range holds.
+type Rules struct {
+	// Version rises with each change, from 1.
+	Version  uint64
+	Table    *Table
+	Nearness Nearness
+	Restore  Restore `json:",omitzero"`
+}
+
+// Restore says where a cluster's first data came from. It is kept with the rules
+// because every node follows and caches those. It is zero for a cluster made by init.
+type Restore struct {
+	Backup string
+	// Unfinished closes the cluster to clients. Once cleared it is never set again.
+	Unfinished bool
+}
+
+// MarshalJSON encodes the table as its policies.
+func (t *Table) MarshalJSON() ([]byte, error) { return json.Marshal(t.Policies()) }
+
+// UnmarshalJSON is the inverse of MarshalJSON, for a table not yet in use.
+func (t *Table) UnmarshalJSON(data []byte) error {
+	var policies []Policy
+	if err := json.Unmarshal(data, &policies); err != nil {
+		return err
+	}
+	decoded, err := NewTable(policies)
+	if err == nil {
+		*t = *decoded
+	}
+	return err
+}

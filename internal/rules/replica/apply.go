@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// ErrLeaseChanged means that a command reached the log after the lease it was
+// proposed under had changed. It had no effect on any replica.
+var ErrLeaseChanged = errors.New("the lease changed before the command applied")
+
+// ErrOutOfOrder means that a command was evaluated over an entry that was not the last
+// to take effect. It had no effect on any replica.
+var ErrOutOfOrder = errors.New("an earlier write that the command was evaluated over did not apply")
+
+// Outcome is what applying one command did.
+type Outcome struct {
+	// Refused says why the command had no effect, apart from any extension.
+	Refused error
+	// Prolonged means that the lease was acquired or extended.
+	Prolonged bool
+	// Right is the new range that a split made.
+	Right *State
+}
+
+// Apply moves s past the entry at the given position. If the command is a Write or
+// a Request and is not refused, the caller then stores its effects or runs its batch.
+func (s *State) Apply(at Position, c *Command) (out Outcome) {
+	if at.Index != s.Applied.Index+1 {
+		panic(fmt.Sprintf("range %d: applying entry %d after entry %d", s.Desc.ID, at.Index, s.Applied.Index))
+	}
+	s.Applied = at
+	if s.Format1 = s.Format1 && (c.Format1 || c.Kind == Nothing); s.Format1 {
+		s.Revision = int64(at.Index)
+	}
+	switch {
+	case c.Kind == Nothing:
+		return out
+	case c.Kind == Acquire:
+		s.Lease, out.Prolonged = s.Lease.Acquire(c.Seen, c.Holder, at.Term, c.Period)
+		if !out.Prolonged {
+			return Outcome{Refused: ErrLeaseChanged}
+		}
+	case !s.Lease.Covers(c.Sequence, at.Term):
+		return Outcome{Refused: ErrLeaseChanged}
+	case c.Period.Length != 0:
+		s.Lease, out.Prolonged = s.Lease.Extend(c.Period), true
+	}
+	s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
+	if (c.Kind == Write || c.Kind == Split) && c.Over != s.Head {
+		out.Refused = ErrOutOfOrder
+		return out
+	}
+
+	switch c.Kind {
+	case Release:
+		s.Lease = s.Lease.Release(c.Target)
+	case Split:
+		out.Right, out.Refused = s.split(c.Data, c.Right)
+	case Reconfigure:
+		out.Refused = s.reconfigure(c.Generation, c.Step)
+	case Write:
+		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
+		s.Importing = s.Importing && c.Import
+	case Resize:
+		out.Refused = s.resize(c.Data, c.Growth)
+	case Request:
+		s.Importing = s.Importing && imports(c.Data)
+	case Nothing, Acquire, Renew:
+	}
+	return out
+}
+
+func imports(request []byte) bool {
+	var req api.Request
+	return req.UnmarshalVTUnsafe(request) == nil && batch.Imported(req.Batch) != nil
+}
+
+func (s *State) split(key []byte, id ranges.ID) (*State, error) {
+	left, right, err := s.Desc.Split(key, id)
+	if err != nil {
+		return nil, err
+	}
+	s.Desc, s.Size, s.Unmeasured = left, s.Size/2, s.Unmeasured || s.Size != 0
+	if !s.Format1 {
+		s.Head = s.Applied
+	}
+	// The holder stopped serving the right half's keys before it proposed the
+	// split, so that half starts released, for the same replica to take up.
+	half := *s
+	half.Desc, half.Lease = right, s.Lease.Release(s.Lease.Holder.Replica)
+	half.Born = s.Head
+	return &half, nil
+}
+
+// resize takes the error that Size had at some earlier entry. Writes since then have kept that
+// error as it was. A split or another correction has not, so either makes this one void.
+func (s *State) resize(end []byte, by int64) error {
+	if !s.Unmeasured || !bytes.Equal(end, s.Desc.Span.End) {
+		return fmt.Errorf("%w: range %d has been split or resized since it was measured", ranges.ErrBadChange, s.Desc.ID)
+	}
+	s.Size, s.Unmeasured = s.Size+by, false
+	return nil
+}
+
+func (s *State) reconfigure(generation uint64, step ranges.Step) error {
+	next, err := s.Plan(generation, step)
+	if err == nil {
+		s.Desc = next
+	}
+	return err
+}
+
+// Plan returns the descriptor that step would give, or why the present holder
+// may not take that step.
+func (s *State) Plan(generation uint64, step ranges.Step) (*ranges.Descriptor, error) {
+	if generation != s.Desc.Generation {
+		return nil, fmt.Errorf("%w: range %d is at generation %d, not %d", ranges.ErrBadChange, s.Desc.ID, s.Desc.Generation, generation)
+	}
+	next, err := s.Desc.After(step)
+	if err != nil {
+		return nil, err
+	}
+	// A holder that had left the range could not be asked to stop serving.
+	if _, stays := next.Replica(s.Lease.Holder.Replica); !stays {
+		return nil, fmt.Errorf("%w: the holder of range %d must move its lease before it leaves", ranges.ErrBadChange, s.Desc.ID)
+	}
+	return next, nil
+}

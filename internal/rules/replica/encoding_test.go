@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+)
+
+var commands = []Command{
+	{Kind: Acquire, Period: later, Epoch: 100, Seen: held.Release(2), Holder: rival},
+	{Kind: Renew, Sequence: 3, Period: later, Epoch: 1 << 63},
+	{Kind: Release, Sequence: 3, Target: 2},
+	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
+	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
+	{Kind: Split, Sequence: 3, Data: []byte("c"), Right: 8, Over: Position{20, 5}},
+	{Kind: Reconfigure, Sequence: 3, Generation: 4, Step: ranges.Step{Kind: ranges.EnterJoint, Node: 4, Region: "west", Outgoing: 3}},
+}
+
+func checkCommand(t testing.TB, want Command) {
+	t.Helper()
+	got, err := DecodeCommand(want.Encode())
+	if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" || err != nil {
+		t.Fatalf("error %v (-encoded +decoded):\n%s", err, diff)
+	}
+}
+
+func TestDecodeCommandRefuses(t *testing.T) {
+	if _, err := DecodeCommand((&Command{Kind: Resize + 1}).Encode()); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("an unknown kind: got %v", err)
+	}
+	for _, c := range commands {
+		data := c.Encode()
+		for n := 1; n < len(data)-len(c.Data); n++ {
+			if _, err := DecodeCommand(data[:n]); !errors.Is(err, wire.ErrMalformed) {
+				t.Errorf("%d bytes of %+v: got %v", n, c, err)
+			}
+		}
+	}
+}
+
+// Whatever decodes also applies without a panic.
+func FuzzCommand(f *testing.F) {
+	for _, c := range commands {
+		checkCommand(f, c)
+		f.Add(c.Encode())
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if c, err := DecodeCommand(data); err == nil {
+			if !c.Format1 {
+				checkCommand(t, c)
+			}
+			s := present()
+			next(&s, 5, c)
+			if s.Lease.Sequence < held.Sequence || s.Mark < present().Mark {
+				t.Fatalf("%+v took the range back to %+v", c, s)
+			}
+		}
+	})
+}
+
+func FuzzProgress(f *testing.F) {
+	check := func(t testing.TB, want State) {
+		got := State{Desc: want.Desc}
+		if err := got.DecodeProgress(want.AppendProgress(nil)); err != nil || got != want {
+			t.Fatalf("%+v came back as %+v, %v", want, got, err)
+		}
+	}
+	for _, s := range []State{{Applied: Origin}, present(), {Lease: held.Release(2), Mark: -1, Unmeasured: true}} {
+		check(f, s)
+		f.Add(s.AppendProgress(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if s := (State{}); s.DecodeProgress(data) == nil {
+			check(t, s)
+		}
+	})
+}
+
+func FuzzDescriptor(f *testing.F) {
+	check := func(t testing.TB, want *ranges.Descriptor) {
+		got, err := DecodeDescriptor(EncodeDescriptor(want))
+		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" || err != nil {
+			t.Fatalf("error %v (-encoded +decoded):\n%s", err, diff)
+		}
+	}
+	check(f, present().Desc)
+	f.Add(EncodeDescriptor(present().Desc))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if d, err := DecodeDescriptor(data); err == nil {
+			check(t, d)
+		}
+	})
+}

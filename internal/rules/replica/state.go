@@ -1,0 +1,174 @@
+// Package replica is the part of a range's state machine that needs no disk: its
+// descriptor and its lease, and the commands that change them. Applying a
+// command is a pure function, so a node learns who holds a lease, and whether a
+// write counts, without waiting for storage.
+package replica
+
+import (
+	"bytes"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+)
+
+// Position names an entry of a range's log. No two entries ever have the same one.
+type Position struct {
+	Index, Term uint64
+}
+
+// Origin is where a new cluster's logs begin.
+var Origin = Position{Index: 1, Term: 1}
+
+// State is the same on every replica that has applied the same entries.
+type State struct {
+	Desc *ranges.Descriptor
+	// Applied is the last entry to be applied. The right half of a split starts at
+	// its parent's position.
+	Applied Position
+	// Head is the last Write or Split that took effect. The next must have been
+	// evaluated over it, or it would store what was computed from other data.
+	Head Position
+	// Born is the split that made the range its right half, or zero if that is not known.
+	Born  Position
+	Lease lease.Lease
+	// Revision is at least that of every write to the range's keys, and never falls.
+	Revision int64
+	// Size is the bytes of the range's keys and values. Each write changes it exactly.
+	Size int64
+	// Unmeasured means that Size is off by an unknown amount, as it is after a split or in a
+	// range of format 1, until a Resize corrects it.
+	Unmeasured bool
+	Epoch      Epoch
+	// Importing is set on a restored range until its first other write. An import
+	// that was held up must not undo that write, whichever node proposes it.
+	Importing bool
+
+	// Format1 is set until the range applies its first command of a later format. In
+	// format 1 the revision was the log index, and replicas saved theirs at different
+	// entries. So Revision follows the index until then, to end up equal on all of them.
+	Format1 bool
+	// Mark is the time before which request IDs may be missing, because format 1 forgot
+	// them or a recovery could not read them.
+	Mark clock.Wall
+}
+
+// Initial returns the state of a range in a new cluster. If the cluster is restored
+// from a backup, revision is the highest in it.
+func Initial(desc *ranges.Descriptor, revision int64) State {
+	return State{Desc: desc, Applied: Origin, Revision: max(revision, 1)}
+}
+
+// progressFormat2 opens the progress. In format 1 it opened with an index, which is never zero.
+const progressFormat2 = 0
+
+// AppendProgress encodes all of s but its descriptor, which seldom changes.
+func (s *State) AppendProgress(buf []byte) []byte {
+	buf = appendPosition(append(buf, progressFormat2), s.Applied)
+	buf = wire.Append(appendLease(buf, s.Lease), s.Mark)
+	buf = wire.Append(appendPosition(buf, s.Head), s.Revision)
+	buf = wire.Append(wire.AppendSigned(buf, s.Size), s.Epoch)
+	buf = appendPosition(wire.AppendBool(wire.AppendBool(buf, s.Importing), s.Format1), s.Born)
+	if s.Unmeasured {
+		buf = wire.AppendBool(buf, true)
+	}
+	return buf
+}
+
+// DecodeProgress is the inverse of AppendProgress, and also reads format 1. It leaves
+// s.Desc alone.
+func (s *State) DecodeProgress(data []byte) error {
+	data, current := bytes.CutPrefix(data, []byte{progressFormat2})
+	r := wire.NewReader(data)
+	*s = State{Desc: s.Desc, Applied: readPosition(&r)}
+	s.Lease = readLease(&r)
+	wire.Read(&r, &s.Mark)
+	if !current {
+		s.Importing, s.Format1, s.Revision = r.More(), true, int64(s.Applied.Index)
+		s.Unmeasured = true
+		return r.Err()
+	}
+	s.Head = readPosition(&r)
+	wire.Read(&r, &s.Revision)
+	s.Size = r.Signed()
+	wire.Read(&r, &s.Epoch)
+	s.Importing, s.Format1 = r.Bool(), r.Bool()
+	s.Born = readPosition(&r)
+	s.Unmeasured = r.More() && r.Bool()
+	return r.Err()
+}
+
+func appendPosition(buf []byte, p Position) []byte {
+	return wire.Append(wire.Append(buf, p.Index), p.Term)
+}
+
+func readPosition(r *wire.Reader) (p Position) {
+	wire.Read(r, &p.Index)
+	wire.Read(r, &p.Term)
+	return p
+}
+
+// EncodeDescriptor returns d as it is stored and sent.
+func EncodeDescriptor(d *ranges.Descriptor) []byte {
+	data, err := d.Proto().MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("range %d: encoding its descriptor: %v", d.ID, err))
+	}
+	return data
+}
+
+// DecodeDescriptor is the inverse of EncodeDescriptor.
+func DecodeDescriptor(data []byte) (*ranges.Descriptor, error) {
+	var p api.Range
+	if err := p.UnmarshalVTUnsafe(data); err != nil {
+		return nil, fmt.Errorf("range descriptor: %w", err)
+	}
+	return ranges.FromProto(&p), nil
+}
+
+func appendLease(buf []byte, l lease.Lease) []byte {
+	buf = appendHolder(buf, l.Holder)
+	buf = wire.Append(wire.Append(buf, l.Term), l.Sequence)
+	buf = appendPeriod(buf, l.Period)
+	if !l.Released {
+		return append(buf, 0)
+	}
+	return wire.Append(append(buf, 1), l.Target)
+}
+
+func readLease(r *wire.Reader) (l lease.Lease) {
+	l.Holder = readHolder(r)
+	wire.Read(r, &l.Term)
+	wire.Read(r, &l.Sequence)
+	l.Period = readPeriod(r)
+	var released uint8
+	wire.Read(r, &released)
+	if released != 0 {
+		l.Released = true
+		wire.Read(r, &l.Target)
+	}
+	return l
+}
+
+func appendHolder(buf []byte, h lease.Holder) []byte {
+	return wire.Append(wire.Append(buf, h.Replica), h.Process)
+}
+
+func readHolder(r *wire.Reader) (h lease.Holder) {
+	wire.Read(r, &h.Replica)
+	wire.Read(r, &h.Process)
+	return h
+}
+
+func appendPeriod(buf []byte, p lease.Period) []byte {
+	return wire.Append(wire.Append(buf, p.Expires), p.Length)
+}
+
+func readPeriod(r *wire.Reader) (p lease.Period) {
+	wire.Read(r, &p.Expires)
+	wire.Read(r, &p.Length)
+	return p
+}

@@ -1,0 +1,115 @@
+package vouch
+
+import (
+	"slices"
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// about asks, in term 5, about process 1.
+func about(id ranges.ID) Question {
+	return Question{Range: id, Term: 5, Asker: 2, About: Subject{Node: 9, Process: 1}}
+}
+
+// vouching returns a Giver that has promised a period from start.
+func vouching() *Giver {
+	g := new(Giver)
+	g.Heartbeat(1, at(1), start, start, MaxLength)
+	return g
+}
+
+func TestSecondHeartbeat(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// These count from the first one.
+		arrived, now, length, streak, until clock.Mono
+	}{
+		{"just in time", period - 1, period - 1, period, 0, 2*period - 1},
+		{"as the promise ends", period, period, period, period, 2 * period},
+		{"in time, but handled after an answer could have come due", period - 1, period, period, period, 2*period - 1},
+		{"a short promise does not shorten the first", 5, 5, 10, 0, period},
+	} {
+		g := vouching()
+		g.Heartbeat(1, at(2), start+c.arrived, start+c.now, c.length.Sub(0))
+		p := g.Promise(1, start+c.now)
+		if until, _ := g.Ask(about(1), start+c.now); p.Streak != start+c.streak || p.Heartbeat != at(2) || p.Length != c.length.Sub(0) || until != start+c.until {
+			t.Errorf("%s: promises %+v until %d", c.name, p, until-start)
+		}
+	}
+}
+
+func TestHeartbeatThatIsRepeatedOrTooOldMakesNoPromise(t *testing.T) {
+	if vouching().Heartbeat(1, at(1), start, start+5, MaxLength) || vouching().Heartbeat(1, at(2), start+1, start+period+1, MaxLength) {
+		t.Error("it promised")
+	}
+}
+
+func TestPromiseOutlastsThePeersRestarts(t *testing.T) {
+	g := vouching()
+	g.Heartbeat(2, at(1), 0, start+5, MaxLength)
+	g.Heartbeat(3, at(1), 0, start+6, MaxLength)
+	if until, named := g.Ask(about(1), start+7); until != start+period || named || g.Promise(1, start+7).Streak != 0 {
+		t.Errorf("got %+v", g)
+	}
+	if g.Idle(start+period-1) || !g.Idle(start+period) {
+		t.Error("it should become idle as that promise ends")
+	}
+}
+
+// A node is heard, then a copy of it, and then the node again.
+func TestPromiseOutlastsAReturnToItsProcess(t *testing.T) {
+	g := vouching()
+	first := g.Promise(1, start)
+	g.Heartbeat(2, at(1), start, start, MaxLength/4)
+	g.Heartbeat(1, at(2), start, start, MaxLength/4)
+	if until, _ := g.Ask(about(1), start); until != start+period || g.Promise(1, start).Streak <= first.Streak {
+		t.Errorf("it answers %d, and promises %+v after %+v", until-start, g.Promise(1, start), first)
+	}
+}
+
+func TestNameStaysUntilItsReceipt(t *testing.T) {
+	g := vouching()
+	g.Ask(about(1), start)
+	first := g.Promise(1, start)
+	g.Ask(about(2), start)
+	g.Heartbeat(1, at(2), start+5, start+5, MaxLength)
+	if p := g.Promise(1, start+5); p.Streak != first.Streak || !slices.Equal(p.Names, []Name{{1, 5}, {2, 5}}) {
+		t.Fatalf("after two questions it promises %+v", p)
+	}
+	if due := slices.Concat(g.Settle(2, Receipt{first.Streak, 9}), g.Settle(1, Receipt{first.Streak - 1, 9})); len(due) > 0 {
+		t.Errorf("receipts for another process and another streak settled %v", due)
+	}
+	due := g.Settle(1, Receipt{first.Streak, first.Serial})
+	if p := g.Promise(1, start+5); !slices.Equal(due, []Question{about(1)}) || !slices.Equal(p.Names, []Name{{2, 5}}) {
+		t.Errorf("a receipt for the first name settled %v, and left %v", due, p.Names)
+	}
+}
+
+func TestAnotherQuestionAboutARangeNeedsAnotherReceipt(t *testing.T) {
+	g, late := vouching(), about(1)
+	late.Term = 4
+	g.Ask(about(1), start)
+	first := g.Promise(1, start)
+	if _, named := g.Ask(about(1), start); named {
+		t.Error("a repeat was named again")
+	}
+	g.Ask(late, start)
+	if due := g.Settle(1, Receipt{first.Streak, first.Serial}); len(due) > 0 || !slices.Equal(g.Promise(1, start).Names, []Name{{1, 5}}) {
+		t.Errorf("it settled %v, and names %v", due, g.Promise(1, start).Names)
+	}
+}
+
+func TestOneNameTooManyEndsTheStreak(t *testing.T) {
+	g := vouching()
+	for id := range ranges.ID(MaxNames) {
+		g.Ask(about(id), start)
+	}
+	full := g.Promise(1, start)
+	until, _ := g.Ask(about(MaxNames), start)
+	g.Heartbeat(1, at(2), start, start, MaxLength)
+	if next := g.Promise(1, start); len(full.Names) != MaxNames || until != start+period || next.Streak <= full.Streak || len(next.Names) > 0 {
+		t.Errorf("after %d names it answers %d and promises %+v", len(full.Names), until-start, next)
+	}
+}

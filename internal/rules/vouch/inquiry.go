@@ -1,0 +1,67 @@
+package vouch
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// Subject is a process that held a lease.
+type Subject struct {
+	Node    ranges.NodeID
+	Process ranges.ProcessID
+}
+
+// Question asks a voter to stop vouching for a process in one range. Asker must already
+// have stood in Term, which fixes the log that it can win with. A pre-vote is too soon:
+// the holder could prove a later streak, and the asker win afterwards with that entry.
+type Question struct {
+	Range ranges.ID
+	Term  uint64
+	Asker ranges.ReplicaID
+	About Subject
+}
+
+// Inquiry gathers the answers to one replica's question in one term.
+type Inquiry struct {
+	Question
+	answers []answer
+}
+
+type answer struct {
+	voter ranges.ReplicaID
+	due   clock.Mono
+}
+
+// Hear takes a voter's answer to q, which comes due at the given time on the asker's
+// clock. It reports whether that is sooner than any which the voter has given.
+func (in *Inquiry) Hear(q Question, voter ranges.ReplicaID, due clock.Mono) bool {
+	if q != in.Question || due >= in.Due(voter) {
+		return false
+	}
+	in.answers = append(slices.DeleteFunc(in.answers, func(a answer) bool { return a.voter == voter }), answer{voter, due})
+	return true
+}
+
+// Due returns when the voter's answer comes due, or clock.Never if there is none.
+func (in *Inquiry) Due(voter ranges.ReplicaID) clock.Mono {
+	for _, a := range in.answers {
+		if a.voter == voter {
+			return a.due
+		}
+	}
+	return clock.Never
+}
+
+// Free returns when the answers of a majority of desc's voters will have come due, or
+// clock.Never if too few have answered.
+func (in *Inquiry) Free(desc *ranges.Descriptor) clock.Mono {
+	free := clock.Never
+	for _, a := range in.answers {
+		if a.due < free && desc.Majority(func(member ranges.Replica) bool { return in.Due(member.ID) <= a.due }) {
+			free = a.due
+		}
+	}
+	return free
+}

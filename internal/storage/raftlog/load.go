@@ -1,0 +1,116 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Load reads released entries back from the disk.
+type Load struct {
+	directory directory
+	entries   []Entry // all but Data
+	slots     []slot
+	bytes     int
+}
+
+// StartLoad plans a read of the entries [lo, hi). Entry lo must be in the log and
+// released, and is always read. The read stops before the first entry that is still
+// Cached, or that would bring the Data above maxBytes.
+func (g *Group) StartLoad(lo, hi uint64, maxBytes int) *Load {
+	if lo <= g.base.Index || lo > g.released() || hi <= lo {
+		panic(fmt.Sprintf("raftlog: %+v: load of [%d, %d), but (%d, %d] is released", g.key, lo, hi, g.base.Index, g.released()))
+	}
+	ld := &Load{directory: g.log.files.directory}
+	for index := lo; index < hi && index <= g.released(); index++ {
+		s := *g.slot(index)
+		if index > lo && ld.bytes+s.shape.size() > maxBytes {
+			break
+		}
+		ld.bytes += s.shape.size()
+		ld.slots = append(ld.slots, s)
+		ld.entries = append(ld.entries, Entry{Index: index, Term: g.term(index), Conf: s.shape.conf()})
+	}
+	return ld
+}
+
+// Run returns the entries as they were at StartLoad. The error may be ErrTruncated
+// or ErrCorrupt.
+func (ld *Load) Run() ([]Entry, error) {
+	r := reader{directory: ld.directory}
+	defer r.close()
+	buf := make([]byte, ld.bytes)
+	for i, s := range ld.slots {
+		size := s.shape.size()
+		if err := r.read(s, buf[:size]); errors.Is(err, os.ErrNotExist) {
+			return nil, ErrTruncated
+		} else if err != nil {
+			return nil, err
+		}
+		ld.entries[i].Data, buf = buf[:size:size], buf[size:]
+	}
+	return ld.entries, nil
+}
+
+// reader fetches entries' Data, and keeps open the segment that it used last.
+type reader struct {
+	directory
+	id   segmentID
+	file vfs.File
+	buf  sectors
+}
+
+func (r *reader) read(s slot, data []byte) error {
+	if r.id != s.segment {
+		r.close()
+		file, err := r.fs.Open(r.segment(s.segment))
+		if err != nil {
+			return err
+		}
+		r.id, r.file = s.segment, file
+	}
+	whole, err := r.fetch(s.address, data)
+	if err != nil || whole && checksum(data) == s.sum {
+		return err
+	}
+	// A segment that was dropped while it was open here may be in use again.
+	if _, err := r.fs.Stat(r.segment(s.segment)); err != nil {
+		return err
+	}
+	return fmt.Errorf("%s: %w: the entry at address %d is damaged", r.segment(s.segment), ErrCorrupt, s.offset)
+}
+
+// fetch fills data from the open segment, and reports false if the file ends too soon.
+func (r *reader) fetch(at address, data []byte) (whole bool, err error) {
+	if at.segment <= r.framedThrough {
+		return r.readAt(data, int64(at.offset))
+	}
+	first, skip := int64(at.offset/payloadSize), int(at.offset%payloadSize)
+	size := sectorsFor(skip+len(data)) * sectorSize
+	r.buf = slices.Grow(r.buf[:0], size)[:size]
+	if whole, err = r.readAt(r.buf, first*sectorSize); whole {
+		for index := 0; len(data) > 0; index, skip = index+1, 0 {
+			data = data[copy(data, r.buf.payload(index)[skip:]):]
+		}
+	}
+	return whole, err
+}
+
+func (r *reader) readAt(buf []byte, offset int64) (whole bool, err error) {
+	n, err := r.file.ReadAt(buf, offset)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return n == len(buf), err
+}
+
+func (r *reader) close() {
+	if r.file != nil {
+		_ = r.file.Close() // Nothing was written, so nothing can be lost.
+		r.id, r.file = 0, nil
+	}
+}

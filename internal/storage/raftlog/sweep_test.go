@@ -1,0 +1,137 @@
+package raftlog
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
+)
+
+func TestSegmentsAreUsedAgainAndAWriteNeverChangesTheDirectory(t *testing.T) {
+	syncs, changes, removed := 0, 0, 0
+	fs := errorfs.Wrap(disk.Observe(vfs.NewMem(), func() { syncs++ }), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		switch op.Kind {
+		case errorfs.OpRemove:
+			removed++
+		case errorfs.OpCreate, errorfs.OpRename, errorfs.OpOpenDir:
+			changes++
+		default:
+		}
+		return nil
+	}))
+	l := open(t, fs, Options{SegmentBytes: 1 << 20})
+	fill(t, l, 1, 1, 300)
+	var settled []segmentID
+	for write := range 12_000 {
+		if write >= 1000 {
+			l.Truncate(0, 0, func(Key) uint64 { return l.Group(one).Last() })
+		}
+		add(l.Group(one), 1, 900)
+		w, before := l.StartWrite(), l.files.last
+		syncs, changes = 0, 0
+		must(t, w.Run())
+		// Starting a segment takes one more sync, for its label.
+		if syncs != 1+int(l.files.last-before) || changes != 0 {
+			t.Fatalf("write %d took %d syncs and %d changes to the directory", write, syncs, changes)
+		}
+		if finish(t, l, w); write == 6000 {
+			settled, _ = l.files.list()
+		}
+	}
+	ids, err := l.files.list()
+	if err != nil || len(ids) != len(settled) || removed != 0 || l.files.last < 10 {
+		t.Errorf("%d segments took %d files, after %d at first, and %d were removed: %v", l.files.last, len(ids), len(settled), removed, err)
+	}
+}
+
+func TestSparesDoNotHideTheLossOfTheNewestSegment(t *testing.T) {
+	for name, c := range map[string]struct {
+		harm func(t *testing.T, d directory, newest segmentID)
+		lost bool
+	}{
+		"nothing is harmed": {func(*testing.T, directory, segmentID) {}, false},
+		"it is missing":     {func(t *testing.T, d directory, newest segmentID) { must(t, d.fs.Remove(d.segment(newest))) }, true},
+		"its label is a spare's again": {func(t *testing.T, d directory, newest segmentID) {
+			edit(t, d.fs, d.segment(newest), func(data []byte) []byte { return append(labelSector(newest, notStarted), data[sectorSize:]...) })
+		}, true},
+		"its label is damaged":       {func(t *testing.T, d directory, newest segmentID) { edit(t, d.fs, d.segment(newest), flip(20)) }, true},
+		"a spare's label is damaged": {func(t *testing.T, d directory, newest segmentID) { edit(t, d.fs, d.segment(newest+1), flip(20)) }, false},
+		"a later spare is missing":   {func(t *testing.T, d directory, newest segmentID) { must(t, d.fs.Remove(d.segment(newest+2))) }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opts := Options{SegmentBytes: 64 << 10, SegmentEntries: 2}
+			l := open(t, vfs.NewMem(), opts)
+			fill(t, l, 5, 1, 300)
+			c.harm(t, l.files.directory, l.files.last)
+			switch again, err := Open(l.files.fs, dir, nothing, opts); {
+			case c.lost && !errors.Is(err, ErrCorrupt), !c.lost && (err != nil || again.Group(one).Last() != 5):
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestASegmentThatLooksLikeASpareAgainIsDamage(t *testing.T) {
+	for name, c := range map[string]struct{ writes, staleBytes int }{
+		"the newest has lost its first page": {15, 4096},
+		"an older one has lost everything":   {70, 1 << 20},
+	} {
+		t.Run(name, func(t *testing.T) {
+			opts := Options{SegmentBytes: 64 << 10, SegmentEntries: 20}
+			l := open(t, vfs.NewMem(), opts)
+			fill(t, l, 39, 1, 300)
+			path := l.files.segment(l.files.last + 1)
+			spare, err := disk.ReadFile(l.files.fs, path)
+			must(t, err)
+			fill(t, l, c.writes, 1, 300)
+			edit(t, l.files.fs, path, func(data []byte) []byte {
+				copy(data, spare[:min(len(spare), c.staleBytes)])
+				return data
+			})
+			if _, err := Open(l.files.fs, dir, nothing, opts); !errors.Is(err, ErrCorrupt) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+}
+
+func TestAFullDiskGetsTheSpaceOfTheSpares(t *testing.T) {
+	l := open(t, vfs.NewMem(), Options{SegmentBytes: 64 << 10, SegmentEntries: 2})
+	fill(t, l, 5, 1, 300)
+	spare := l.files.segment(l.files.last + 1)
+	_, err := l.files.fs.Stat(spare)
+	must(t, err)
+	must(t, l.StartSweep(true).Run())
+	if _, err := l.files.fs.Stat(spare); !errors.Is(err, os.ErrNotExist) || l.StartSweep(true) != nil {
+		t.Errorf("a spare is left: %v", err)
+	}
+}
+
+func TestTheLogGoesOnWithNoRoomForASpare(t *testing.T) {
+	sweeping := false
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if sweeping && op.Kind == errorfs.OpFileWriteAt && op.Offset > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	opts := Options{SegmentBytes: 64 << 10, SegmentEntries: 2}
+	l := open(t, fs, opts)
+	for range 7 {
+		add(l.Group(one), 1, 300)
+		w := l.StartWrite()
+		must(t, w.Run())
+		sweeping = true
+		finish(t, l, w)
+		sweeping = false
+	}
+	ids, err := l.files.list()
+	if last := open(t, fs, opts).Group(one).Last(); err != nil || len(ids) != 4 || last != 7 {
+		t.Errorf("%d entries in the files %v: %v", last, ids, err)
+	}
+}

@@ -1,0 +1,182 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+// MaxWrittenBytes bounds the changes of one batch, which must fit in a log entry. No batch
+// reaches it by the keys and values that it carries, but only by keeping large values or by
+// deleting thousands of long keys.
+const MaxWrittenBytes = 8 << 20
+
+// Evaluator turns one range's writes into their effects, each over all those before it.
+// One goroutine uses it at a time.
+//
+// The caller logs every write that it evaluates, in that order. If one does not apply,
+// none of the later ones may, and the Evaluator must not be used again.
+type Evaluator struct {
+	// Pacer, if set, may stop an evaluation. Evaluate then returns its error, and nothing has changed.
+	Pacer WritePacer
+
+	engine *Engine
+	desc   *ranges.Descriptor
+	mark   clock.Wall
+	// revision and importing are the range's once every evaluated write has applied.
+	revision  int64
+	importing bool
+	// evaluated counts the writes, and so numbers the latest.
+	evaluated uint64
+	pending   pending
+}
+
+// Evaluation is a write that is ready for the log.
+type Evaluation struct {
+	// Command lacks what only the proposer knows: its lease, and the entry before it.
+	Command replica.Command
+	// Response may be given only once the command has applied, since even a refusal may
+	// rest on earlier writes that never will.
+	Response *api.Response
+	// Number is what to tell Stored when the store has its effects.
+	Number uint64
+}
+
+// NewEvaluator starts from st. The store must have every write up to st, but for those
+// that are then given to Inherit, and there must be no later one in the range's log.
+func (e *Engine) NewEvaluator(st *replica.State) *Evaluator {
+	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, pending: newPending()}
+}
+
+// Inherit takes the effects of the last writes before the first evaluation, which the store may
+// not have yet. It reports false if one deletes a whole span, whose keys it cannot know.
+func (e *Evaluator) Inherit(writes []Effects) (possible bool) {
+	possible = true
+	for _, effects := range writes {
+		err := effects.each(func(kind effectKind, key, value []byte) {
+			possible = possible && kind != clearEffect
+			// The store is sure to have them once it has the first write that is evaluated here.
+			e.pending.add(pendingChange{key, value, 1})
+		})
+		possible = possible && err == nil
+	}
+	return possible
+}
+
+// Stored says that the store has the effects of the writes up to the given number.
+func (e *Evaluator) Stored(number uint64) { e.pending.forget(number) }
+
+// Evaluate runs a write that passed batch.Check with the given shape, and belongs to the
+// range. now is the cluster's time. After an error, which is the disk's, nothing has changed.
+func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall) (Evaluation, error) {
+	r := readers.Get().(*reader)
+	defer readers.Put(r)
+	r.view.spent.start(e.Pacer)
+	defer r.view.spent.stop(&e.engine.sweeps)
+	r.view.follow(e.engine)
+	r.view.space, r.effects = e.desc.Space, r.effects[:0]
+	out := Evaluation{Command: replica.Command{Kind: replica.Write, Revision: e.revision}, Response: new(api.Response), Number: e.evaluated + 1}
+	var err error
+	if imported := batch.Imported(req.Batch); imported != nil {
+		out.Command.Import = true
+		e.importKeys(r, imported.Kvs, &out)
+	} else {
+		err = e.evaluate(r, req, shape, now, &out)
+	}
+	if err = cmp.Or(e.engine.noteBadRecord(e.desc.Space, err), r.view.unfollow(), e.engine.intactRange(e.desc, &r.view.buf)); err != nil {
+		return Evaluation{}, fmt.Errorf("evaluating a write to range %d: %w", e.desc.ID, err)
+	}
+	effects := Effects(bytes.Clone(r.effects))
+	if cap(r.effects) > maxSpareChanges {
+		r.effects, r.record = nil, nil
+	}
+	out.Command.Data = effects
+	e.evaluated, e.revision, e.importing = out.Number, out.Command.Revision, e.importing && out.Command.Import
+	return out, effects.each(func(kind effectKind, key, value []byte) {
+		if kind != clearEffect {
+			e.pending.add(pendingChange{key, value, out.Number})
+			return
+		}
+		for key := range r.evaluator.Writes() {
+			e.pending.add(pendingChange{key: dataKey(nil, e.desc.Space, key), write: out.Number})
+		}
+	})
+}
+
+func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now clock.Wall, out *Evaluation) error {
+	resp := out.Response
+	var digest uint64
+	if req.Id != nil {
+		r.id, digest = idKey(r.id[:0], req.Space, keys.Group(shape.Key), req.Id), r.digest(req.Batch)
+		if answered, err := e.recall(r, req.Id, digest, now, resp); answered || err != nil {
+			return err
+		}
+	}
+	defer r.evaluator.Keep()
+	if err := r.evaluator.Run(req.Batch, pendingView{&r.view, &e.pending}, e.desc.Span, e.revision+1, resp); err != nil {
+		return err
+	}
+	switch r.addWrites(req.Space, shape); {
+	case len(r.effects) > MaxWrittenBytes:
+		r.effects, resp.Result = r.effects[:0], nil
+		resp.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("the batch would write more than the limit of %d bytes: send it in parts", MaxWrittenBytes)}
+	case len(r.effects) > 0:
+		out.Command.Revision++
+		out.Command.Growth = r.evaluator.Growth()
+	}
+	resp.Revision = out.Command.Revision
+	if req.Id == nil {
+		return nil
+	}
+	// A batch that wrote nothing is remembered too. Otherwise a delayed copy of a declined
+	// payment could succeed after its caller had been told no.
+	var err error
+	r.record, err = appendIDRecord(r.record[:0], digest, resp)
+	if r.effects = r.effects.add(setEffect, r.id, r.record); err == nil && e.Pacer != nil {
+		err = e.Pacer.Keep(len(r.id)+len(r.record), int(max(-out.Command.Growth, 0)))
+	}
+	return err
+}
+
+// addWrites adds the changes of the batch that has just run to r.effects. It stops once
+// they are past MaxWrittenBytes.
+func (r *reader) addWrites(space api.Space, shape batch.Shape) {
+	if first, last, count := r.written(); shape.Spans && count > maxPointDeletes {
+		// A lone DeleteRange leaves nothing between the first and the last key that it removes.
+		x := dataExtent(extent{}, space, keys.Span{Start: first, End: keys.Next(last)})
+		r.effects = r.effects.add(clearEffect, x.lo, x.hi)
+		return
+	}
+	for key, record := range r.evaluator.Writes() {
+		if r.addWrite(space, key, record); len(r.effects) > MaxWrittenBytes {
+			return
+		}
+	}
+}
+
+func (r *reader) written() (first, last []byte, count int) {
+	for key := range r.evaluator.Writes() {
+		if count++; count == 1 {
+			first = key
+		}
+		last = key
+	}
+	return first, last, count
+}
+
+func (r *reader) addWrite(space api.Space, key []byte, record batch.Record) {
+	r.view.buf.lo = dataKey(r.view.buf.lo[:0], space, key)
+	if record.Exists() {
+		r.record = appendRecord(r.record[:0], key, record)
+		r.effects = r.effects.add(setEffect, r.view.buf.lo, r.record)
+	} else {
+		r.effects = r.effects.add(deleteEffect, r.view.buf.lo, nil)
+	}
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// A request ID's record is a zero byte, the digest of its batch, and its encoded response.
+// In format 1 it was the response alone, which never starts with a zero.
+const (
+	idRecordFormat2 = 0
+	idRecordHeader  = 1 + 8
+)
+
+func appendIDRecord(buf []byte, digest uint64, resp *api.Response) ([]byte, error) {
+	buf = binary.LittleEndian.AppendUint64(append(buf, idRecordFormat2), digest)
+	start, size := len(buf), resp.SizeVT()
+	buf = slices.Grow(buf, size)[:start+size]
+	_, err := resp.MarshalToSizedBufferVT(buf[start:])
+	return buf, err
+}
+
+// digest tells a retry from another batch that reuses its ID.
+func (r *reader) digest(b *api.Batch) uint64 {
+	size := b.SizeVT()
+	r.record = slices.Grow(r.record[:0], size)[:size]
+	_, _ = b.MarshalToSizedBufferVT(r.record) // It fails only for lack of room.
+	return xxhash.Sum64(r.record)
+}
+
+// recall fills in resp if the request whose ID has the key r.id must not run.
+func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
+	record, found := e.pending.get(r.id)
+	if !found && e.engine.horizon.mayHave(r.id) {
+		if record, found, err = r.view.probe(r.id, false); err != nil {
+			return false, err
+		}
+	}
+	switch {
+	case !found:
+		// This follows the lookup, since an ID counts as forgotten from before it is deleted.
+		resp.Error = e.judgeTime(id.UnixMilli, now)
+		return resp.Error != nil, nil
+	case len(record) < idRecordHeader || record[0] != idRecordFormat2:
+	case binary.LittleEndian.Uint64(record[1:]) != digest:
+		resp.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: "the request ID was already used for a different batch: give each write an ID of its own"}
+		return true, nil
+	default:
+		record = record[idRecordHeader:]
+	}
+	if err := r.view.spent.count(len(record)); err != nil {
+		return false, err
+	}
+	if err := resp.UnmarshalVT(record); err != nil {
+		return false, fmt.Errorf("%w: the record of a request ID: %w", ErrCorrupt, err)
+	}
+	return true, nil
+}
+
+// judgeTime returns the refusal of an ID that is not on record, or nil if it is sure to be new.
+func (e *Evaluator) judgeTime(unixMilli int64, now clock.Wall) *api.Error {
+	const lifetime = int64(batch.IDLifetime / time.Millisecond)
+	forgotten := e.engine.forgotten.Load()
+	// After clocks have been wrong for long, IDs of the present time may have been forgotten.
+	usable := forgotten.nextKept(max(now.UnixMilli(), e.mark.UnixMilli()))
+	switch {
+	case unixMilli < max(now.UnixMilli()-lifetime, e.mark.UnixMilli()) || forgotten.nextKept(unixMilli) != unixMilli:
+		return &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: usable, Message: fmt.Sprintf(
+			"the request ID is from %s, and the range may no longer remember it: an earlier attempt may have applied", formatMilli(unixMilli))}
+	case unixMilli > usable+lifetime:
+		// It would have to be kept until its time came.
+		return &api.Error{Code: api.Code_CODE_INVALID, IdUnixMilli: usable, Message: fmt.Sprintf(
+			"the request ID is from %s, which is in the future: make IDs from the cluster's time", formatMilli(unixMilli))}
+	}
+	return nil
+}
+
+func formatMilli(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC().Format(time.RFC3339) }
+
+// noteID must be called for each request ID before it can be found in the store.
+func (e *Engine) noteID(key []byte) {
+	e.horizon.note(key)
+	if b, ok := bucketOfKey(key); ok {
+		e.forgotten.touch(b)
+	}
+}
+
+// eachBucket visits, in order, the buckets from the given one on that have anything stored.
+func (c *cursor) eachBucket(from bucket, visit func(bucket)) error {
+	for rest := prefixExtent(idPrefix); ; from++ {
+		rest.lo = from.appendPrefix(nil)
+		key, err := c.first(rest)
+		var ok bool
+		if from, ok = bucketOfKey(key); !ok {
+			return err
+		}
+		visit(from)
+	}
+}
+
+// extents returns, in order, where span may have anything stored: its part of each
+// bucket in use from the given one on, and last its keys.
+func (c *cursor) extents(space api.Space, span keys.Span, from bucket) ([]extent, error) {
+	var found []extent
+	err := c.eachBucket(from, func(b bucket) { found = append(found, b.extent(space, span)) })
+	return append(found, dataExtent(extent{}, space, span)), err
+}

@@ -1,0 +1,127 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// Rescue stages all that can be read of snap, which may be of another engine, in place of
+// Add. It leaves out the keys that are known to be lost, and values that fail their checksum,
+// but only inside the spans in dispensable. It gives up as soon as stop returns an error.
+//
+// If request IDs are lost, it raises the copy's mark past them, so that their retries are
+// refused and do not apply twice. now is the cluster's time.
+func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, now clock.Wall, stop func() error) error {
+	for p := (Piece{}); !p.last; {
+		from := p.Next
+		var err error
+		if p, err = snap.Piece(from); err == nil && p.Empty() {
+			p.From = from
+			err = in.skipDamage(snap, &p, dispensable, now)
+		}
+		if err == nil {
+			err = stop()
+		}
+		if err == nil {
+			err = in.Add(p)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// skipDamage makes an empty piece reach past the damage that stopped it.
+func (in *Incoming) skipDamage(s *Snapshot, p *Piece, dispensable []keys.Span, now clock.Wall) error {
+	desc := s.State.Desc
+	data := dataExtent(extent{}, desc.Space, desc.Span)
+	bad, err := s.damageAt(p.From, data)
+	if err != nil {
+		return err
+	}
+	if lost, hasKeys := bad.within(data); hasKeys {
+		unlisted := []loss{{extent: lost}}
+		for _, span := range dispensable {
+			unlisted = without(unlisted, dataExtent(extent{}, desc.Space, span), anyLoss)
+		}
+		if len(unlisted) > 0 {
+			return fmt.Errorf("%w: range %d has more damage than was known, at %q", ErrCorrupt, desc.ID, unlisted[0].lo)
+		}
+	} else {
+		in.State.Mark = max(in.State.Mark, afterIDs(bad, now))
+	}
+	p.Next, p.last = bad.hi, bytes.Equal(bad.hi, data.hi)
+	return nil
+}
+
+// damageAt returns the extent that cannot be read from the given key on.
+func (s *Snapshot) damageAt(key []byte, data extent) (extent, error) {
+	if s.losses.covers(data) {
+		return data, nil // Its request IDs go too, but no write keeps an effect that a retry could repeat.
+	}
+	for lost := range s.losses.ofContent() {
+		for _, part := range []extent{prefixExtent(idPrefix), data} {
+			if x, some := lost.within(part); some && x.contains(key) {
+				return x, nil
+			}
+		}
+	}
+	return extent{key, keys.Next(key)}, withCursor(s.view, func(c *cursor) error {
+		if value, found, err := c.get(key); err != nil || !found || !data.contains(key) || checkRecord(key, value) == nil {
+			// The engine takes a bad block out by itself, and then lists its keys as lost.
+			return fmt.Errorf("range %d has damage at %q whose extent is not known yet", s.State.Desc.ID, key)
+		}
+		// Once it is listed, the next plan allows for it.
+		return s.engine.losses.ensure(extent{key, keys.Next(key)})
+	})
+}
+
+// afterIDs returns a time that is later than every request ID in x. No range accepts an ID
+// from further ahead than its lifetime.
+func afterIDs(x extent, now clock.Wall) clock.Wall {
+	unixMilli := now.Add(batch.IDLifetime).UnixMilli() + 1
+	if last, known := bucketOfKey(x.hi); known {
+		unixMilli = min(unixMilli, (int64(last)+1)<<bucketBits)
+	}
+	return clock.Wall(unixMilli * int64(time.Millisecond))
+}
+
+// ReadSnapshot shows visit each key of a snapshot that was saved to a file, once its chunk
+// has been verified. What visit is shown lasts until it returns.
+func ReadSnapshot(from io.Reader, visit func(*api.KeyValue) error) (Header, error) {
+	var header Header
+	chunks := chunkReader{from: from}
+	body, err := chunks.next()
+	if err == nil {
+		_, err = header.decode(body)
+	}
+	for err == nil {
+		if body, err = chunks.next(); err != nil || len(body) == 0 {
+			break
+		}
+		err = eachKey(body, visit)
+	}
+	return header, err
+}
+
+// eachKey shows visit the users' keys among some records.
+func eachKey(records []byte, visit func(*api.KeyValue) error) error {
+	return eachRecord(records, func(key, data []byte) error {
+		if len(key) < dataPrefixLen || key[0] != dataPrefix {
+			return nil
+		}
+		r, err := decodeRecord(key[dataPrefixLen:], data)
+		if err != nil {
+			return err
+		}
+		return visit(&api.KeyValue{Key: key[dataPrefixLen:], Value: r.Value, CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version})
+	})
+}

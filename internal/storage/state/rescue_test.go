@@ -1,0 +1,96 @@
+package state
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// rescued returns a new node with all that can be read of c after a restart.
+func (c copyOf) rescued() copyOf {
+	c.t.Helper()
+	must(c.t, c.Flush())
+	snap := c.crashed().Snapshot(*c.st, 7)
+	defer snap.Close()
+	n := newNode(c.t)
+	in := n.Assemble(*c.st, 7)
+	defer in.Discard()
+	must(c.t, in.Rescue(snap, []keys.Span{c.st.Desc.Span}, now, func() error { return nil }))
+	must(c.t, in.Install())
+	return copyOf{n, &in.State}
+}
+
+func TestRescueDropsOnlyTheKeysThatAreLost(t *testing.T) {
+	whole := func(c copyOf) copyOf {
+		must(t, c.NoteLost(0, c.st.Desc.Span))
+		return c
+	}
+	for name, c := range map[string]struct {
+		harm    func(copyOf) copyOf
+		dropped func(key string) bool
+	}{
+		"a lost key":                    {func(c copyOf) copyOf { return c.lose("k3") }, is("k3")},
+		"a bad value":                   {func(c copyOf) copyOf { return c.rot("k3") }, is("k3")},
+		"lost request IDs":              {func(c copyOf) copyOf { return c.loseIDs("k3") }, is("")},
+		"a lost key, and then its IDs":  {func(c copyOf) copyOf { return c.lose("k3").loseIDs("k3") }, is("k3")},
+		"lost IDs, and then their key":  {func(c copyOf) copyOf { return c.loseIDs("k3").lose("k3") }, is("k3")},
+		"every key":                     {whole, func(string) bool { return true }},
+		"every key, and then one again": {func(c copyOf) copyOf { return whole(c).lose("k3") }, func(string) bool { return true }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			source := newCopy(t, small)
+			want := source.dump(dataPrefix)
+			maps.DeleteFunc(want, func(key, _ string) bool { return c.dropped(key[dataPrefixLen:]) })
+			if got := c.harm(source).rescued().dump(dataPrefix); !maps.Equal(got, want) {
+				t.Errorf("it has %d keys, want %d", len(got), len(want))
+			}
+		})
+	}
+}
+
+func is(key string) func(string) bool { return func(other string) bool { return other == key } }
+
+func TestRetryAfterARescueAppliesOnce(t *testing.T) {
+	for name, harm := range map[string]func(copyOf) copyOf{
+		"its ID is lost": func(c copyOf) copyOf { return c.loseIDs("d") },
+		"every ID is lost": func(c copyOf) copyOf {
+			must(t, c.db.DeleteRange([]byte{idPrefix}, []byte{idPrefix + 1}, pebble.NoSync))
+			c.commits.Add(1)
+			must(t, c.node.lose(1, []extent{prefixExtent(idPrefix)}))
+			return c
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, req := newCopy(t, small), request(id(now, 100), add("d", 5))
+			c.write(c.st, req)
+			c = harm(c).rescued()
+			refusal := c.write(c.st, req).Error
+			if refusal.GetCode() != api.Code_CODE_ID_TOO_OLD || c.value(c.st, "d") != "5" {
+				t.Fatalf("the retry got %v, and left %q", refusal, c.value(c.st, "d"))
+			}
+			fresh := request(id(now, 101), add("d", 1))
+			fresh.Id.UnixMilli = refusal.IdUnixMilli
+			if resp := c.write(c.st, fresh); resp.Error != nil || fresh.Id.UnixMilli > now.Add(batch.IDLifetime+time.Second).UnixMilli() {
+				t.Errorf("a new write, with the time %s, got %v", formatMilli(fresh.Id.UnixMilli), resp)
+			}
+		})
+	}
+}
+
+// A recovery would otherwise pass this copy over for an older one, and lose its later writes.
+func TestLostIDsMakeNoKeyUnreadable(t *testing.T) {
+	c := newCopy(t, small).loseIDs("k3").lose("k5")
+	unreadable, lostIDs := c.crashed().LossesIn(0, c.st.Desc.Span)
+	if len(unreadable) != 1 || string(unreadable[0].Start) != "k5" || !lostIDs {
+		t.Errorf("got %v, %t", unreadable, lostIDs)
+	}
+	if unreadable, lostIDs = c.LossesIn(0, keys.Span{Start: []byte("k6")}); len(unreadable) > 0 || lostIDs {
+		t.Errorf("the keys after the damage have %v, %t", unreadable, lostIDs)
+	}
+}

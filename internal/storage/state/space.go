@@ -1,0 +1,148 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+const (
+	// minReclaim is the least space that is worth a compaction.
+	minReclaim = 1 << 20
+	// worthTidying is the most bytes that Tidy rewrites for each that it frees.
+	worthTidying = 4
+	// compactionWrite is Pebble's category for the tables that a compaction makes.
+	compactionWrite vfs.DiskWriteCategory = "pebble-compaction"
+	// refusalPause keeps Pebble from spinning: it tries a flush again at once, and also a
+	// compaction within level 0.
+	refusalPause = 200 * time.Millisecond
+)
+
+// Reclaim frees the space of deleted keys, whatever that costs. Pebble does so only under the pressure
+// of new writes, which a full node refuses. Deletions count once Pebble has flushed
+// and weighed them, which it does in the background, so the latest take another call.
+func (e *Engine) Reclaim(ctx context.Context) error {
+	// Flush would outlast ctx on a disk with no room at all.
+	if _, err := e.db.AsyncFlush(); err != nil {
+		return err
+	}
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return err
+	}
+	for _, t := range slices.Concat(levels...) {
+		if garbageUnder(&t) < minReclaim {
+			continue
+		}
+		// In parts, each of which frees its inputs as it ends. A table that finds no
+		// room may have it after the next.
+		end := append(slices.Clone(t.Largest.UserKey), 0)
+		if err = e.db.Compact(ctx, t.Smallest.UserKey, end, true); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+	}
+	return err
+}
+
+// garbageUnder estimates the bytes that a table's deletions would free.
+func garbageUnder(t *pebble.SSTableInfo) uint64 {
+	return t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate
+}
+
+// tidiness is what Tidy knows of the deletions that Pebble has not weighed yet.
+type tidiness struct {
+	// deleted is set by each commit that deletes, and cleared when Tidy flushes.
+	deleted atomic.Bool
+	// flushes is how many there had been at the end of Tidy's last call, and is Tidy's alone.
+	flushes int64
+}
+
+// Tidy frees the space of deleted keys wherever they are a good part of what is stored.
+// Without it a store that gets few writes would keep them for ever. Deletions that are still
+// in memory take up to three calls. One goroutine should call it, a few times a minute.
+func (e *Engine) Tidy(ctx context.Context) error {
+	m := e.db.Metrics()
+	// A busy store flushes by itself, and more flushes would only cost it compactions.
+	// Tables that a pin has outlived are obsolete, and Pebble deletes them only at its next flush.
+	if m.Flush.Count == e.tidiness.flushes && (e.tidiness.deleted.Swap(false) || m.Table.ObsoleteSize >= minReclaim) {
+		if _, err := e.db.AsyncFlush(); err != nil {
+			return err
+		}
+	}
+	defer func() { e.tidiness.flushes = e.db.Metrics().Flush.Count }()
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return err
+	}
+	// A compaction cannot drop what an open snapshot still shows, and would be repeated in vain.
+	useless := func(t pebble.SSTableInfo) bool {
+		return garbageUnder(&t) == 0 || m.Snapshots.Count > 0 && t.LargestSeqNum >= m.Snapshots.EarliestSeqNum
+	}
+	for _, heap := range garbageHeaps(slices.DeleteFunc(slices.Concat(levels...), useless)) {
+		if heap.bytes < minReclaim {
+			continue
+		}
+		stored, err := e.db.EstimateDiskUsage(heap.lo, heap.hi)
+		if err == nil && stored <= heap.bytes*worthTidying {
+			err = e.db.Compact(ctx, heap.lo, heap.hi, true)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// garbageHeap is an extent, and the bytes that the deletions in it would free.
+type garbageHeap struct {
+	extent
+	bytes uint64
+}
+
+// garbageHeaps joins the tables that overlap, since one compaction serves them all.
+func garbageHeaps(tables []pebble.SSTableInfo) (heaps []garbageHeap) {
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	for _, t := range tables {
+		x := extent{t.Smallest.UserKey, keys.Next(t.Largest.UserKey)}
+		if len(heaps) == 0 || !heaps[len(heaps)-1].contains(x.lo) {
+			heaps = append(heaps, garbageHeap{extent: x})
+		}
+		last := &heaps[len(heaps)-1]
+		last.extent, last.bytes = last.with(x), last.bytes+garbageUnder(&t)
+	}
+	return heaps
+}
+
+// sparingFS fails a compaction that is about to use the last of the disk. Pebble
+// has no limit on a compaction's size, and frees its inputs only at the end. After
+// a failure it deletes the output, and leaves the tables below level 0 alone for 30 s.
+type sparingFS struct {
+	vfs.FS
+	spare uint64
+}
+
+func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == compactionWrite {
+		usage, err := fs.GetDiskUsage(fs.PathDir(name))
+		if err != nil {
+			return nil, err
+		}
+		if usage.AvailBytes < fs.spare {
+			time.Sleep(refusalPause)
+			return nil, fmt.Errorf("putting off a compaction, to leave %d MiB for the log: %w", fs.spare>>20, syscall.ENOSPC)
+		}
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs sparingFS) Unwrap() vfs.FS { return fs.FS }

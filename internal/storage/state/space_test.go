@@ -1,0 +1,117 @@
+package state
+
+import (
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// gaugedFS reports whatever free space it is told to.
+type gaugedFS struct {
+	vfs.FS
+	free atomic.Uint64
+}
+
+func (fs *gaugedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.free.Load()}, nil
+}
+
+func TestReclaimFreesDeletedKeysButSparesTheLog(t *testing.T) {
+	const count, size, spare = 400, 16 << 10, 1 << 30
+	fs := &gaugedFS{FS: vfs.NewMem()}
+	fs.free.Store(spare)
+	n := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
+	st := n.create(1, "", "")
+	stored := func() int64 {
+		bytes, err := n.Estimate(st.Desc)
+		must(t, err)
+		return bytes
+	}
+	value, noise := make([]byte, size), rand.NewChaCha8([32]byte{})
+	for i := range count {
+		_, _ = noise.Read(value)
+		n.write(st, request(id(now, i), put(merchant(i), string(value))))
+	}
+	must(t, n.Compact(t.Context(), st.Desc))
+
+	fs.free.Store(spare - 1)
+	for i := 0; i < count; i += 2 {
+		n.write(st, request(id(now, count+i), &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(merchant(i))}}}))
+	}
+	must(t, n.Flush()) // A flush is never refused.
+	for !weighed(n.db) {
+		runtime.Gosched()
+	}
+	if err := n.Reclaim(t.Context()); !errors.Is(err, syscall.ENOSPC) || stored() < count*size {
+		t.Fatalf("with too little room, Reclaim returned %v and left %d bytes", err, stored())
+	}
+
+	fs.free.Store(spare)
+	must(t, n.Reclaim(t.Context()))
+	if left := stored(); left > count*size*6/10 {
+		t.Errorf("%d of %d bytes are left, after half were deleted", left, count*size)
+	}
+	if n.value(st, merchant(count-1)) != string(value) {
+		t.Error("a key that was not deleted has lost its value")
+	}
+}
+
+func weighed(db *pebble.DB) bool {
+	m := db.Metrics()
+	return m.Table.InitialStatsCollectionComplete && m.Table.PendingStatsCollectionCount == 0 && m.Table.Garbage.PointDeletionsBytesEstimate > 0
+}
+
+func TestTidyFreesSpaceOnlyWhereThatPays(t *testing.T) {
+	const count, size = 800, 16 << 10
+	for name, test := range map[string]struct {
+		// Of the keys, one in every is deleted. Zero deletes them as a span.
+		every         int
+		pinned, frees bool
+	}{
+		"a span":               {frees: true},
+		"half of the keys":     {every: 2, frees: true},
+		"a tenth of the keys":  {every: 10},
+		"keys that a pin sees": {every: 2, pinned: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := open(t, Options{FS: vfs.NewMem(), Dir: "state"})
+			st := n.create(1, "", "")
+			for i := range count {
+				n.write(st, request(id(now, i), put(merchant(i), noise(size))))
+			}
+			must(t, n.Compact(t.Context(), st.Desc))
+			if test.pinned {
+				defer n.db.NewSnapshot().Close()
+			}
+			if test.every == 0 {
+				n.write(st, request(id(now, count), &api.Op{Op: &api.Op_DeleteRange{DeleteRange: &api.DeleteRange{Start: []byte(merchant(1)), End: []byte(merchant(count - 1))}}}))
+			}
+			for i := 0; test.every > 0 && i < count; i += test.every {
+				n.write(st, request(id(now, count+i), &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(merchant(i))}}}))
+			}
+			compactions := n.db.Metrics().Compact.Count
+			eventually(t, "the deletions have been weighed, or are gone", func() bool {
+				must(t, n.Tidy(t.Context()))
+				m := n.db.Metrics()
+				return m.Compact.Count > compactions || m.Table.Garbage.PointDeletionsBytesEstimate+m.Table.Garbage.RangeDeletionsBytesEstimate > 0
+			})
+			must(t, n.Tidy(t.Context()))
+			left, err := n.Estimate(st.Desc)
+			must(t, err)
+			if ran := n.db.Metrics().Compact.Count - compactions; test.frees && left > count*size*6/10 || !test.frees && ran > 0 {
+				t.Errorf("%d of %d bytes are left after %d compactions", left, count*size, ran)
+			}
+			if len(n.value(st, merchant(count-1))) != size {
+				t.Error("a key that was not deleted has lost its value")
+			}
+		})
+	}
+}

@@ -1,0 +1,132 @@
+package state
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// view is one key space as a batch.View.
+type view struct {
+	cursor
+	// latest, if set, serves Get in place of the cursor, and so not at one instant.
+	// For a key that exists it is the cheaper: it stops at the newest level that has it.
+	latest *pebble.DB
+	// following has keys that are probably missing looked up by probe, which owns the cursor.
+	following bool
+	probing   probing
+	// existed has a bit for each length of key, which says whether the last such key was found.
+	// Keys of one kind tend to have one length and one fate. A wrong guess costs only time.
+	existed uint64
+	// rows, if set, is asked first. The view must then show the latest commit.
+	rows  *rows
+	space api.Space
+	// spent counts the work of the request that is using the view.
+	spent meter
+
+	// Spare memory.
+	buf   extent
+	value []byte
+}
+
+// follow makes the view show e's latest commit, for lookups that mostly find nothing, as a
+// write's do. The caller must call unfollow.
+func (v *view) follow(e *Engine) {
+	v.cursor, v.latest, v.rows, v.following = cursor{}, e.db, &e.rows, true
+}
+
+func (v *view) unfollow() error {
+	v.following = false
+	return v.close()
+}
+
+func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
+	if v.rows == nil {
+		return v.read(key)
+	}
+	value, hit, claim := v.rows.get(key, v.value[:0])
+	v.value = value
+	kind := uint64(1) << (len(key) % 64)
+	switch {
+	case hit:
+		found = len(value) > 0
+	case v.following && v.existed&kind == 0:
+		value, found, err = v.probe(key, claim.inTables)
+	default:
+		value, found, err = v.read(key)
+	}
+	if v.existed &^= kind; found {
+		v.existed |= kind
+	}
+	if err == nil && found == (len(value) > 0) {
+		claim.fill(key, value)
+	}
+	return value, found, err
+}
+
+// probe looks up a key that is probably missing, in the latest commit. Pebble's Get would
+// ignore the last level's filters, and so read a block from the disk for each new key.
+//
+// A cursor is used again only if nothing has been committed or flushed since it was opened.
+// Otherwise it could miss a record, and a row would learn that.
+func (v *view) probe(key []byte, inTables bool) (value []byte, found bool, err error) {
+	now := probing{v.rows.commits.Load(), v.rows.flushed.Load(), inTables}
+	if v.it == nil || now != v.probing {
+		if err := v.close(); err != nil {
+			return nil, false, err
+		}
+		options := iterOptions
+		options.OnlyReadGuaranteedDurable = inTables
+		it, err := v.latest.NewIter(&options)
+		if err != nil {
+			return nil, false, err
+		}
+		v.cursor, v.probing = cursor{it: it}, now
+	}
+	return v.get(key)
+}
+
+// probing is what a cursor for probes was opened on.
+type probing struct {
+	commits, flushed uint64
+	onlyTables       bool
+}
+
+func (v *view) read(key []byte) (value []byte, found bool, err error) {
+	if v.latest == nil {
+		return v.get(key)
+	}
+	value, closer, err := v.latest.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	v.value = append(v.value[:0], value...)
+	return v.value, true, closer.Close()
+}
+
+func (v *view) Get(key []byte) (batch.Record, error) {
+	v.buf.lo = dataKey(v.buf.lo[:0], v.space, key)
+	data, found, err := v.lookUp(v.buf.lo)
+	if err == nil {
+		err = v.spent.count(len(key) + len(data))
+	}
+	if !found || err != nil {
+		return batch.Record{}, err
+	}
+	return decodeRecord(key, data)
+}
+
+func (v *view) Scan(span keys.Span, reverse bool, visit func([]byte, batch.Record) bool) error {
+	v.buf = dataExtent(v.buf, v.space, span)
+	return v.walk(v.buf, reverse, func(key, data []byte) (bool, error) {
+		key = key[dataPrefixLen:]
+		r, err := decodeRecord(key, data)
+		return err == nil && visit(key, r), err
+	})
+}

@@ -1,0 +1,115 @@
+// Package consensus hosts thousands of Raft groups on one goroutine and one log.
+// It is the only importer of the Raft library.
+//
+// It promises that no vote or acknowledgement leaves before the log has synced
+// what it rests on, and that it never waits for a disk. Groups do not tick: the
+// caller decides when one campaigns, steps down or pings its followers, and
+// moves snapshots itself. A Host and its Groups belong to one goroutine.
+package consensus
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+)
+
+// Host does the work that its groups have made ready, and holds back what must
+// wait for the log.
+type Host struct {
+	log *raftlog.Log
+	now clock.Mono
+
+	// ready lists the groups that may have output, system ranges first.
+	ready [2][]*Group
+	// unsynced waits for the next log write, and syncing for the one under way.
+	unsynced, syncing []held
+	// syncUrgent means that somebody waits for the next log write.
+	syncUrgent bool
+	writing    bool
+
+	scratch []raftlog.Entry
+	// outgoing is reused for every message handed to an Owner.
+	outgoing Message
+}
+
+// held is what one group may do once a log write has finished.
+type held struct {
+	group    *Group
+	messages []pb.Message
+	haste    Haste
+	// then is set in place of the rest by WhenSynced.
+	then func()
+}
+
+// NewHost returns a host for groups that keep their entries in log.
+func NewHost(log *raftlog.Log) *Host { return &Host{log: log} }
+
+// SetTime gives the time at which entries count as appended. It must have been
+// read after the messages that bring them arrived.
+func (h *Host) SetTime(now clock.Mono) { h.now = now }
+
+// Process appends, sends and applies until no group has anything left to do.
+func (h *Host) Process() {
+	for len(h.ready[0])+len(h.ready[1]) > 0 {
+		for class := range h.ready {
+			// Applying can make other groups ready, so the list may grow meanwhile.
+			for i := 0; i < len(h.ready[class]); i++ {
+				h.ready[class][i].process()
+			}
+			clear(h.ready[class])
+			h.ready[class] = h.ready[class][:0]
+		}
+		// Pre-votes, and replies to empty appends, may have nothing to wait for.
+		if !h.writing && h.log.Buffered() == 0 {
+			h.seal()
+			h.release()
+		}
+	}
+}
+
+// SyncUrgent reports whether the next log write should start without waiting
+// for the node's beat.
+func (h *Host) SyncUrgent() bool { return h.syncUrgent }
+
+// StartSync returns the log write that makes everything so far durable. The
+// caller runs it on another goroutine, and starts no other until FinishSync.
+func (h *Host) StartSync() *raftlog.Write {
+	h.seal()
+	h.writing = true
+	return h.log.StartWrite()
+}
+
+// FinishSync releases the votes and acknowledgements that waited for w.
+func (h *Host) FinishSync(w *raftlog.Write) {
+	h.log.FinishWrite(w)
+	h.writing = false
+	h.release()
+}
+
+// Writing reports whether a log write is under way.
+func (h *Host) Writing() bool { return h.writing }
+
+func (h *Host) seal() { h.unsynced, h.syncing, h.syncUrgent = h.syncing, h.unsynced, false }
+
+func (h *Host) release() {
+	for _, held := range h.syncing {
+		if held.then != nil {
+			held.then()
+		} else {
+			held.group.synced(held.messages, held.haste)
+		}
+	}
+	clear(h.syncing)
+	h.syncing = h.syncing[:0]
+}
+
+// WhenSynced calls then once all that has been appended so far is durable.
+func (h *Host) WhenSynced(then func()) {
+	h.unsynced, h.syncUrgent = append(h.unsynced, held{then: then}), true
+}
+
+func (h *Host) hold(g *Group, messages []pb.Message, haste Haste) {
+	h.unsynced = append(h.unsynced, held{group: g, messages: messages, haste: haste})
+	h.syncUrgent = h.syncUrgent || haste != Lazy
+}

@@ -1,0 +1,235 @@
+package consensus
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+)
+
+// Kind says what a message asks or answers. The numbers are the wire format.
+type Kind uint8
+
+const (
+	Append Kind = iota + 1
+	AppendReply
+	Ping
+	PingReply
+	PreVote
+	PreVoteReply
+	Vote
+	VoteReply
+	// TakeOver tells the target of a leadership transfer to campaign.
+	TakeOver
+
+	// The rest are notices between hosts, which Raft never sees.
+
+	// Resign says that the sender no longer leads in Term.
+	Resign
+	// Absent says that the sender's node has no such replica.
+	Absent
+	// Gone says that the sender has left the range for good, and has been destroyed.
+	Gone
+	// Doubt tells the leader of Term that another replica is campaigning.
+	Doubt
+	// Question asks the receiver to stop vouching for About. A Vote may ask the same.
+	Question
+	// Answer says that after Wait, About will count none of the sender's promises. Its Term
+	// is the question's.
+	Answer
+	// Aside carries the owner's own data, which may be about the entry at some index.
+	Aside
+)
+
+func (k Kind) hasSubject() bool { return k == Vote || k == Question || k == Answer }
+
+// raftTypes lists all that a peer may make a group do. The library would also
+// take its own local messages from anyone.
+var raftTypes = [...]pb.MessageType{
+	Append: pb.MsgApp, AppendReply: pb.MsgAppResp,
+	Ping: pb.MsgHeartbeat, PingReply: pb.MsgHeartbeatResp,
+	PreVote: pb.MsgPreVote, PreVoteReply: pb.MsgPreVoteResp,
+	Vote: pb.MsgVote, VoteReply: pb.MsgVoteResp,
+	TakeOver: pb.MsgTimeoutNow,
+}
+
+var kinds = func() (byType [pb.MsgForgetLeader + 1]Kind) {
+	for k := Append; k <= TakeOver; k++ {
+		byType[raftTypes[k]] = k
+	}
+	return byType
+}()
+
+// Haste says who waits for an entry or a message. The syncs and replies that it
+// causes inherit it.
+type Haste uint8
+
+const (
+	// Lazy ones ride in the frames and syncs that heartbeats need anyway.
+	Lazy Haste = iota
+	// Soon is for a write, which waits for some of its followers only. The owner
+	// may give each of its appends another Haste.
+	Soon
+	Urgent
+	// Announced is for entries alone. It is Urgent, and so is the news of the
+	// commit, which followers otherwise get with the next entry.
+	Announced
+)
+
+// Message goes from one replica of a range to another.
+type Message struct {
+	Range    ranges.ID
+	Kind     Kind
+	From, To ranges.ReplicaID
+	Term     uint64
+	Haste    Haste
+	// About is set in a Vote, a Question or an Answer, and Wait in an Answer.
+	About vouch.Subject
+	Wait  time.Duration
+
+	reject                       bool
+	index, logTerm, commit, hint uint64
+	entries                      []pb.Entry
+	aside                        []byte
+}
+
+// LeftTermsBelow returns a term below which the sender will never lead again, or
+// zero if m does not show one.
+func (m *Message) LeftTermsBelow() uint64 {
+	switch m.Kind {
+	case Resign:
+		return m.Term + 1
+	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, Aside:
+		return 0 // A pre-vote or an answer names a term that the sender need not have reached.
+	default:
+		return m.Term
+	}
+}
+
+// SetAside gives an Aside its content.
+func (m *Message) SetAside(index uint64, data []byte) { m.index, m.aside = index, data }
+
+// Aside returns what SetAside was given.
+func (m *Message) Aside() (index uint64, data []byte) { return m.index, m.aside }
+
+// AwaitsAnswer reports whether m's sender should be told if its receiver is not there.
+func (m *Message) AwaitsAnswer() bool { return m.Kind == Append || m.Kind == Ping || m.Kind == PreVote }
+
+// Backs reports whether m grants a vote or a pre-vote.
+func (m *Message) Backs() bool { return (m.Kind == PreVoteReply || m.Kind == VoteReply) && !m.reject }
+
+// Notice returns the answer to m of the given kind.
+func (m *Message) Notice(kind Kind) Message {
+	return Message{Range: m.Range, Kind: kind, From: m.To, To: m.From, Term: m.Term}
+}
+
+func fromRaft(id ranges.ID, m *pb.Message, haste Haste) Message {
+	return Message{
+		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Haste: haste,
+		reject: m.Reject, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.RejectHint, entries: m.Entries,
+	}
+}
+
+func (m *Message) toRaft() pb.Message {
+	return pb.Message{
+		Type: raftTypes[m.Kind], From: uint64(m.From), To: uint64(m.To), Term: m.Term,
+		Reject: m.reject, Index: m.index, LogTerm: m.logTerm, Commit: m.commit, RejectHint: m.hint, Entries: m.entries,
+	}
+}
+
+const (
+	kindMask              = 0x1f
+	hasteShift, hasteMask = 5, 0x03
+	rejectFlag            = 0x80
+)
+
+// Encode appends m to buf.
+func (m *Message) Encode(buf []byte) []byte {
+	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
+	if m.reject {
+		head |= rejectFlag
+	}
+	buf = wire.Append(wire.Append(buf, head), m.Range)
+	buf = wire.Append(wire.Append(wire.Append(buf, m.From), m.To), m.Term)
+	buf = wire.Append(wire.Append(wire.Append(buf, m.index), m.logTerm), m.commit)
+	if m.reject {
+		buf = wire.Append(buf, m.hint)
+	}
+	if m.Kind.hasSubject() {
+		return wire.Append(wire.Append(wire.Append(buf, m.About.Node), m.About.Process), m.Wait)
+	}
+	if m.Kind == Aside {
+		return wire.AppendBytes(buf, m.aside)
+	}
+	if m.Kind != Append {
+		return buf
+	}
+	buf = wire.Append(buf, len(m.entries))
+	for i := range m.entries {
+		e := &m.entries[i]
+		termAndConf := e.Term << 1
+		if e.Type == pb.EntryConfChangeV2 {
+			termAndConf |= 1
+		}
+		buf = wire.AppendBytes(wire.Append(buf, termAndConf), e.Data)
+	}
+	return buf
+}
+
+// readable reports whether e holds a command. Once in the log, one that did not
+// would stop the node at every start.
+func readable(e *pb.Entry) bool {
+	data, err := command(e)
+	if err == nil {
+		_, err = replica.DecodeCommand(data)
+	}
+	return err == nil
+}
+
+// Decode reads the next message from r into m, which then shares r's memory.
+func (m *Message) Decode(r *wire.Reader) error {
+	var head uint8
+	wire.Read(r, &head)
+	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
+	wire.Read(r, &m.Range)
+	wire.Read(r, &m.From)
+	wire.Read(r, &m.To)
+	wire.Read(r, &m.Term)
+	wire.Read(r, &m.index)
+	wire.Read(r, &m.logTerm)
+	wire.Read(r, &m.commit)
+	if m.reject {
+		wire.Read(r, &m.hint)
+	}
+	if m.Kind.hasSubject() {
+		wire.Read(r, &m.About.Node)
+		wire.Read(r, &m.About.Process)
+		wire.Read(r, &m.Wait)
+	}
+	if m.Kind == Aside {
+		m.aside = r.Bytes()
+	}
+	if m.Kind == Append {
+		m.entries = make([]pb.Entry, r.Count())
+	}
+	for i := range m.entries {
+		var termAndConf uint64
+		wire.Read(r, &termAndConf)
+		m.entries[i] = pb.Entry{Index: m.index + 1 + uint64(i), Term: termAndConf >> 1, Data: r.Bytes()}
+		if termAndConf&1 != 0 {
+			m.entries[i].Type = pb.EntryConfChangeV2
+		}
+		if !readable(&m.entries[i]) {
+			r.Fail()
+		}
+	}
+	// Raft skips its term checks for term 0.
+	if m.Kind < Append || m.Kind > Aside || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > vouch.MaxLength {
+		r.Fail()
+	}
+	return r.Err()
+}

@@ -1,0 +1,75 @@
+package consensus
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+)
+
+func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
+	for name, m := range map[string]Message{
+		"no kind":                     {From: 1, To: 2, Term: 1},
+		"an unknown kind":             {Kind: Aside + 1, From: 1, To: 2, Term: 1},
+		"from nobody":                 {Kind: Vote, To: 2, Term: 1},
+		"from the receiver itself":    {Kind: VoteReply, From: 2, To: 2, Term: 1},
+		"term 0, which Raft believes": {Kind: Append, From: 1, To: 2},
+		"an answer that is overdue":   {Kind: Answer, From: 1, To: 2, Term: 1, Wait: -1},
+		"an entry that is no command": {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Data: []byte{0x7f}}}},
+		"or no membership change":     {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Type: pb.EntryConfChangeV2, Data: []byte{7}}}},
+	} {
+		if r := wire.NewReader(m.Encode(nil)); !errors.Is(new(Message).Decode(&r), wire.ErrMalformed) {
+			t.Errorf("%s: it was admitted", name)
+		}
+	}
+}
+
+// A new leader takes this as the last holder's word that it has stopped serving.
+func TestLeftTermsBelow(t *testing.T) {
+	want := map[Kind]uint64{Append: 5, AppendReply: 5, Ping: 5, PingReply: 5, Vote: 5, VoteReply: 5, TakeOver: 5, Resign: 6}
+	for kind := Append; kind <= Aside; kind++ {
+		if got := (&Message{Kind: kind, Term: 5}).LeftTermsBelow(); got != want[kind] {
+			t.Errorf("kind %d in term 5: got %d, want %d", kind, got, want[kind])
+		}
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	check := func(t testing.TB, want Message) {
+		var got Message
+		r := wire.NewReader(want.Encode(nil))
+		err := got.Decode(&r)
+		if diff := cmp.Diff(want, got, cmp.AllowUnexported(Message{}), cmpopts.EquateEmpty()); diff != "" || err != nil || r.More() {
+			t.Fatalf("error %v (-encoded +decoded):\n%s", err, diff)
+		}
+	}
+	for kind := Append; kind <= Aside; kind++ {
+		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Haste: Haste(kind) % Announced, index: 10, logTerm: 4, commit: 9}
+		switch kind {
+		case Append:
+			change, _ := (&pb.ConfChangeV2{Context: (&replica.Command{Kind: replica.Reconfigure, Step: leave}).Encode()}).Marshal()
+			m.entries = []pb.Entry{{Index: 11, Term: 4}, {Index: 12, Term: 5, Type: pb.EntryConfChangeV2, Data: change}}
+		case AppendReply:
+			m.reject, m.hint = true, 8
+		case Vote, Question, Answer:
+			m.About, m.Wait = vouch.Subject{Node: 3, Process: 6}, vouch.MaxLength
+		case Aside:
+			m.SetAside(10, []byte("lookups"))
+		default:
+		}
+		check(f, m)
+		f.Add(m.Encode(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var m Message
+		if r := wire.NewReader(data); m.Decode(&r) == nil {
+			check(t, m)
+		}
+	})
+}

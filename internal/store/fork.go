@@ -1,0 +1,226 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+)
+
+const (
+	// conflictsName is the directory, beside the log's, of the histories that lost a conflict.
+	conflictsName = "conflicts"
+	historySuffix = ".history"
+)
+
+// forks deals with a range that has two histories. That takes a voter whose disk went back
+// in time with no trace in its files, and which then formed a majority with replicas that
+// had missed the same writes.
+//
+// The history that elects a leader goes on. A replica with the other saves all its keys to a
+// file, empties its log, and is absent until that leader sends it a snapshot.
+type forks struct {
+	// doubted has where each replica's log ended when one of its range's voters turned out
+	// to have run on an old disk. Any write up to there may have been acknowledged, though
+	// its commit is not known here, so none may be overwritten without being kept.
+	doubted map[ranges.ID]replica.Position
+	// lost has, for each replica that has given way, the term of its last entry.
+	lost map[ranges.ID]uint64
+	// leaving has the replicas that are about to.
+	leaving []*localReplica
+	// kept counts the files, for any goroutine.
+	kept atomic.Int64
+}
+
+// Doubt says that a peer has taken part under its ID after losing what it acknowledged.
+func (s *Store) Doubt(peer ranges.NodeID) { s.inbox.post(func() { s.doubt(peer) }, nil) }
+
+func (s *Store) doubt(peer ranges.NodeID) {
+	if s.forks.doubted == nil {
+		s.forks.doubted = map[ranges.ID]replica.Position{}
+	}
+	for _, e := range s.index.current {
+		if member, shared := e.desc.On(peer); shared && member.Votes() {
+			s.forks.doubted[e.desc.ID] = e.replica.outlook().state.Applied
+		}
+	}
+}
+
+// forked reports whether m shows, or an earlier message has, that the replica must give way.
+func (r *localReplica) forked(m *consensus.Message) bool {
+	f, held := &r.store.forks, r.state.Lease
+	// Only a term's leader acquires in it, so this is a second leader of that term.
+	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
+		m.Term >= r.group.Standing().Term
+	if rival || r.group.Contradicts(m, f.doubted[r.state.Desc.ID].Index) || r.bringsForeignEntries(m) {
+		r.giveWay(m.Term)
+	}
+	return slices.Contains(f.leaving, r)
+}
+
+func (r *localReplica) signature() replica.Signature {
+	return replica.SignatureOf(lease.Holder{Replica: r.self, Process: r.store.cfg.Process})
+}
+
+// bringsForeignEntries reports whether m would extend the log with entries that another holder
+// proposed in the term of its last lease. They must never get into it: they would be applied
+// over this history's keys, which are about to be kept.
+func (r *localReplica) bringsForeignEntries(m *consensus.Message) (foreign bool) {
+	var held *lease.Lease
+	r.group.Inherited(m, func(term uint64, data []byte) bool {
+		if held == nil {
+			held = new(r.outlook().final.Lease)
+		}
+		if term == held.Term {
+			c, _ := replica.DecodeCommand(data)
+			foreign = c.Signature != 0 && c.Signature != replica.SignatureOf(held.Holder)
+		}
+		return !foreign && term <= held.Term
+	})
+	return foreign
+}
+
+// rivals reports whether two leases are of different histories. Those often use the same
+// term, and their logs then seem to agree. But one term never has two holders.
+func rivals(a, b lease.Lease) bool { return a.Term == b.Term && a.Holder != b.Holder }
+
+// checkSuccession looks at the lease that a new holder saw.
+func (r *localReplica) checkSuccession(seen, held lease.Lease) {
+	if rivals(seen, held) {
+		r.giveWay(r.group.Standing().Term)
+	}
+}
+
+// checkForks says why a snapshot must wait, if it may be of another history than the local
+// replicas of its keys. It has those that have lost give way.
+func (in *incoming) checkForks() (err error) {
+	s, desc, at, born := in.store, in.State.Desc, in.State.Applied, in.State.Born
+	lostTerm, lost := s.forks.lost[desc.ID]
+	for _, e := range s.index.current.overlapping(desc) {
+		r, applied, doubt := e.replica, e.replica.state.Applied, s.forks.doubted[e.desc.ID]
+		var loses bool
+		switch {
+		case e.desc.ID == desc.ID:
+			// A snapshot does not show whether it follows from a doubted log.
+			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
+		case desc.Span.Covers(e.desc.Span):
+			// Ranges never merge, so one inside the winner's span was split off in the history that lost.
+			loses = lost && at.Term > lostTerm
+		case born.Term != 0 && e.desc.Generation < desc.Generation && cmp.Or(cmp.Compare(applied.Term, born.Term), cmp.Compare(applied.Index, born.Index)) >= 0:
+			// It would pass for a parent that is merely behind. The parent's election settles which history wins.
+			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
+		}
+		if loses {
+			r.giveWay(at.Term)
+			err = fmt.Errorf("range %d has another history here, which must be kept first", e.desc.ID)
+		}
+	}
+	return err
+}
+
+// giveWay starts in a later turn, since the caller may be in the middle of applying entries.
+func (r *localReplica) giveWay(term uint64) {
+	s := r.store
+	if slices.Contains(s.forks.leaving, r) {
+		return
+	}
+	s.forks.leaving = append(s.forks.leaving, r)
+	s.inbox.post(func() {
+		s.forks.leaving = slices.DeleteFunc(s.forks.leaving, func(other *localReplica) bool { return other == r })
+		if r.closed {
+			return
+		}
+		if r.applyLog(); r.closed {
+			return
+		}
+		desc := r.state.Desc
+		r.enqueue(task{})
+		s.close(r)
+		s.snapshots.installs = append(s.snapshots.installs, desc)
+		s.applier.afterAll(func() {
+			// It is pinned by the worker, which is the one that is sure to close it.
+			s.work(ChoreLane, func() error { return s.keepHistory(r.state) }, func() { r.disown(term) })
+		})
+	}, nil)
+}
+
+// disown empties the log before the replica goes from the engine. A crash in between
+// leaves its old keys, whose conflict is found again.
+func (r *localReplica) disown(term uint64) {
+	s, desc := r.store, r.state.Desc
+	r.group.Disown(term)
+	s.host.WhenSynced(func() {
+		// Its keys must not pass for later than the winner's, whatever changes it had seen.
+		left := r.state
+		left.Desc = new(*desc)
+		left.Desc.Generation = 0
+		s.keepRemnant(left)
+		s.edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
+		s.leftovers.logs[r.group.Key()] = 0
+		s.snapshots.installs = slices.DeleteFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return d == desc })
+		if s.forks.lost == nil {
+			s.forks.lost = map[ranges.ID]uint64{}
+		}
+		s.forks.lost[desc.ID] = r.state.Applied.Term
+		delete(s.forks.doubted, desc.ID)
+	})
+}
+
+func (s *Store) conflictsDir() string {
+	return s.cfg.FS.PathJoin(s.cfg.FS.PathDir(s.cfg.LogDir), conflictsName)
+}
+
+// keepHistory durably saves the keys of a closed replica. It runs on a worker.
+func (s *Store) keepHistory(st replica.State) error {
+	files, dir := s.cfg.FS, s.conflictsDir()
+	path := files.PathJoin(dir, fmt.Sprintf("range-%d-term-%d-entry-%d%s", st.Desc.ID, st.Applied.Term, st.Applied.Index, historySuffix))
+	if err := disk.MakeDir(files, dir); err != nil {
+		return err
+	}
+	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	snap := s.cfg.Engine.Snapshot(st, 0)
+	defer snap.Close()
+	// Of a replica that is damaged as well, the file has the keys before the damage.
+	if _, err = snap.WriteTo(file); state.IsDamage(err) {
+		err = nil
+	}
+	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, dir)); err != nil {
+		return fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, err)
+	}
+	s.cfg.Logger.Error("a range has two histories, and this node's has lost: acknowledged writes may be in the file alone",
+		"range", st.Desc.ID, "file", path)
+	_, err = s.Conflicts()
+	return err
+}
+
+// Conflicts lists the files that hold histories which lost a conflict, and brings their
+// count in Status up to date. It waits for the disk. Only an operator deletes them.
+func (s *Store) Conflicts() (paths []string, _ error) {
+	names, err := s.cfg.FS.List(s.conflictsDir())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		if strings.HasSuffix(name, historySuffix) {
+			paths = append(paths, s.cfg.FS.PathJoin(s.conflictsDir(), name))
+		}
+	}
+	s.forks.kept.Store(int64(len(paths)))
+	return paths, nil
+}

@@ -1,0 +1,221 @@
+package heartbeat
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+)
+
+const (
+	// askedFor is how long a node goes on answering a peer whose heartbeats have asked for it.
+	askedFor = time.Second
+	// endingFor is how long heartbeats go on after they have stopped being wanted. By then the
+	// peer has had frames which tell it to expect no more.
+	endingFor = 5 * health.Beat
+	// fresh is how recent a heartbeat must be to show that they get through.
+	fresh = 4 * health.QuickBeat
+	// suspicion is the share of its timeout for which a peer must be quiet to be reported.
+	suspicion = health.Silence / 2
+)
+
+// Link is the heartbeats and promises between this node and one peer. The promises of the
+// frames' headers go through it too, so that both kinds make one streak.
+type Link struct {
+	set  *Set
+	node ranges.NodeID
+
+	mu sync.Mutex
+	// peer is the process that the loop has accepted, or zero. Its heartbeats earn promises
+	// only before dataUntil.
+	peer      ranges.ProcessID
+	dataUntil clock.Mono
+
+	giver vouch.Giver
+	// streak is the peer's latest for this process, or nil.
+	streak *vouch.Streak
+
+	detector health.Detector
+	// given is the length of the peer's latest promise, and so about its timeout for this node.
+	given time.Duration
+	// latest is when the peer sent its latest heartbeat, and arrived when that came. workedAt
+	// is when the peer was last shown to work and to hear us.
+	latest, arrived, workedAt clock.Mono
+	suspects                  []ranges.NodeID
+	askedUntil, sendUntil     clock.Mono
+}
+
+// Accept says that the peer's process is current, and that its data connection counts as
+// working until the given time.
+func (l *Link) Accept(peer ranges.ProcessID, until clock.Mono) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if peer != l.peer {
+		l.peer, l.detector, l.latest, l.arrived, l.workedAt = peer, health.Detector{}, 0, 0, 0
+	}
+	l.dataUntil = until
+}
+
+func (l *Link) active(now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now < max(l.askedUntil, l.sendUntil)
+}
+
+func (l *Link) wanted(now clock.Mono) bool { return l.set.serving(now) || now < l.askedUntil }
+
+// Flowing reports whether the peer should judge this node by quick heartbeats. If they do not
+// get through, it goes back to the frames' headers and long promises.
+func (l *Link) Flowing(now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.wanted(now) && l.workedAt != 0 && now.Sub(l.workedAt) < fresh
+}
+
+// Quiet returns what the link's health.Detector says of the peer at now.
+func (l *Link) Quiet(now clock.Mono) (quiet, left time.Duration) {
+	awake := l.set.awake(now)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	d := l.set.adjust(l.detector, l.given, awake)
+	return d.Quiet(awake), d.Left(awake)
+}
+
+// Timeout returns how long the peer may now go without a quick heartbeat.
+func (l *Link) Timeout() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.detector.Timeout()
+}
+
+// Late reports whether the peer's heartbeats, which must still be coming, are often overdue.
+func (l *Link) Late(now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.detector.Late() && now.Sub(l.arrived) < health.Silence
+}
+
+func (l *Link) suspected(awake clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.workedAt != 0 && l.detector.Quiet(awake) >= suspicion
+}
+
+// Suspects reports whether the peer has just said that it does not hear from node.
+func (l *Link) Suspects(node ranges.NodeID, now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now.Sub(l.arrived) < fresh && slices.Contains(l.suspects, node)
+}
+
+// compose completes m for the peer, and encodes it. It returns nil if none is due.
+func (l *Link) compose(m message) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	now := m.sent.Mono
+	if m.ending = !l.wanted(now); !m.ending {
+		l.sendUntil = now.Add(endingFor)
+	}
+	if l.peer == 0 || now >= l.sendUntil {
+		return nil
+	}
+	m.to, m.echo, m.held = l.peer, l.latest, max(now.Sub(l.arrived), 0)
+	m.note.Promise = l.giver.Promise(l.peer, now)
+	return m.encode(append(make([]byte, 0, 128), l.set.cfg.Prefix))
+}
+
+// outcome says what a heartbeat's promise asks of the store.
+type outcome uint8
+
+const (
+	routine outcome = iota
+	resumed
+	unusual
+)
+
+func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if m.from != l.peer || m.sent.Mono <= l.latest {
+		return routine
+	}
+	l.latest, l.arrived, l.suspects = m.sent.Mono, now.Mono, m.suspects
+	l.given = cmp.Or(m.note.Promise.Length, l.given)
+	if m.serving {
+		l.askedUntil = now.Mono.Add(askedFor)
+	}
+	// Heartbeats that all arrive seconds late keep coming in order, and prove nothing about the present.
+	if m.echo != 0 && now.Mono.Sub(m.echo)-m.held < health.UsableTrip {
+		// It shows that the peer worked when it last heard us, or last had its disk answer.
+		unheard := max(m.held-health.QuickBeat, 0)
+		age := max(unheard, m.stalled)
+		l.set.touch(&l.detector, awake.Add(-unheard), awake)
+		l.detector.Hear(awake.Add(-age), awake, m.overloaded)
+		l.workedAt = max(l.workedAt, now.Mono.Add(-age))
+		length := l.detector.Timeout()
+		if m.ending {
+			length = vouch.MaxLength
+		}
+		if now.Mono < l.dataUntil {
+			l.giver.Heartbeat(m.from, m.sent, now.Mono, now.Mono, length-age)
+		}
+	}
+
+	switch counted := l.streak.Counts(now, stamp.Stamp{}); {
+	case m.note.Promise.Streak == 0:
+	case !l.streak.Extend(m.from, &m.note.Promise):
+		return unusual
+	case !counted && l.streak.Counts(now, stamp.Stamp{}):
+		return resumed
+	}
+	return routine
+}
+
+// Vouch gives a long promise for a heartbeat in a frame's header, and reports whether it is new.
+func (l *Link) Vouch(process ranges.ProcessID, sent clock.Time, arrived, now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.giver.Heartbeat(process, sent, arrived, now, vouch.MaxLength)
+}
+
+// Ask is vouch.Giver.Ask.
+func (l *Link) Ask(q vouch.Question, now clock.Mono) (until clock.Mono, named bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.giver.Ask(q, now)
+}
+
+// Settle is vouch.Giver.Settle.
+func (l *Link) Settle(process ranges.ProcessID, r vouch.Receipt) []vouch.Question {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.giver.Settle(process, r)
+}
+
+// AppendNote encodes the part in vouching of a frame for the peer's process.
+func (l *Link) AppendNote(buf []byte, peer ranges.ProcessID, now clock.Mono) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return (&vouch.Note{Promise: l.giver.Promise(peer, now), Receipt: l.streak.Receipt(peer)}).Encode(buf)
+}
+
+// Unnoted is vouch.Streak.Unnoted.
+func (l *Link) Unnoted(giver ranges.ProcessID, p *vouch.Promise) []vouch.Name {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.streak.Unnoted(giver, p)
+}
+
+// Take is vouch.Streak.Take. Only the goroutine that acts on names may call it.
+func (l *Link) Take(giver ranges.ProcessID, p *vouch.Promise, latest *vouch.Epoch) *vouch.Streak {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.streak = l.streak.Take(giver, p, latest)
+	return l.streak
+}

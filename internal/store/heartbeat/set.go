@@ -1,0 +1,188 @@
+// Package heartbeat exchanges quick heartbeats, and the short promises that ride on them,
+// between nodes that are serving requests.
+//
+// They have a connection and a goroutine of their own, so no queue of work stands in front of
+// one, and their cost does not grow with the number of replicas. Each still shows that its
+// sender hears the receiver, that its disk answers and that its loop turns. The receiver's loop
+// says for how long the data connection is known to work, and no promise is given after that.
+//
+// An idle node sends none. The headers of its frames serve as heartbeats, with long promises.
+package heartbeat
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+)
+
+const (
+	// linger is how long after its last request a node counts as serving.
+	linger = 10 * time.Second
+	// overloadLinger is how long after its last refusal for load it counts as overloaded.
+	overloadLinger = 2 * time.Second
+	// longestTick is the most that one tick adds to the time by which peers are judged.
+	longestTick = 2 * health.QuickBeat
+)
+
+// Config connects a Set to its store. No function may block.
+type Config struct {
+	Process ranges.ProcessID
+	Clock   clock.Clock
+	// Prefix opens each heartbeat that is given to Send, and is not expected by Receive.
+	Prefix byte
+	Send   func(to ranges.NodeID, heartbeat []byte)
+	// Stalled returns how long the node's disk or loop has been overdue.
+	Stalled func(now clock.Mono) time.Duration
+	// Unusual is given a promise that starts a streak or names a range, which only the loop
+	// may take. Resumed is called when a promise has come after all earlier ones ran out.
+	Unusual func(from ranges.NodeID, giver ranges.ProcessID, p *vouch.Promise)
+	Resumed func()
+}
+
+// Set is a node's heartbeats with all its peers. It is safe for concurrent use.
+type Set struct {
+	cfg Config
+	// links is sorted by node, and is replaced as a whole.
+	links                         atomic.Pointer[[]*Link]
+	servingUntil, overloadedUntil atomic.Int64
+
+	// mu guards the time that this process has lost. A process that was itself held up has not
+	// yet read the heartbeats that came meanwhile, so that time does not count against its peers.
+	mu sync.Mutex
+	// tickedAt is zero while no heartbeats are being sent.
+	tickedAt clock.Mono
+	lost     time.Duration
+	// hearing is guarded by mu too, which may be taken while a link's is held.
+	hearing health.Hearing
+}
+
+// NewSet returns a set with no links.
+func NewSet(cfg Config) *Set {
+	s := &Set{cfg: cfg}
+	s.links.Store(new([]*Link))
+	return s
+}
+
+func (s *Set) search(node ranges.NodeID) (links []*Link, i int, found bool) {
+	links = *s.links.Load()
+	i, found = slices.BinarySearchFunc(links, node, func(l *Link, node ranges.NodeID) int { return cmp.Compare(l.node, node) })
+	return links, i, found
+}
+
+// Add makes the link to a node that has none. Only one goroutine may call Add and Remove.
+func (s *Set) Add(node ranges.NodeID) *Link {
+	links, i, _ := s.search(node)
+	l := &Link{set: s, node: node}
+	s.links.Store(new(slices.Insert(slices.Clone(links), i, l)))
+	return l
+}
+
+// Remove forgets a link, unless it still vouches for its peer. It reports whether it did.
+func (s *Set) Remove(l *Link, now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.giver.Idle(now) {
+		return false
+	}
+	l.peer = 0 // A heartbeat that is being received must not be promised anything.
+	links, i, _ := s.search(l.node)
+	s.links.Store(new(slices.Delete(slices.Clone(links), i, i+1)))
+	return true
+}
+
+// NoteRequests says that the node has lately been sent users' requests.
+func (s *Set) NoteRequests(now clock.Mono) { s.servingUntil.Store(int64(now.Add(linger))) }
+
+// NoteOverload says that the node has lately refused requests for load. Its peers then give it the
+// longest timeout: taking its leases for a hiccup would add elections to the overload.
+func (s *Set) NoteOverload(now clock.Mono) { s.overloadedUntil.Store(int64(now.Add(overloadLinger))) }
+
+func (s *Set) serving(now clock.Mono) bool { return now < clock.Mono(s.servingUntil.Load()) }
+
+// Wanted reports whether Tick has anything to send.
+func (s *Set) Wanted(now clock.Mono) bool {
+	return s.serving(now) || slices.ContainsFunc(*s.links.Load(), func(l *Link) bool { return l.active(now) })
+}
+
+// awake returns now, less the time for which this process has been held up.
+func (s *Set) awake(now clock.Mono) clock.Mono {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Add(-s.lost - s.overdue(now))
+}
+
+func (s *Set) overdue(now clock.Mono) time.Duration {
+	if s.tickedAt == 0 {
+		return 0
+	}
+	return max(now.Sub(s.tickedAt)-longestTick, 0)
+}
+
+func (s *Set) touch(sender *health.Detector, at, awake clock.Mono) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hearing.Touch(sender, at, awake)
+}
+
+func (s *Set) adjust(peer health.Detector, given time.Duration, awake clock.Mono) health.Detector {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.hearing.Adjust(peer, given, awake)
+}
+
+// Tick sends a heartbeat to each peer that is due one. It reports whether it must be called again
+// after health.QuickBeat. If not, it must be called once Wanted is true.
+func (s *Set) Tick() (again bool) {
+	now := s.cfg.Clock.Now()
+	again = s.Wanted(now.Mono)
+	s.mu.Lock()
+	s.lost, s.tickedAt = s.lost+s.overdue(now.Mono), 0
+	if again {
+		s.tickedAt = now.Mono
+	}
+	s.mu.Unlock()
+	if !again {
+		return false
+	}
+	links, awake := *s.links.Load(), s.awake(now.Mono)
+	m := message{from: s.cfg.Process, sent: now, stalled: s.cfg.Stalled(now.Mono), serving: s.serving(now.Mono)}
+	m.overloaded = now.Mono < clock.Mono(s.overloadedUntil.Load())
+	for _, l := range links {
+		if l.suspected(awake) {
+			m.suspects = append(m.suspects, l.node)
+		}
+	}
+	for _, l := range links {
+		if heartbeat := l.compose(m); heartbeat != nil {
+			s.cfg.Send(l.node, heartbeat)
+		}
+	}
+	return true
+}
+
+// Receive takes a heartbeat, and reports an error if it is malformed.
+func (s *Set) Receive(from ranges.NodeID, heartbeat []byte) error {
+	var m message
+	if err := m.decode(heartbeat); err != nil {
+		return err
+	}
+	links, i, found := s.search(from)
+	if !found || m.to != s.cfg.Process {
+		return nil
+	}
+	switch now := s.cfg.Clock.Now(); links[i].receive(&m, now, s.awake(now.Mono)) {
+	case unusual:
+		s.cfg.Unusual(from, m.from, &m.note.Promise)
+	case resumed:
+		s.cfg.Resumed()
+	case routine:
+	}
+	return nil
+}

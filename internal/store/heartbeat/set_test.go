@@ -1,0 +1,152 @@
+package heartbeat
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+)
+
+// pair is a holder and a voter that share a clock, and whose heartbeats arrive at once.
+type pair struct {
+	t             *testing.T
+	now           clock.Time
+	holder, voter *end
+}
+
+type end struct {
+	*Set
+	link   *Link
+	streak *vouch.Streak
+	epoch  vouch.Epoch
+	sent   int
+	// These are its faults.
+	deaf, paused bool
+	stalledAt    clock.Mono
+}
+
+func (p *pair) Now() clock.Time { return p.now }
+
+func newPair(t *testing.T) *pair {
+	p := &pair{t: t, now: clock.Time{Wall: 1e18, Mono: clock.Mono(time.Hour)}, holder: new(end), voter: new(end)}
+	p.join(p.holder, 1, p.voter, 2)
+	p.join(p.voter, 2, p.holder, 1)
+	p.holder.NoteRequests(p.now.Mono)
+	p.run(time.Second)
+	return p
+}
+
+func (p *pair) join(e *end, id ranges.NodeID, other *end, otherID ranges.NodeID) {
+	e.Set = NewSet(Config{
+		Process: ranges.ProcessID(id), Clock: p, Resumed: func() {},
+		Send: func(_ ranges.NodeID, heartbeat []byte) {
+			if e.sent++; !other.deaf && !other.paused {
+				if err := other.Receive(id, heartbeat[1:]); err != nil {
+					p.t.Fatal(err)
+				}
+			}
+		},
+		Stalled: func(now clock.Mono) time.Duration {
+			if e.stalledAt == 0 {
+				return 0
+			}
+			return now.Sub(e.stalledAt)
+		},
+		Unusual: func(_ ranges.NodeID, giver ranges.ProcessID, promise *vouch.Promise) {
+			e.streak = e.link.Take(giver, promise, &e.epoch)
+		},
+	})
+	e.link = e.Add(otherID)
+	e.link.Accept(ranges.ProcessID(otherID), clock.Never)
+}
+
+func (p *pair) run(length time.Duration) {
+	for range length / health.QuickBeat {
+		p.now = p.now.Add(health.QuickBeat)
+		for _, e := range []*end{p.holder, p.voter} {
+			if !e.paused {
+				e.Tick()
+			}
+		}
+	}
+}
+
+func (p *pair) vouchedFor() bool { return p.holder.streak.Counts(p.now, stamp.Stamp{}) }
+
+func (p *pair) timedOut() bool {
+	quiet, _ := p.voter.link.Quiet(p.now.Mono)
+	return quiet >= health.Silence
+}
+
+func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
+	for name, harm := range map[string]func(*pair, bool){
+		"paused": func(p *pair, on bool) { p.holder.paused = on },
+		"mute":   func(p *pair, on bool) { p.voter.deaf = on },
+		"deaf":   func(p *pair, on bool) { p.holder.deaf = on },
+		"stalled": func(p *pair, on bool) {
+			if p.holder.stalledAt = 0; on {
+				p.holder.stalledAt = p.now.Mono
+			}
+		},
+	} {
+		p := newPair(t)
+		harm(p, true)
+		p.run(200 * time.Millisecond)
+		hasty := p.timedOut()
+		harm(p, false)
+		if p.run(15 * health.QuickBeat); hasty || !p.vouchedFor() || p.holder.epoch != 1 {
+			t.Errorf("%s for 200 ms: timed out %t, vouched for %t, in streak %d", name, hasty, p.vouchedFor(), p.holder.epoch)
+		}
+
+		p = newPair(t)
+		harm(p, true)
+		p.run(health.MinTimeout + 3*health.QuickBeat)
+		until, _ := p.voter.link.Ask(vouch.Question{About: vouch.Subject{Node: 1, Process: 1}}, p.now.Mono)
+		if !p.timedOut() || p.vouchedFor() || until > p.now.Mono {
+			t.Errorf("%s for good: timed out %t, vouched for %t, and promised %v more", name, p.timedOut(), p.vouchedFor(), until.Sub(p.now.Mono))
+		}
+	}
+}
+
+func TestNoPromiseOutlastsTheDataConnection(t *testing.T) {
+	p := newPair(t)
+	p.voter.link.Accept(1, p.now.Mono)
+	if p.run(health.MinTimeout + health.QuickBeat); p.vouchedFor() {
+		t.Error("the holder is still vouched for")
+	}
+}
+
+func TestAPauseOfItsOwnTimesNobodyOut(t *testing.T) {
+	p := newPair(t)
+	p.voter.paused = true
+	if p.run(time.Second); p.timedOut() {
+		t.Error("the voter blames the holder")
+	}
+}
+
+func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
+	p := newPair(t)
+	p.run(linger - time.Second + 2*health.QuickBeat)
+	if until, _ := p.voter.link.Ask(vouch.Question{About: vouch.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
+		t.Errorf("the last promises end in %v, before frames can take over", until.Sub(p.now.Mono))
+	}
+	p.run(askedFor + endingFor + health.Beat)
+	sent := p.holder.sent + p.voter.sent
+	if p.run(time.Second); p.holder.sent+p.voter.sent != sent || p.voter.Wanted(p.now.Mono) {
+		t.Error("idle nodes go on sending heartbeats")
+	}
+}
+
+func FuzzMessage(f *testing.F) {
+	f.Add((&message{from: 1, to: 2, held: 1, serving: true, suspects: []ranges.NodeID{3}}).encode(nil))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var m, again message
+		if m.decode(data) == nil && (again.decode(m.encode(nil)) != nil || string(again.encode(nil)) != string(m.encode(nil))) {
+			t.Fatalf("%+v came back as %+v", m, again)
+		}
+	})
+}

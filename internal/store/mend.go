@@ -1,0 +1,48 @@
+package store
+
+import (
+	"context"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+// ReadCopy returns the first of b's keys from a prepared copy. They are all that it has before end.
+func (s *Store) ReadCopy(ctx context.Context, b Rebuilding) (kvs []*api.KeyValue, end []byte, _ error) {
+	snap, err := s.pinCopy(ctx, &b, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer snap.Close()
+	return snap.FirstKeys()
+}
+
+// MendCopy makes kvs all of b's keys in a prepared copy, durably. They must come from another
+// copy with the same head and revision, and so be what this one had before its damage.
+func (s *Store) MendCopy(ctx context.Context, b Rebuilding, kvs []*api.KeyValue) error {
+	space, span := b.Desc.Space, b.Desc.Span
+	for _, kv := range kvs {
+		if !span.Contains(kv.GetKey()) || kv.GetVersion() <= 0 {
+			return fmt.Errorf("key %q is no part of %v", kv.GetKey(), span)
+		}
+	}
+	mend := s.cfg.Engine.MendingKeys(space, span)
+	err := s.onLoop(ctx, func(done func(error)) {
+		if _, err := s.copyOf(&b); err != nil {
+			done(err)
+			return
+		}
+		for _, e := range s.index.current.overlapping(b.Desc) {
+			if e.replica.damaged() {
+				e.replica.upkeep.damage.mended = true
+			}
+		}
+		s.edit(b.Desc, func(w *state.Writer) { w.Replace(space, span, kvs) })
+		s.applier.afterAll(func() { done(nil) })
+	})
+	if err != nil {
+		return err
+	}
+	return mend()
+}

@@ -1,0 +1,90 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+// OldFiles is the log and state of a node that may never again take part under its ID.
+type OldFiles struct {
+	Node             ranges.NodeID
+	FS               vfs.FS
+	LogDir, StateDir string
+}
+
+// Use runs a store on the files for as long as use takes. That store reaches no peer, and
+// is good for an inventory and as the source of a rebuild. It has whatever can be read of
+// the log, in memory, and never changes the log's files.
+func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) error) (err error) {
+	// Opening a state that is missing would create one.
+	if _, err := f.FS.Stat(f.StateDir); err != nil {
+		return err
+	}
+	engine, err := state.Open(state.Options{FS: f.FS, Dir: f.StateDir, CacheBytes: 8 << 20, MemTableBytes: 8 << 20})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, engine.Close()) }()
+	cfg := Config{
+		Node: f.Node, Process: 1, FS: vfs.NewMem(), LogDir: "log", Engine: engine,
+		Clock: now, Network: nowhere{}, Logger: slog.New(slog.DiscardHandler), Copied: true,
+	}
+	if err := f.salvageLog(cfg); err != nil {
+		return err
+	}
+	s, err := New(cfg)
+	if err != nil {
+		return err
+	}
+	running, stop := context.WithCancel(ctx)
+	stopped := make(chan error, 1)
+	go func() { stopped <- s.Run(running) }()
+	err = use(s)
+	stop()
+	return errors.Join(err, <-stopped)
+}
+
+// salvageLog gives cfg a log with the entries that follow each replica's state.
+func (f OldFiles) salvageLog(cfg Config) error {
+	states, _, err := cfg.Engine.Load()
+	if err != nil {
+		return err
+	}
+	applied := map[raftlog.Key]replica.Position{}
+	for _, st := range states {
+		self, _ := st.Desc.On(f.Node)
+		applied[raftlog.Key{Range: st.Desc.ID, Replica: self.ID}] = st.Applied
+	}
+	runs, err := raftlog.Salvage(f.FS, f.LogDir, applied)
+	if err != nil {
+		return err
+	}
+	log, err := raftlog.Open(cfg.FS, cfg.LogDir, func(raftlog.Key) uint64 { return 0 }, raftlog.Options{})
+	if err != nil {
+		return err
+	}
+	for key, run := range runs {
+		g := log.Group(key)
+		g.Reset(run.After)
+		g.Append(raftlog.HardState{Term: run.Entries[len(run.Entries)-1].Term}, run.Entries)
+	}
+	return errors.Join(log.StartWrite().Run(), log.Close())
+}
+
+// nowhere is the network of a store that must reach nobody.
+type nowhere struct{}
+
+func (nowhere) Send(ranges.NodeID, []byte) {}
+
+func (nowhere) SendHeartbeat(ranges.NodeID, []byte) {}
+
+func (nowhere) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) { done(ErrStopped) }

@@ -1,0 +1,102 @@
+package store
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// forgetfulSplits is more than a list of births holds.
+const forgetfulSplits = 260
+
+// splitDown has the range give up its last keys again and again, from below "m". It returns the last holder.
+func (c *cluster) splitDown() (holder *node) {
+	for i := range forgetfulSplits {
+		c.await("a holder", func() bool {
+			for _, holder = range c.nodes {
+				if !holder.deaf && holder.replicas[theRange].door.grant.Load().valid(c.now) {
+					return true
+				}
+			}
+			return false
+		})
+		var ended bool
+		holder.Split(theRange, fmt.Appendf(nil, "%03d", forgetfulSplits-i), ranges.ID(100+i), func(err error) {
+			c.must(err)
+			ended = true
+		})
+		c.await("a split", func() bool { return ended })
+	}
+	return holder
+}
+
+// offerSnapshot returns what to makes of the range as from has it.
+func (c *cluster) offerSnapshot(from, to *node) (result error) {
+	var stream bytes.Buffer
+	var p *pin
+	r := from.replicas[theRange]
+	p = r.pinAt(r.state.Applied.Index, func(err error) {
+		c.must(err)
+		p.snap.To = ranges.ReplicaID(to.cfg.Node)
+		_, err = p.snap.WriteTo(&stream)
+		c.must(err)
+		p.release()
+	})
+	c.await("a snapshot", func() bool { return stream.Len() > 0 })
+	var ended bool
+	to.ReceiveSnapshot(&stream, func(err error) { result, ended = err, true })
+	c.await("its outcome", func() bool { return ended })
+	return result
+}
+
+// consultDirectory gives n the descriptors that it asks for, as source has them.
+func (c *cluster) consultDirectory(n, source *node) {
+	c.await("a reason to look in the directory", func() bool { return n.Status().Leftovers > 0 })
+	n.Leftovers(func(left Leftovers) {
+		for _, e := range source.index.all() {
+			if slices.ContainsFunc(left.Spans[e.desc.Space], e.desc.Span.Overlaps) {
+				n.Forget(e.desc)
+			}
+		}
+	})
+	c.advance(10 * step)
+}
+
+// The follower's log may be one of only three copies of the right half's last writes.
+func TestASplitThatBirthsNoLongerListIsStillApplied(t *testing.T) {
+	const right = theRange + 1
+	c, holder := newCluster(t, voters(3)...)
+	follower := c.other(holder)
+	holder.Split(theRange, []byte("m"), right, c.must)
+	c.await("the split in the follower's log", func() bool { return len(follower.replicas[theRange].loggedSplits()) > 0 })
+	follower.deaf, follower.muted = true, true
+	c.await("the split", func() bool { return holder.replicas[right] != nil })
+	holder = c.splitDown()
+
+	if c.offerSnapshot(holder, follower) == nil {
+		t.Fatal("a snapshot of the left half has replaced the log")
+	}
+	c.consultDirectory(follower, holder)
+	if err := c.offerSnapshot(holder, follower); err != nil || follower.replicas[right] == nil {
+		t.Errorf("the snapshot gives %v, and the right half's replica is %v", err, follower.replicas[right])
+	}
+}
+
+func TestASplitThatNeverCommittedHoldsUpNoSnapshotForEver(t *testing.T) {
+	const right = theRange + 1
+	c, deposed := newCluster(t, voters(3)...)
+	deposed.deaf, deposed.muted = true, true
+	deposed.Split(theRange, []byte("m"), right, func(error) {})
+	holder := c.splitDown()
+
+	if c.offerSnapshot(holder, deposed) == nil {
+		t.Fatal("a snapshot has replaced a log with a split that may have committed")
+	}
+	c.consultDirectory(deposed, holder)
+	if err := c.offerSnapshot(holder, deposed); err != nil || deposed.replicas[right] != nil {
+		t.Errorf("the snapshot gives %v, and the right half's replica is %v", err, deposed.replicas[right])
+	}
+}

@@ -1,0 +1,109 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// witnessWait is how long a starting node gives its peers to say that its disk
+// is old. Those that answer later are still heeded.
+const witnessWait = time.Second
+
+const onlyCopies = "the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: " +
+	"if they were moved and their originals have not run since, start each with --moved"
+
+// Started returns the position at which this process found the log.
+func (s *Store) Started() ranges.LogPosition { return s.self.startPosition }
+
+// Witness returns the furthest that this node has seen a peer's log reach.
+func (s *Store) Witness(peer ranges.NodeID) ranges.Witness { return s.log.Witness(peer) }
+
+// vet lets the node take part once its peers have had their chance to find its disk old.
+//
+// A copy needs every peer, twice. Once all have been heard it writes its log, and it takes
+// part when all have witnessed that. A peer that has witnessed one process ignores any
+// other that started from the same files, so a copy and its original never both vote.
+//
+// It must also have witnessed each peer's process, so that it will refuse that peer's old copies.
+//
+// Unproved copies must not be a majority of any of its ranges. Their originals could have
+// committed writes that no other node saw, and the copies would serve without them.
+func (s *Store) vet() {
+	me := &s.self
+	me.confirmed = false
+	awaits := func(missing func(*link) bool) bool {
+		return slices.ContainsFunc(s.links, func(l *link) bool {
+			return l.shared > 0 && missing(l) && s.log.Witness(l.node) != ranges.Barred && (s.cfg.Excused == nil || !s.cfg.Excused(l.node))
+		})
+	}
+	if awaits(func(l *link) bool { return l.LatestAt == 0 }) && (s.cfg.Copied || s.now.Mono.Sub(me.startedAt) < witnessWait) {
+		return
+	}
+	warned := me.amongCopies
+	if me.amongCopies = s.cfg.Copied && slices.ContainsFunc(s.index.all(), func(e entry) bool { return e.desc.Majority(s.cannotTestify) }); me.amongCopies {
+		if !warned {
+			s.cfg.Logger.Error(onlyCopies)
+		}
+		return
+	}
+	me.confirmed = !awaits(func(l *link) bool {
+		return l.Latest.Flags&health.Unproved == 0 && l.Latest.Witness.Process != s.cfg.Process
+	})
+	me.claiming = s.cfg.Copied && awaits(func(l *link) bool {
+		return l.Latest.Witness.Process != s.cfg.Process || s.log.Witness(l.node).Process != l.Latest.Process
+	})
+	if me.claiming {
+		return
+	}
+	me.vetted = true
+	for _, e := range s.index.current {
+		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
+		e.replica.holdBack()
+	}
+}
+
+// witness remembers how far a peer has written. One unproved copy does so for another only once its
+// other peers have witnessed it. Until then it may be old, and stand in for an original that is the
+// only node to have seen the other's original write.
+func (s *Store) witness(l *link, h *health.Header) {
+	if !s.cfg.Copied || s.self.vetted || s.self.confirmed || h.Flags&health.Unproved == 0 {
+		s.log.SetWitness(l.node, health.Witnessed(s.log.Witness(l.node), h))
+	}
+}
+
+// cannotTestify reports whether a copy has no word from the member's own disk of what it has seen.
+func (s *Store) cannotTestify(member ranges.Replica) bool {
+	l := s.links.find(member.Node)
+	return l == nil || l.LatestAt == 0 || l.Latest.Flags&health.Unproved != 0
+}
+
+// takesPart reports whether the node may answer its peers. It must first have written,
+// since they witness only a process that has. Otherwise it could acknowledge an entry that
+// an earlier process wrote unseen, and a copy without that entry would pass for current.
+func (s *Store) takesPart() bool { return s.self.vetted && s.log.Position() > s.self.startPosition }
+
+// bothCurrent reports whether this node and a frame's sender each have all that the other
+// has seen it write. If this node does not, the store stops.
+func (s *Store) bothCurrent(l *link, h *health.Header) bool {
+	if health.RolledBack(s.cfg.Process, s.self.startPosition, h.Witness) {
+		s.fail(fmt.Errorf("%w: its log ended at write %d, and node %d saw write %d", ErrOldDisk, s.self.startPosition, l.node, h.Witness.Position))
+		return false
+	}
+	witness := s.log.Witness(l.node)
+	if !health.RolledBack(h.Process, h.Started, witness) {
+		return true
+	}
+	// Our next frame tells it so.
+	if h.Process > witness.Process && l.rolledBack != h.Process {
+		l.rolledBack = h.Process
+		if h.Synced > h.Started {
+			s.doubt(l.node)
+		}
+		s.cfg.Logger.Warn("ignoring a peer whose disk is older than it was", "peer", l.node)
+	}
+	return false
+}

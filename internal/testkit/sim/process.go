@@ -1,0 +1,191 @@
+package sim
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+// pace is the least time between turns, as in Store.Run.
+const pace = time.Millisecond
+
+// process is one start of a node. It is its store's clock, workers and network.
+type process struct {
+	*machine
+	store  *store.Store
+	engine *state.Engine
+	// dead means that nothing it does is seen any more, and stopped that it takes no input.
+	dead, stopped bool
+
+	// origin is the true time at which the monotonic clock read zero.
+	origin time.Duration
+	// turnedAt is the time of the last turn, and turnAt of the next.
+	turnedAt, turnAt time.Duration
+	// lag is added to pace on a machine that is short of CPU.
+	lag time.Duration
+
+	// pauses counts the faults that hold it, and deferred is what has come meanwhile.
+	pauses   int
+	deferred []func()
+	// frozenAt is what the monotonic clock reads while a pause has stopped it, or zero.
+	frozenAt clock.Mono
+	freezing
+
+	workers
+	transfers []*transfer
+
+	held    []store.Held
+	serving groupSet
+	// reports are the latest that the store has given.
+	reports    []store.Report
+	reportedAt time.Duration
+}
+
+// start does nothing if the machine is up.
+func (m *machine) start() {
+	if m.process != nil {
+		return
+	}
+	m.disk.process = max(m.disk.process+1, ranges.ProcessID(m.wall()))
+	p := &process{machine: m, engine: m.disk.openEngine(), origin: m.now - m.between(time.Millisecond, time.Second)}
+	var err error
+	p.store, err = store.New(store.Config{
+		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync), LogDir: logDir, Engine: p.engine,
+		Clock: p, Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
+	})
+	if err != nil {
+		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))
+	}
+	m.process = p
+	m.note(0, "%v starts", m)
+	p.store.SetPlacement(m.table)
+	p.store.SetDraining(m.draining)
+	p.turn()
+	p.sampleClock()
+	p.heartbeat()
+}
+
+// heartbeat stands for the goroutine that sends quick heartbeats.
+func (p *process) heartbeat() {
+	p.store.Heartbeat()
+	p.after(health.QuickBeat+p.between(0, p.lag), func() { p.do(p.heartbeat) })
+}
+
+// stop shuts the process down. Unless it is dead, its last answers get out.
+func (p *process) stop() {
+	p.stopped, p.process = true, nil
+	p.tally.add(p.store.Status().Counters)
+	must(p.store.Stop())
+	p.dead = true
+	for _, t := range p.transfers {
+		t.abort(p)
+	}
+	must(p.engine.Close())
+	p.leases.observe(p)
+}
+
+// Now implements clock.Clock.
+func (p *process) Now() clock.Time {
+	if p.frozenAt != 0 {
+		return clock.Time{Wall: cmp.Or(p.frozenWall, p.wall()), Mono: p.frozenAt}
+	}
+	return clock.Time{Wall: p.wall(), Mono: clock.Mono(p.now - p.origin)}
+}
+
+// do runs input on one of the process's goroutines, when it can.
+func (p *process) do(input func()) {
+	switch {
+	case p.stopped:
+	case p.pauses > 0:
+		p.deferred = append(p.deferred, input)
+	default:
+		input()
+		if !p.stopped && p.store.Woken() {
+			p.wakeIn(0)
+		}
+	}
+}
+
+// wakeIn brings the next turn forward.
+func (p *process) wakeIn(d time.Duration) {
+	at := max(p.now+d, p.turnedAt+pace+p.lag)
+	if p.turnAt != 0 && p.turnAt <= at {
+		return
+	}
+	p.turnAt = at
+	p.after(at-p.now, func() {
+		if p.turnAt == at {
+			p.do(p.turn)
+		}
+	})
+}
+
+func (p *process) turn() {
+	p.turnedAt, p.turnAt = p.now, 0
+	if p.now-p.reportedAt >= reportEvery {
+		// Asked only now, so that it never wakes a loop that would have slept.
+		p.reportedAt = p.now
+		p.store.Reports(p.takeReports)
+	}
+	idle, err := p.store.Turn()
+	p.tally.Turns++
+	switch {
+	case err == nil:
+		p.leases.observe(p)
+		p.wakeIn(idle)
+		if p.store.Woken() {
+			p.wakeIn(0)
+		}
+	case errors.Is(err, store.ErrOldDisk) && p.disk.old:
+		p.note(0, "%v stops: %v", p, err)
+		p.tally.OldDisks++
+		p.stop()
+		p.replace()
+	default:
+		violated(0, "%v stopped: %v", p, err)
+	}
+}
+
+func (p *process) takeReports(reports []store.Report) {
+	if p.stopped {
+		return
+	}
+	p.reports = reports
+	p.disk.copied = p.disk.copied && !p.store.Status().Vetted
+	for i := range reports {
+		p.operator.learn(reports[i].Desc)
+		p.replicas.checkLease(p, &reports[i])
+	}
+}
+
+// pause holds every goroutine. With freeze the monotonic clock stops too, as in a
+// virtual machine whose wall clock is put right when it resumes.
+func (p *process) pause(freeze bool) {
+	p.pauses++
+	if freeze {
+		p.frozenAt = p.Now().Mono
+	}
+}
+
+func (p *process) resume() {
+	if p.pauses--; p.pauses > 0 {
+		return
+	}
+	p.thawWall()
+	if p.frozenAt != 0 {
+		p.origin, p.frozenAt = p.now-time.Duration(p.frozenAt), 0
+	}
+	deferred := p.deferred
+	p.deferred = nil
+	for _, input := range deferred {
+		p.do(input)
+	}
+}

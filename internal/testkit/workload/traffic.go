@@ -1,0 +1,187 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// releaseEvery is how often due arrivals are sent. A timer for each would
+	// cost more than the request. The delay counts as part of the wait. A process
+	// with time to spare sleeps for a whole millisecond, which is the least that Go can.
+	releaseEvery = 500 * time.Microsecond
+	// maxFailures ends the traffic early. Failed posts are remembered until the
+	// end, so this bounds the memory of a run against a dead cluster.
+	maxFailures = 10_000_000
+)
+
+var errNotSent = errors.New("not sent before its timeout: too many requests were in flight")
+
+type job struct {
+	arrival
+	release *release
+}
+
+// release is the requests sent at one tick. They share a context and its timer.
+type release struct {
+	ctx    context.Context
+	cancel context.CancelFunc
+	users  atomic.Int32
+}
+
+func newRelease(ctx context.Context, deadline time.Time) *release {
+	r := &release{}
+	r.ctx, r.cancel = context.WithDeadline(ctx, deadline)
+	r.users.Store(1)
+	return r
+}
+
+func (r *release) leave() {
+	if r.users.Add(-1) == 0 {
+		r.cancel()
+	}
+}
+
+// senders is a pool of goroutines that grows on demand. Reusing them saves growing a new stack
+// for each request. The last to finish is the next to start, since its stack is still in the
+// CPU's cache, and the garbage collector shrinks the stacks of those that wait long.
+type senders struct {
+	inFlight atomic.Int64
+
+	mu    sync.Mutex
+	idle  []chan job
+	freed sync.Cond
+
+	// The rest belongs to the goroutine that submits.
+	limit   int
+	all     []chan job
+	do      func(job)
+	running sync.WaitGroup
+}
+
+// submit blocks while limit jobs are running.
+func (s *senders) submit(j job) {
+	s.inFlight.Add(1)
+	jobs := s.takeIdle()
+	if jobs == nil {
+		// If it is this process that is behind, more goroutines would only slow it further. Giving
+		// way lets those that can run finish first, and costs nothing when they await the cluster.
+		runtime.Gosched()
+		jobs = s.takeIdle()
+	}
+	if jobs == nil {
+		jobs = make(chan job, 1)
+		s.all = append(s.all, jobs)
+		s.running.Go(func() { s.serve(jobs) })
+	}
+	jobs <- j
+}
+
+// takeIdle returns nil if none is idle and there is room for another.
+func (s *senders) takeIdle() (jobs chan job) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.idle) == 0 && len(s.all) == s.limit {
+		s.freed.Wait()
+	}
+	if last := len(s.idle) - 1; last >= 0 {
+		jobs, s.idle = s.idle[last], s.idle[:last]
+	}
+	return jobs
+}
+
+func (s *senders) serve(jobs chan job) {
+	for j := range jobs {
+		s.do(j)
+		s.inFlight.Add(-1)
+		s.mu.Lock()
+		s.idle = append(s.idle, jobs)
+		s.mu.Unlock()
+		s.freed.Signal()
+	}
+}
+
+// finish returns when every job has.
+func (s *senders) finish() {
+	for _, jobs := range s.all {
+		close(jobs)
+	}
+	s.running.Wait()
+}
+
+// sendTraffic follows the schedule until it ends or sending is cancelled, and
+// returns when every request has.
+func (r *Run) sendTraffic(ctx, sending context.Context) {
+	r.meter.update(func(report *Report) { report.Phase = WarmingUp })
+	origin := time.Now()
+	s := &r.senders
+	s.limit, s.freed.L, s.do = r.cfg.MaxInFlight, &s.mu, func(j job) { r.send(origin, j) }
+	defer func() {
+		s.finish()
+		r.meter.update(func(report *Report) { report.Touched = r.accounts.count() })
+		r.meter.end()
+	}()
+
+	ticker := time.NewTicker(releaseEvery)
+	defer ticker.Stop()
+	next, timed := r.schedule.next(), false
+	for sending.Err() == nil && r.problems.failures() < maxFailures {
+		now := time.Since(origin)
+		if !timed && now >= r.cfg.Warmup {
+			timed = true
+			r.meter.begin(origin.Add(r.cfg.Warmup))
+		}
+		last := r.cfg.Duration > 0 && now >= r.cfg.Warmup+r.cfg.Duration
+		if last {
+			now = r.cfg.Warmup + r.cfg.Duration
+		}
+		for next.at < now {
+			next = r.releaseFrom(ctx, origin, next, min(now, next.at+releaseEvery))
+		}
+		if last {
+			return
+		}
+		<-ticker.C
+	}
+}
+
+// releaseFrom sends this shard's arrivals from next up to until, and returns the
+// first one that is left.
+func (r *Run) releaseFrom(ctx context.Context, origin time.Time, next arrival, until time.Duration) arrival {
+	release := newRelease(ctx, origin.Add(until+r.cfg.Timeout))
+	defer release.leave()
+	for ; next.at < until; next = r.schedule.next() {
+		if !r.cfg.owns(next.merchant) {
+			continue
+		}
+		release.users.Add(1)
+		r.senders.submit(job{arrival: next, release: release})
+	}
+	return next
+}
+
+func (r *Run) send(origin time.Time, j job) {
+	defer j.release.leave()
+	m := r.cfg.Merchant(j.merchant)
+	ended := func(time.Duration, error) {}
+	if r.cfg.Observe != nil {
+		ended = r.cfg.Observe(origin.Add(j.at))
+	}
+	lag := time.Since(origin) - j.at
+	err := errNotSent
+	if lag < r.cfg.Timeout {
+		err = r.accounts.use(m, func(a *account) error { return r.caller.call(j.release.ctx, a, j.action, j.limit) })
+	}
+	wait := time.Since(origin) - j.at
+	if err != nil {
+		r.problems.add(m, j.action.String(), err)
+	}
+	ended(wait, err)
+	if j.at >= r.cfg.Warmup {
+		r.meter.record(j.action, j.at-r.cfg.Warmup, lag, wait, err == nil || isWrong(err))
+	}
+}

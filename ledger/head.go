@@ -1,0 +1,122 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// The fields of a merchant's head. They share one key, so a post looks up and writes
+// only that one. Format 1 had a bare balance there, and its Add refuses any other
+// value, so no post of format 1 can apply to a merchant of format 2.
+const (
+	balanceField = iota
+	seqField
+	latestField
+	writtenField
+	copiedField
+	purgedField
+	headFields
+)
+
+// head is a merchant's counters at one instant. All are 0 for a new merchant.
+type head struct {
+	// balance is the sum of every entry's amount, and seq the latest entry's number.
+	balance, seq int64
+	// latest is the highest time of any entry, in Unix milliseconds.
+	latest int64
+	// written only grows, by about the bytes that each new ID adds to the key group.
+	// It tells how fast the group fills without a scan.
+	written int64
+	// copied counts the rounds in which Archive has copied IDs, and purged is the
+	// highest round that may have deleted its IDs from the group. An ID that was not
+	// in the archive after round n was copied is still in the group while purged <= n.
+	copied, purged int64
+}
+
+func (k keys) head() headAt { return headAt(k.of(headKey)) }
+
+// headAt is the key of one merchant's head.
+type headAt string
+
+func (key headAt) field(index int) client.Field {
+	return client.Field{Key: string(key), Index: index, Count: headFields}
+}
+
+// parseHead reads the result of getting a head. If it is of format 1, only its
+// balance is set.
+func (m Merchant) parseHead(found *client.OpResult) (h head, format1 bool, err error) {
+	format1, err = m.parseNumbers(found, &h.balance, &h.seq, &h.latest, &h.written, &h.copied, &h.purged)
+	return h, format1, err
+}
+
+// parseNumbers reads the result of getting a key that is missing, or holds all the
+// numbers, or holds only the first. It reports whether the last is the case.
+func (m Merchant) parseNumbers(found *client.OpResult, numbers ...*int64) (onlyFirst bool, err error) {
+	if len(found.Kvs) == 0 {
+		return false, nil
+	}
+	var room [128]byte
+	value := append(append(room[:0], found.Kvs[0].Value...), ' ')
+	rest, ok := cutNumbers(value, numbers[0])
+	if ok && len(rest) == 0 {
+		return true, nil
+	}
+	if ok {
+		rest, ok = cutNumbers(rest, numbers[1:]...)
+	}
+	if !ok || len(rest) > 0 {
+		return false, m.damaged("%q does not hold the ledger's numbers", found.Kvs[0].Key)
+	}
+	return false, nil
+}
+
+// readHead returns m's head as format 2 has it, whichever format is stored, and the
+// results of ops at the same instant.
+func (l *Ledger) readHead(ctx context.Context, m Merchant, ops ...client.Op) (head, []*client.OpResult, error) {
+	k := m.keys()
+	gets := []client.Op{client.Get(k.of(headKey)), client.Get(k.of(seqKey)), client.Get(k.of(archivedKey))}
+	result, err := l.kv.Do(ctx, client.Batch{Then: slices.Concat(gets, ops)})
+	if err != nil {
+		return head{}, nil, err
+	}
+	h, format1, err := m.parseHead(result.Ops[0])
+	if format1 {
+		_, seqErr := m.parseNumbers(result.Ops[1], &h.seq)
+		_, markErr := m.parseNumbers(result.Ops[2], &h.copied)
+		h.purged, err = h.copied, errors.Join(seqErr, markErr)
+	}
+	return h, result.Ops[len(gets):], err
+}
+
+// upgrade brings m from format 1 to format 2, and does nothing if that has been done.
+// The store builds the head from what it finds, so posts of format 1 that are under
+// way cannot make it fail: each is either counted or refused.
+func (l *Ledger) upgrade(ctx context.Context, m Merchant) error {
+	_, err := l.kv.Do(ctx, upgradeBatch(m.keys()))
+	if errors.Is(err, client.ErrNotInteger) {
+		return nil
+	}
+	return err
+}
+
+func upgradeBatch(k keys) client.Batch {
+	const balance, seq, mark = 0, 1, 2
+	return client.Batch{
+		// Nodes that predate fields refuse this condition, and so never store a head
+		// that they could not use.
+		If: []client.Condition{client.Integer(k.of(seqKey), client.Greater, -1)},
+		Then: []client.Op{
+			balance: client.Add(k.of(headKey), 0),
+			seq:     client.Add(k.of(seqKey), 0),
+			// The old mark is positive if any ID has been copied, so it serves as a round.
+			mark: client.Add(k.of(archivedKey), 0),
+			client.Put(k.of(headKey), []byte("  0 0  "), client.InValue(balance, 0, 0), client.InValue(seq, 1, 0),
+				client.InValue(mark, 6, 0), client.InValue(mark, 7, 0)),
+			client.Delete(k.of(seqKey)),
+			client.Put(k.of(archivedKey), []byte(fence)),
+		},
+	}
+}

@@ -1,0 +1,216 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+const (
+	// A post takes up to 9 of a batch's 1,024 operations.
+	postsPerBatch = 110
+	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
+	// post goes in a batch of its own.
+	bytesPerBatch = 256 << 10
+	// batchesPerWave are in flight together, which is 550 posts for each round trip. The
+	// last has 440 conditions on the others and 221 of its own, of the 1,024 allowed.
+	batchesPerWave = 5
+)
+
+// Positions in a batch of posts. The fence comes first, as for a single post.
+const (
+	manyHead  = thenWritten + 1
+	manyPosts = manyHead + 1
+)
+
+// Answer is the final answer for one post: a receipt, or else an Err that matches
+// ErrDeclined or ErrConflict.
+type Answer struct {
+	Receipt
+	Err error
+}
+
+// PostAll is Post for each of posts in turn, at hundreds of posts for each round trip.
+// The new entries are in the order of posts, and other callers' may come between them.
+// A decline or a conflict does not stop the posts after it.
+//
+// It is not atomic. After an error, any first part of posts may have been posted.
+// Repeat the call to post the rest, in order.
+func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]Answer, error) {
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
+	for i, p := range posts {
+		a, err := m.newAttempt(p)
+		if err != nil {
+			return nil, fmt.Errorf("post %d: %w", i, err)
+		}
+		open[i] = &openPost{attempt: a, into: &answers[i]}
+	}
+	for fruitless := 0; len(open) > 0; {
+		wave := open[:min(len(open), batchesPerWave*postsPerBatch)]
+		if err := l.postWave(ctx, m, wave); err != nil {
+			return nil, err
+		}
+		left := unanswered(wave)
+		if len(left) < len(wave) {
+			fruitless = 0
+		} else if fruitless++; fruitless == postAttempts {
+			return nil, m.archiveKeptMoving()
+		}
+		open = open[len(wave)-len(left):]
+		copy(open, left)
+	}
+	return answers, nil
+}
+
+// openPost is a post of PostAll, with the place for its answer.
+type openPost struct {
+	attempt
+	into     *Answer
+	answered bool
+}
+
+// settle records a final answer, and returns any other error.
+func (p *openPost) settle(r Receipt, err error) error {
+	if err != nil && !errors.Is(err, ErrDeclined) && !errors.Is(err, ErrConflict) {
+		return err
+	}
+	*p.into, p.answered = Answer{r, err}, true
+	return nil
+}
+
+func unanswered(posts []*openPost) []*openPost {
+	return slices.DeleteFunc(slices.Clone(posts), func(p *openPost) bool { return p.answered })
+}
+
+// postWave answers some of posts. It sends several batches at once, and they may arrive
+// in any order. So each one applies only if the IDs of all those before it have records.
+func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) error {
+	copied := l.rounds.get(m)
+	if copied > 0 {
+		if err := l.settleArchived(ctx, m, posts); err != nil {
+			return err
+		}
+		posts = unanswered(posts)
+	}
+	type sent struct {
+		posts  []*openPost
+		result client.Result
+		err    error
+	}
+	var batches []*sent
+	var pending sync.WaitGroup
+	for done := 0; done < len(posts) && len(batches) < batchesPerWave; {
+		s := &sent{posts: firstBatch(posts[done:])}
+		b := manyBatch(m.keys(), copied, posts[:done], s.posts)
+		pending.Add(1)
+		l.kv.Start(ctx, b, func(result client.Result, err error) {
+			s.result, s.err = result, err
+			pending.Done()
+		})
+		batches, done = append(batches, s), done+len(s.posts)
+	}
+	pending.Wait()
+	for _, s := range batches {
+		var err error
+		switch {
+		case errors.Is(s.err, client.ErrNotInteger), errors.Is(s.err, client.ErrOverflow):
+			// Post knows what to do about either error, once the earlier posts have their answers.
+			if len(unanswered(posts[:slices.Index(posts, s.posts[0])])) == 0 {
+				err = l.postSingly(ctx, m, s.posts)
+			}
+		case s.err != nil:
+			err = s.err
+		case s.result.Succeeded:
+			err = l.settleBatch(m, s.posts, s.result.Ops)
+		default:
+			err = l.learn(m, s.result.Ops[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// settleArchived answers those of posts whose IDs are in the archive.
+func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPost) error {
+	looks, ctx := errgroup.WithContext(ctx)
+	for _, p := range posts {
+		looks.Go(func() error {
+			kv, err := l.kv.Get(ctx, p.id(archiveIDs, p.ID))
+			if errors.Is(err, client.ErrNotFound) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			return p.settle(m.repeat(p.ID, p.content, kv))
+		})
+	}
+	return looks.Wait()
+}
+
+func (l *Ledger) postSingly(ctx context.Context, m Merchant, posts []*openPost) error {
+	for _, p := range posts {
+		if err := p.settle(l.Post(ctx, m, p.Posting)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// firstBatch returns as many of posts as one batch takes, and at least one.
+func firstBatch(posts []*openPost) []*openPost {
+	n, size := 1, posts[0].size()
+	for ; n < min(len(posts), postsPerBatch) && size+posts[n].size() <= bytesPerBatch; n++ {
+		size += posts[n].size()
+	}
+	return posts[:n]
+}
+
+// manyBatch posts each of posts in turn, if all of earlier have been answered.
+func manyBatch(k keys, copied int64, earlier, posts []*openPost) client.Batch {
+	head := k.head()
+	getHead := client.Get(string(head))
+	b := client.Batch{If: []client.Condition{head.nonePurgedSince(copied)}, Then: make([]client.Op, manyPosts), Else: []client.Op{getHead}}
+	for _, p := range earlier {
+		b.If = append(b.If, client.Exists(k.id(liveIDs, p.ID)))
+	}
+	var size int64
+	for _, p := range posts {
+		id := k.id(liveIDs, p.ID)
+		size += p.size()
+		b.Then = append(b.Then, client.Nested(client.Batch{
+			If: []client.Condition{client.Missing(id)}, Then: []client.Op{p.verdict(id, head)}, Else: []client.Op{client.Get(id)},
+		}))
+	}
+	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = k.fenceIfNew(), head.field(writtenField).Add(size), getHead
+	return b
+}
+
+// settleBatch reads the results of a manyBatch that succeeded.
+func (l *Ledger) settleBatch(m Merchant, posts []*openPost, results []*client.OpResult) error {
+	var size int64
+	for i, p := range posts {
+		size += p.size()
+		var err error
+		if one := results[manyPosts+i].Batch; one.Succeeded {
+			err = p.settle(p.answer(one.Results[0]))
+		} else {
+			err = p.settle(m.repeat(p.ID, p.content, one.Results[0].Kvs[0]))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	l.noteWritten(m, results[thenWritten].Number, size)
+	return l.learn(m, results[manyHead])
+}

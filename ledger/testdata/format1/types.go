@@ -1,0 +1,110 @@
+package format1
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// Limits on what a caller may ask for.
+const (
+	// MaxMerchant is the highest number that fits a key's eight digits.
+	MaxMerchant = 99_999_999
+	// MaxIDBytes is the longest ID of a post.
+	MaxIDBytes = 128
+	// MaxList is the most entries that one List returns.
+	MaxList = 1000
+)
+
+var (
+	// ErrInvalid means that an argument was refused and nothing was sent.
+	ErrInvalid = errors.New("invalid ledger call")
+	// ErrDeclined means that the post did not happen. Its ID is still unused.
+	ErrDeclined = errors.New("post declined: the balance would fall below the floor")
+	// ErrConflict means that the post did not happen, because an earlier post
+	// has its ID and another amount or other data.
+	ErrConflict = errors.New("the ID belongs to a post with other content: use a new ID")
+	// ErrNotFound means that no post has the ID.
+	ErrNotFound = errors.New("no post has this ID")
+)
+
+// DamageError means that a merchant's keys do not add up, or do not hold what
+// this package writes. Retrying will not help.
+type DamageError struct {
+	Merchant Merchant
+	Problem  string
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("the ledger of %v is damaged: %s", e.Merchant, e.Problem)
+}
+
+// Merchant names one account. Region is the first part of its keys, and so
+// stays the same when a placement policy moves the merchant elsewhere.
+type Merchant struct {
+	Region string
+	Number uint32
+}
+
+// String returns the merchant's key group, such as east/{00000042}.
+func (m Merchant) String() string { return m.keys().of("}") }
+
+func (m Merchant) check() error {
+	// A '}' would end the key group early, and put a whole region in one group.
+	if m.Region == "" || strings.Contains(m.Region, "}") {
+		return fmt.Errorf("%w: region %q is empty or has a '}'", ErrInvalid, m.Region)
+	}
+	if m.Number > MaxMerchant {
+		return fmt.Errorf("%w: merchant %d is above %d", ErrInvalid, m.Number, MaxMerchant)
+	}
+	return nil
+}
+
+func (m Merchant) checkID(id string) error {
+	if id == "" || len(id) > MaxIDBytes {
+		return fmt.Errorf("%w: an ID has 1 to %d bytes, not %d", ErrInvalid, MaxIDBytes, len(id))
+	}
+	return m.check()
+}
+
+func (m Merchant) damaged(format string, args ...any) error {
+	return &DamageError{Merchant: m, Problem: fmt.Sprintf(format, args...)}
+}
+
+// Posting asks for one entry.
+type Posting struct {
+	// ID is chosen by the caller, and is unique among the merchant's posts.
+	ID string
+	// Amount is in the currency's smallest unit. A debit is negative.
+	Amount int64
+	Data   []byte
+	// Floor, if set, is the lowest balance that the post may leave. It is not
+	// part of the content: a repeat returns the first result under any floor.
+	Floor *int64
+}
+
+// Receipt is the result of a post.
+type Receipt struct {
+	// Seq numbers a merchant's entries from 1, without gaps.
+	Seq int64
+	// Balance is the balance just after the entry.
+	Balance int64
+	// Repeat is set if an earlier call made the entry.
+	Repeat bool
+}
+
+// Entry is a stored post. It never changes.
+type Entry struct {
+	Seq    int64
+	ID     string
+	Amount int64
+	// Balance is the balance just after the entry.
+	Balance int64
+	Data    []byte
+}
+
+// Statement is a merchant's account at one instant.
+type Statement struct {
+	Entries int64
+	Balance int64
+}

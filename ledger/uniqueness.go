@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// receipts sums up a set of IDs with their receipts, whatever their order. An ID has
+// one record, so if the entries and the records have the same sum, no two entries
+// share an ID. That takes no more memory for a billion entries than for one.
+type receipts struct {
+	count int64
+	hash  uint64
+}
+
+var receiptSeed = maphash.MakeSeed()
+
+func (r *receipts) add(id string, seq, balance int64) {
+	type receipt struct {
+		id           string
+		seq, balance int64
+	}
+	r.count++
+	r.hash += maphash.Comparable(receiptSeed, receipt{id, seq, balance})
+}
+
+// checkIDs checks that each entry up to last is the one that its ID's record names,
+// and that there is no other record of such an entry. entries is their sum.
+func (l *Ledger) checkIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
+	var recorded receipts
+	err := l.walkIDs(ctx, m, func(id string, r idRecord) {
+		if r.refusal == "" && r.seq <= last {
+			recorded.add(id, r.seq, r.balance)
+		}
+	})
+	if err != nil || recorded == entries {
+		return err
+	}
+	// The ledger is damaged. Saying where is worth a read for each entry.
+	if err := l.walk(ctx, m, 1, last, func(e storedEntry) error { return l.checkRecord(ctx, m, e.Entry) }); err != nil {
+		return err
+	}
+	return m.damaged("%d IDs have a receipt for one of the %d entries", recorded.count, entries.count)
+}
+
+func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e Entry) error {
+	switch r, err := l.idRecord(ctx, m, e.ID); {
+	case errors.Is(err, ErrNotFound):
+		return m.damaged("ID %q, of entry %d, has no record, so a repeat would post it again", e.ID, e.Seq)
+	case err != nil:
+		return err
+	case r.seq != e.Seq:
+		return m.usedTwice(e.ID, e.Seq, r.seq)
+	case r.balance != e.Balance:
+		return m.damaged("entry %d has balance %d, but its receipt has %d", e.Seq, e.Balance, r.balance)
+	}
+	return nil
+}
+
+// usedTwice takes the numbers from two records of one ID, of which a refusal's is 0.
+func (m Merchant) usedTwice(id string, seq, other int64) error {
+	if min(seq, other) == 0 {
+		return m.damaged("ID %q is used twice: by entry %d, and by a declined post", id, max(seq, other))
+	}
+	return m.damaged("ID %q is used twice: for entries %d and %d", id, min(seq, other), max(seq, other))
+}
+
+// walkIDs shows visit the record of each ID once, wherever it is kept. It reads a
+// page of the live IDs and then the same stretch of the archive, so a record that
+// Archive moves meanwhile is seen in one place or in both, and never in neither.
+func (l *Ledger) walkIDs(ctx context.Context, m Merchant, visit func(id string, r idRecord)) error {
+	k := m.keys()
+	for first := ""; ; {
+		h, found, err := l.readHead(ctx, m, client.Scan(k.ids(liveIDs, first, ""), client.ScanOptions{MaxKeys: pageKeys}))
+		if err != nil {
+			return err
+		}
+		live := make(map[string]idRecord, len(found[0].Kvs))
+		for _, kv := range found[0].Kvs {
+			id := k.nameIn(liveIDs, kv.Key)
+			if live[id], err = m.parseIDRecord(id, kv.Value); err != nil {
+				return err
+			}
+			visit(id, live[id])
+		}
+		end := ""
+		if resume := found[0].Resume; len(resume) > 0 {
+			end = k.nameIn(liveIDs, resume)
+		}
+		if h.purged > 0 {
+			if err := l.walkArchivedIDs(ctx, m, k.ids(archiveIDs, first, end), live, visit); err != nil {
+				return err
+			}
+		}
+		if first = end; end == "" {
+			return nil
+		}
+	}
+}
+
+// walkArchivedIDs shows visit the records in span that are not also live.
+func (l *Ledger) walkArchivedIDs(ctx context.Context, m Merchant, span client.Span, live map[string]idRecord, visit func(string, idRecord)) error {
+	k := m.keys()
+	for kv, err := range l.kv.All(ctx, span, client.ScanOptions{}) {
+		if err != nil {
+			return err
+		}
+		id := k.nameIn(archiveIDs, kv.Key)
+		r, err := m.parseIDRecord(id, kv.Value)
+		if err != nil {
+			return err
+		}
+		if also, isLive := live[id]; !isLive {
+			visit(id, r)
+		} else if also.seq != r.seq {
+			return m.usedTwice(id, r.seq, also.seq)
+		}
+	}
+	return nil
+}

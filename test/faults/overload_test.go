@@ -1,0 +1,198 @@
+//go:build faults
+
+package faults
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
+	"tallybrook.example/leasekeeper/internal/testkit/workload"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	floodFor = 15 * time.Second
+	// callersWait is when a card authorisation gives up.
+	callersWait = 3 * time.Second
+
+	// A refusal is quick if it comes before the client would try another replica.
+	refusalLimit = time.Second
+	// An idle node's 200 MiB, the lab's cache, two memtables, and the most requests in flight.
+	memoryLimit = (200 + 128 + 2*32 + 256) << 20
+	// Service returns as soon after a flood as a range does after a crash.
+	floodRecoveryLimit = drill.UserLimit
+)
+
+var floodFactor = flag.Float64("flood", 3, "how many times their capacity the nodes are offered in the test of overload")
+
+// Three times capacity is offered, most of it writes, and then half of capacity.
+func TestOverload(t *testing.T) {
+	full := capacity(t)
+	t.Run("alone", func(t *testing.T) {
+		changes, refusals := flood(t, full, func(c cluster) { c.hold(t, floodFor) })
+		if refusals.percentile(99) > refusalLimit {
+			t.Errorf("99%% of refusals must come within %v", refusalLimit)
+		}
+		if changes.lost() > 0 {
+			t.Errorf("%d leases were lost, and none may be", changes.lost())
+		}
+	})
+	// Requests may slow down here, so refusals may too.
+	t.Run("disk-pauses", func(t *testing.T) {
+		var firstShare int
+		changes, _ := flood(t, full, func(c cluster) {
+			seed := rand.Uint64()
+			t.Logf("pauses from seed %d", seed)
+			first := must(drill.Hiccup(c.ctx, c.Lab, lab.StallDisk, floodFor, rand.New(rand.NewPCG(seed, 0))))(t)[0]
+			firstShare = confinedRanges() / 3 / len(must(c.InRegion(must(c.Node(first))(t).Region))(t))
+		})
+		// The first pause lasts 500 ms and comes before the node is overloaded, so that node may be
+		// replaced and get its leases back. The pauses together may cost no more than that.
+		nearZero := confinedRanges() / 100
+		if limit := nearZero + min(2*changes.lost(), 2*firstShare); changes.acquired > limit {
+			t.Errorf("%d leases changed hands, and the limit is %d", changes.acquired, limit)
+		}
+	})
+}
+
+// flood overloads a new cluster for as long as meanwhile takes. It returns the lease
+// changes, and how long each refusal took.
+func flood(t *testing.T, capacity float64, meanwhile func(cluster)) (leaseChanges, waits) {
+	c := newConfinedCluster(t)
+	var refusals refusalTimer
+	kv := must(client.Dial(c.ctx, c.Addrs(), client.Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(refusals.intercept)}}))(t)
+	t.Cleanup(func() { check(t, kv.Close()) })
+	// There is room for twice what can be waiting, so that the generator holds nothing back.
+	room := int(2 * *floodFactor * capacity * callersWait.Seconds())
+	traffic := c.offer(t, ledger.New(kv), workload.Config{Rate: sustainable(capacity), Timeout: callersWait, MaxInFlight: room})
+	c.hold(t, steadyFor)
+	before := c.leaseChanges(t)
+
+	began := time.Now()
+	check(t, traffic.SetRate(*floodFactor*capacity))
+	meanwhile(c)
+	check(t, traffic.SetRate(sustainable(capacity)))
+	eased := time.Now()
+	ended := traffic.awaitNormal(t, eased, floodRecoveryLimit)
+	traffic.Stop()
+
+	after := c.leaseChanges(t)
+	changes := leaseChanges{acquired: after.acquired - before.acquired, moved: after.moved - before.moved}
+	t.Logf("%d leases were lost and %d moved", changes.lost(), changes.moved)
+	var peak uint64
+	for _, n := range c.Nodes {
+		peak = max(peak, must(n.PeakMemory())(t))
+	}
+	t.Logf("the largest node peaked at %d MiB", peak>>20)
+	if peak > memoryLimit {
+		t.Errorf("a node may use %d MiB", memoryLimit>>20)
+	}
+
+	report := traffic.finish(t)
+	if report.Wrong > 0 || report.Unfinished != "" {
+		t.Error(report.Err())
+	}
+	if traffic.unretryable != nil {
+		t.Errorf("a request failed, and not as one to try again: %v", traffic.unretryable)
+	}
+	got := traffic.between(began, eased)
+	t.Logf("in the flood: %.0f%% of capacity; %v", 100*float64(got.answered)/capacity/floodFor.Seconds(), got)
+	if least := int(capacity / 4 * floodFor.Seconds()); got.answered < least {
+		t.Errorf("the nodes must go on answering: at least %d, a quarter of their capacity", least)
+	}
+	refused := refusals.taken()
+	t.Logf("%d refusals: p50 %v, p99 %v", len(refused), round(refused.percentile(50)), round(refused.percentile(99)))
+	if len(refused) == 0 {
+		t.Error("the nodes refused nothing")
+	}
+	traffic.checkRecovery(t, eased, ended, floodRecoveryLimit)
+	if t.Failed() {
+		t.Log(traffic.bySecond(began, ended))
+	}
+	return changes, refused
+}
+
+type leaseChanges struct{ acquired, moved, balanced, failedMoves, splits int }
+
+func (l leaseChanges) lost() int { return l.acquired - l.moved }
+
+// leaseChanges counts those since the nodes started. It reads until two counts agree,
+// since a move under way has been counted by one node and not yet by the other.
+func (c cluster) leaseChanges(t *testing.T) (last leaseChanges) {
+	for began := time.Now(); time.Since(began) < settleTimeout; c.hold(t, plannedWait) {
+		count := func(name string) int { return c.metric(t, "lease_"+name+"_total", c.Nodes...) }
+		now := leaseChanges{count("acquisitions"), count("moves"), count("balancing_moves"), count("failed_moves"), c.metric(t, "splits_total", c.Nodes...)}
+		if now == last {
+			return now
+		}
+		last = now
+	}
+	t.Fatalf("leases were still changing hands after %v", settleTimeout)
+	return last
+}
+
+// refusalTimer times the nodes' refusals on a client's streams. Its callers cannot,
+// since the client retries until their deadline.
+type refusalTimer struct {
+	mu    sync.Mutex // also guards each stream's sent
+	waits waits
+}
+
+func (r *refusalTimer) taken() waits {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.waits)
+}
+
+func (r *refusalTimer) intercept(ctx context.Context, desc *grpc.StreamDesc, conn *grpc.ClientConn, method string, open grpc.Streamer, opts ...grpc.CallOption) (grpc.ClientStream, error) {
+	stream, err := open(ctx, desc, conn, method, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return &timedStream{stream, r, map[uint64]time.Time{}}, nil
+}
+
+type timedStream struct {
+	grpc.ClientStream
+	timer *refusalTimer
+	sent  map[uint64]time.Time // by tag
+}
+
+func (s *timedStream) SendMsg(message any) error {
+	if frame, ok := message.(*api.Requests); ok {
+		now := time.Now()
+		s.timer.mu.Lock()
+		for _, req := range frame.Requests {
+			s.sent[req.Tag] = now
+		}
+		s.timer.mu.Unlock()
+	}
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s *timedStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if frame, ok := message.(*api.Responses); ok && err == nil {
+		now := time.Now()
+		s.timer.mu.Lock()
+		defer s.timer.mu.Unlock()
+		for _, resp := range frame.Responses {
+			if resp.GetError().GetCode() == api.Code_CODE_OVERLOADED {
+				s.timer.waits = append(s.timer.waits, now.Sub(s.sent[resp.Tag]))
+			}
+			delete(s.sent, resp.Tag)
+		}
+	}
+	return err
+}
