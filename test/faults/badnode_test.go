@@ -6,11 +6,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
@@ -28,36 +30,38 @@ func (c cluster) leasesOn(t *testing.T, id lab.NodeID) int {
 	return c.metric(t, "user_leases", c.Nodes[id-1])
 }
 
-// leasesNotOn asks the other nodes. A slow node's own count is zero whenever its promises have lapsed.
-func (c cluster) leasesNotOn(t *testing.T, id lab.NodeID) (held int) {
-	for _, n := range c.Nodes {
-		if n.ID != id {
-			held += c.leasesOn(t, n.ID)
-		}
-	}
-	return held
-}
-
 func TestThrottledNodeGivesItsLeasesAway(t *testing.T) {
-	const victim, ranges = 4, 900
-	c := newClusterOf(t, 9, ranges)
+	const victim, limit = 4, 10 * time.Second
+	c := newClusterOf(t, 9, 900)
 	defer c.lightLoad(t)()
 	c.hold(t, 2*time.Second)
 	began := time.Now()
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Throttle, Nodes: []lab.NodeID{victim}, By: 15 * time.Millisecond, Every: 200 * time.Millisecond}))
-	c.within(t, 10*time.Second, func(context.Context) error {
-		if held := ranges - c.leasesNotOn(t, victim); held > 0 {
-			return fmt.Errorf("%d leases have not left the throttled node", held)
-		}
-		// A timeout may take the leases before its peers have watched it long enough for a verdict.
+	// A timeout may take the leases before its peers have watched it long enough for a verdict.
+	c.within(t, limit, func(context.Context) error {
 		if out, err := c.runCLI("status", "--check"); err == nil || !strings.Contains(out, "slower than the rest of its region") {
 			return errors.Join(fmt.Errorf("status says:\n%s", out), err)
 		}
 		return nil
 	})
+	// A slow node lists no lease whenever its promises have lapsed, so the others are asked. They go on
+	// evening out their shares, so each range must be seen on one of them, though not all at one instant.
+	elsewhere := map[ranges.ID]lab.Lease{}
+	c.within(t, limit-time.Since(began), func(context.Context) error {
+		maps.Copy(elsewhere, must(c.Census(c.ctx, victim))(t).Ranges())
+		if held := c.Ranges + c.Formed().System - len(elsewhere); held > 0 {
+			return fmt.Errorf("%d leases have not left the throttled node", held)
+		}
+		return nil
+	})
+	if took := time.Since(began); took > limit {
+		t.Errorf("that took %v, and the limit is %v", round(took), limit)
+	}
 	t.Logf("its leases had left, and status said why, after %v", round(time.Since(began)))
+	acquisitions := func() int { return c.metric(t, "lease_acquisitions_total", c.Nodes[victim-1]) }
+	before := acquisitions()
 	for range 20 {
-		if c.hold(t, 500*time.Millisecond); c.leasesOn(t, victim) > 0 {
+		if c.hold(t, 500*time.Millisecond); c.leasesOn(t, victim) > 0 || acquisitions() > before {
 			t.Fatal("leases have come back to the throttled node")
 		}
 	}
