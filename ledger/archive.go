@@ -28,6 +28,9 @@ const (
 	deletesPerBatch = 200
 	// purgeWrites is how many batches of deletes are in flight.
 	purgeWrites = 64
+	// purgePause lets posters learn of a round before its purge could turn them away. With no
+	// pause, rounds can follow each other faster than a distant post can look and then write.
+	purgePause = 300 * time.Millisecond
 	// A sweep that keeps up has one part in gentleness of those writes in flight, which is about
 	// 600 KB. Nodes that take a whole page at once are slow to fail over for the next 2 s.
 	gentleness = 8
@@ -158,9 +161,7 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	}
 	round := result.Ops[0].Number
 	v.rounds.set(v.m, round)
-	if v.sweeping {
-		time.Sleep(purgePause)
-	}
+	time.Sleep(v.pause)
 
 	limit, err := v.inFlight(ctx, purgeWrites)
 	if err != nil {

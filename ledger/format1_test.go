@@ -155,7 +155,7 @@ func TestBothFormatsOnOneMerchantAtOnce(t *testing.T) {
 		})
 		archivers.Go(func() (err error) {
 			for <-joined; posting.Err() == nil && err == nil; {
-				_, err = New(kv).Archive(t.Context(), shop, 3)
+				_, err = hasty(kv).Archive(t.Context(), shop, 3)
 			}
 			return err
 		})

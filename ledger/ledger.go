@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -26,11 +27,16 @@ type Ledger struct {
 	kv     client.Requester
 	rounds rounds
 	sweeps sweeps
+	// pause is purgePause, except in tests.
+	pause time.Duration
 }
 
 // New returns a ledger on kv, which the caller still closes.
 func New(kv client.Requester) *Ledger {
-	return &Ledger{kv: kv, sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}}}
+	return &Ledger{
+		kv: kv, pause: purgePause,
+		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
+	}
 }
 
 // Balance returns the sum of m's entries, which is 0 if there are none.

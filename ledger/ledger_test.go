@@ -251,7 +251,7 @@ func TestReadsAndArchivesWhilePostsContinue(t *testing.T) {
 		func(l *Ledger) error { _, err := l.Archive(t.Context(), shop, 40); return err },
 	} {
 		others.Go(func() (err error) {
-			for l := New(kv); posting.Err() == nil && err == nil; {
+			for l := hasty(kv); posting.Err() == nil && err == nil; {
 				err = call(l)
 			}
 			return err

@@ -25,8 +25,6 @@ const (
 
 	// A sweep leaves this much in the group, so that a usual List is one read.
 	keepEntries, keepBytes = 256, 2 << 20
-	// purgePause lets busy posters learn of a round before its purge could turn them away.
-	purgePause = 300 * time.Millisecond
 	// renewEvery is well under the time that a step takes, after which a claim has lapsed.
 	renewEvery = 500 * time.Millisecond
 
