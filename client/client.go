@@ -134,7 +134,7 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 
 // enter learns the cluster's nodes and its time from the nearest of the addresses given to Dial.
 func (c *Client) enter(ctx context.Context, region string) error {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	answer, err := c.locator.race(ctx, cachedRoute(nil), region)
 	if err == nil {
@@ -147,6 +147,14 @@ func (c *Client) enter(ctx context.Context, region string) error {
 		c.router.Enter(ranges.NodeID(answer.Nodes[0].Id))
 	}
 	return nil
+}
+
+// bound applies Options.Timeout to a context that has no deadline.
+func (c *Client) bound(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, set := ctx.Deadline(); set {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, c.timeout)
 }
 
 // cachedRoute asks for the cluster's nodes, and for no more routes than that of key.

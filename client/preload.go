@@ -44,7 +44,7 @@ var errNoRoute = errors.New("the range is not listed yet")
 
 // loadPage caches a page, which has the route of req's key unless there is an error.
 func (c *Client) loadPage(ctx context.Context, req *api.LocateRequest) (routes.Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	req.Limit = router.PageSize
 	answer, err := c.locator.locate(ctx, req)
