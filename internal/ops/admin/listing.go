@@ -35,6 +35,12 @@ var filterFlags = map[api.RangeFilter]flags{
 
 // Ranges merges a page from each node.
 func (s *Service) Ranges(ctx context.Context, req *api.RangesRequest) (*api.RangesResponse, error) {
+	if _, known := api.Space_name[int32(req.GetSpace())]; !known {
+		return nil, status.Errorf(codes.InvalidArgument, "unknown key space %d", req.GetSpace())
+	}
+	if _, known := api.RangeFilter_name[int32(req.GetFilter())]; !known {
+		return nil, status.Errorf(codes.InvalidArgument, "unknown filter %d", req.GetFilter())
+	}
 	for _, id := range []uint32{req.GetHeldBy(), req.GetReplicaOn()} {
 		if _, err := s.member(id); id != 0 && err != nil {
 			return nil, err
