@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 
 	"tallybrook.example/leasekeeper/api"
@@ -8,8 +9,8 @@ import (
 )
 
 // ErrOutcomeUnknown means that a write was sent and may have happened, or may
-// yet. Repeat it only if it is idempotent. After any other error, the batch
-// changed nothing and never will.
+// yet, or that part of it has: see PartialError. Repeat it only if it is idempotent.
+// After any other error, the call changed nothing and never will.
 var ErrOutcomeUnknown = errors.New("the write may have happened")
 
 // The errors of a request that had no effect.
@@ -67,6 +68,22 @@ func (e *Error) Error() string { return e.text }
 func (e *Error) Is(target error) bool { return target == kinds[e.Code] }
 
 func (e *Error) Unwrap() error { return e.cause }
+
+// PartialError means that a call of several steps, such as Client.DeleteRange, failed after
+// some of them had taken effect. It matches ErrOutcomeUnknown, and ErrClosed or the context's
+// error if that ended the call. It matches none of the errors that mean no effect.
+type PartialError struct {
+	// Step is the error of the step that failed, and speaks of that step alone.
+	Step error
+}
+
+func (e *PartialError) Error() string { return "the call is partly done: " + e.Step.Error() }
+
+// Is reports whether target is true of the whole call.
+func (e *PartialError) Is(target error) bool {
+	ended := target == ErrClosed || target == context.Canceled || target == context.DeadlineExceeded
+	return target == ErrOutcomeUnknown || ended && errors.Is(e.Step, target)
+}
 
 func publicError(err error) error {
 	if e, ok := errors.AsType[*router.Error](err); ok {

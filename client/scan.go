@@ -113,11 +113,15 @@ func (o *ScanOptions) spend(kvs []*KeyValue) bool {
 }
 
 // DeleteRange removes the keys of span, and returns how many there were. Across
-// ranges it is not atomic: with an error, the keys counted are still gone.
+// ranges, or past 10,000 keys, it is not atomic. If it fails after removing some,
+// it counts those, and the error is a *PartialError.
 func (c *Client) DeleteRange(ctx context.Context, span Span) (deleted int64, err error) {
 	for rest := &span; rest != nil; {
 		result, err := c.one(ctx, DeleteRange(*rest))
 		if err != nil {
+			if deleted > 0 {
+				err = &PartialError{Step: err}
+			}
 			return deleted, fmt.Errorf("deleting from %q, after %d keys: %w", rest.Start, deleted, err)
 		}
 		deleted += result.Number

@@ -113,7 +113,8 @@ func newDeleteCommand() *cobra.Command {
 		Use:   "delete {KEY | --prefix P | --from A --to B | --all}",
 		Short: "Delete a key, or every key of a prefix or span",
 		Long: `Delete a key, or every key of a prefix or span, and print how many there were.
-A delete across ranges goes range by range, and is not atomic.`,
+A delete across ranges goes range by range, and is not atomic: if it stops
+partway, it exits 4.`,
 		Example: `  leasekeeper delete --addr 127.0.0.1:7001 greeting
   leasekeeper delete --prefix 'shop/{42}/drafts/'`,
 		Args: arguments(0, 1),
