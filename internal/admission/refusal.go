@@ -51,10 +51,13 @@ func (r *Refusal) Error() string { return r.reason }
 // Refuse counts a refusal, and returns the response that tells its caller.
 func (c *Controller) Refuse(r *Refusal) *api.Response {
 	if r.code == api.Code_CODE_OVERLOADED {
-		c.refusals.Add(1)
+		c.CountRefusal()
 	}
 	return &api.Response{Error: &api.Error{Code: r.code, Message: r.reason, RetryAfterMillis: uint32(r.retryAfter / time.Millisecond)}}
 }
+
+// CountRefusal is for a refusal for load that has no Response, such as that of a stream.
+func (c *Controller) CountRefusal() { c.refusals.Add(1) }
 
 // DropResult returns what to send in place of a result that has no room. A write has had
 // its effect by then, and its result is still kept under its ID.
