@@ -1,6 +1,7 @@
 package etcdkv
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // etcd's default limits. The checks in this file come in etcd's order, so that a
@@ -54,11 +56,27 @@ func checkTxn(r *pb.TxnRequest) error {
 	if err := checkNested(r, maxTxnOps); err != nil {
 		return err
 	}
+	// writesOf holds each put against each delete, so their number must be bounded first.
+	if countOps(r) > batch.MaxOps {
+		return cmp.Or(checkTxnSize(r), errTooManyOps)
+	}
 	for _, branch := range [...][]*pb.RequestOp{r.Success, r.Failure} {
 		if _, distinct := writesOf(branch); !distinct {
 			return rpctypes.ErrGRPCDuplicateKey
 		}
 	}
+	return checkTxnSize(r)
+}
+
+// countOps includes those of nested transactions. r may be nil.
+func countOps(r *pb.TxnRequest) (n int) {
+	for _, op := range slices.Concat(r.GetSuccess(), r.GetFailure()) {
+		n += 1 + countOps(op.GetRequestTxn())
+	}
+	return n
+}
+
+func checkTxnSize(r *pb.TxnRequest) error {
 	if onlyRanges(r.Success) && onlyRanges(r.Failure) {
 		return nil // etcd does not log it, so its limit on size does not apply
 	}

@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // prefix tells our errors from etcd's, which start with "etcdserver: ".
@@ -20,6 +21,8 @@ var (
 
 	errUnbounded = status.Error(codes.InvalidArgument,
 		prefix+"a transaction must stay in one key group, and a compare with no upper bound leaves it")
+	errTooManyOps = status.Errorf(codes.InvalidArgument,
+		prefix+"the transaction has more than the limit of %d operations, counting those nested in it", batch.MaxOps)
 	errChanged = status.Error(codes.Unavailable,
 		prefix+"keys changed while a result of several pages was being read: retry, or ask for less than 4 MB")
 	errTooMuch = status.Errorf(codes.InvalidArgument,

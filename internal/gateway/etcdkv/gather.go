@@ -36,8 +36,19 @@ func (p page) whole() bool {
 	return int64(len(p.Kvs)) == p.Number || p.scan.MaxKeys > 0 && len(p.Kvs) == int(p.scan.MaxKeys)
 }
 
-// gatherer reads a span that one answer cannot hold, in key order. It sees each
-// range at one instant.
+// counted returns the part of p's span that is in the range which answered.
+func (p page) counted() keys.Span {
+	switch {
+	case len(p.CountResume) == 0:
+		return keys.Span{Start: p.scan.Start, End: p.scan.End}
+	case p.scan.Reverse:
+		return keys.Span{Start: p.CountResume, End: p.scan.End}
+	}
+	return keys.Span{Start: p.scan.Start, End: p.CountResume}
+}
+
+// gatherer reads a span that one answer cannot hold, in key order or its reverse. It
+// sees each range at one instant.
 type gatherer struct {
 	*service
 	chosen *selection
@@ -49,20 +60,18 @@ type gatherer struct {
 }
 
 func (g *gatherer) gather(ctx context.Context, first page) error {
-	rest := []keys.Span{g.chosen.span()}
-	if !first.scan.Reverse {
-		if err := g.take(ctx, first); err != nil {
-			return err
-		}
-		rest = after(rest[0], first.CountResume)
+	if err := g.take(ctx, first); err != nil {
+		return err
 	}
-	for len(rest) > 0 {
-		var pieces []keys.Span
-		var err error
-		if pieces, rest, err = g.cut(ctx, rest[0]); err != nil {
-			return err
-		}
-		if err := g.readAll(ctx, pieces); err != nil {
+	pieces, err := g.cut(ctx, g.chosen.rest(g.chosen.span(), first.CountResume))
+	if err != nil {
+		return err
+	}
+	if g.chosen.backward() {
+		slices.Reverse(pieces)
+	}
+	for some := range slices.Chunk(pieces, rangesAtOnce) {
+		if err := g.readAll(ctx, some); err != nil {
 			return err
 		}
 	}
@@ -77,25 +86,28 @@ func after(span keys.Span, resume []byte) []keys.Span {
 	return []keys.Span{{Start: resume, End: span.End}}
 }
 
-// cut divides the start of a non-empty span at its ranges' edges, and returns what
-// is left of it, if anything. The directory may be stale, so a piece may still
-// cross ranges.
-func (s *service) cut(ctx context.Context, span keys.Span) (pieces, rest []keys.Span, err error) {
-	located, err := s.backend.Locate(ctx, &api.LocateRequest{Key: span.Start, Limit: rangesAtOnce})
-	if err != nil {
-		return nil, nil, unavailable(err.Error())
+// cut divides rest, which is one non-empty span or nothing, at its ranges' edges. The
+// directory may be stale, so a piece may still cross ranges.
+func (s *service) cut(ctx context.Context, rest []keys.Span) (pieces []keys.Span, err error) {
+	if len(rest) == 0 {
+		return nil, nil
 	}
-	for _, r := range located.Ranges {
-		edge := r.Range.GetEnd()
-		if bytes.Compare(edge, span.Start) <= 0 || !span.Contains(edge) {
-			return append(pieces, span), nil, nil
+	for span := rest[0]; ; {
+		located, err := s.backend.Locate(ctx, &api.LocateRequest{Key: span.Start, Limit: rangesAtOnce})
+		if err != nil {
+			return nil, unavailable(err.Error())
 		}
-		pieces, span.Start = append(pieces, keys.Span{Start: span.Start, End: edge}), edge
+		if len(located.Ranges) == 0 {
+			return append(pieces, span), nil
+		}
+		for _, r := range located.Ranges {
+			edge := r.Range.GetEnd()
+			if bytes.Compare(edge, span.Start) <= 0 || !span.Contains(edge) {
+				return append(pieces, span), nil
+			}
+			pieces, span.Start = append(pieces, keys.Span{Start: span.Start, End: edge}), edge
+		}
 	}
-	if len(pieces) == 0 {
-		return []keys.Span{span}, nil, nil
-	}
-	return pieces, []keys.Span{span}, nil
 }
 
 // readAll glances at every piece at once, which is enough for a count or a small
@@ -131,7 +143,7 @@ func (g *gatherer) readAll(ctx context.Context, pieces []keys.Span) error {
 			if err := g.take(ctx, p); err != nil {
 				return err
 			}
-			rest = after(pieces[i], p.CountResume)
+			rest = g.chosen.rest(pieces[i], p.CountResume)
 		}
 		if err := g.readInTurn(ctx, rest); err != nil {
 			return err
@@ -149,37 +161,42 @@ func (g *gatherer) readInTurn(ctx context.Context, rest []keys.Span) (err error)
 		if err := g.take(ctx, p); err != nil {
 			return err
 		}
-		rest = after(rest[0], p.CountResume)
+		rest = g.chosen.rest(rest[0], p.CountResume)
 	}
 	return nil
 }
 
 // take adds one range's keys as they were when its first page was read. We keep no
 // old values, but a key whose revision is no later is the same as it was then, and
-// finding as many of those as were counted proves that none is missing.
+// finding as many keys of that time as were counted proves that none is missing.
 func (g *gatherer) take(ctx context.Context, first page) error {
 	g.chosen.count += first.Number
 	g.revision = max(g.revision, first.revision)
 	if err := g.keep(first.Kvs); err != nil || first.whole() || g.chosen.needs() == 0 {
 		return err
 	}
-	span := keys.Span{End: first.scan.End}
-	if len(first.CountResume) > 0 {
-		span.End = first.CountResume
-	}
+	span := first.counted()
 	missing := first.Number - int64(len(first.Kvs))
-	for rest := after(span, first.Resume); len(rest) > 0 && missing > 0; {
+	for rest := g.chosen.rest(span, first.Resume); len(rest) > 0 && missing > 0; {
 		scan := g.chosen.scan(rest[0])
 		scan.Count, scan.MaxKeys = false, 0
 		got, err := g.runOne(ctx, scanOp(scan))
 		if err != nil {
 			return err
 		}
-		unchanged := slices.DeleteFunc(got.Kvs, func(kv *api.KeyValue) bool { return kv.ModRevision > first.revision })
+		existed := slices.DeleteFunc(got.Kvs, func(kv *api.KeyValue) bool { return kv.CreateRevision > first.revision })
+		unchanged := existed
+		if i := slices.IndexFunc(existed, func(kv *api.KeyValue) bool { return kv.ModRevision > first.revision }); i >= 0 {
+			unchanged = existed[:i]
+		}
 		if err := g.keep(unchanged); err != nil {
 			return err
 		}
-		missing, rest = missing-int64(len(unchanged)), after(span, got.Resume)
+		// A key that was rewritten does no harm if it comes after the limit.
+		if len(unchanged) < len(existed) && g.chosen.needs() > 0 {
+			return errChanged
+		}
+		missing, rest = missing-int64(len(existed)), g.chosen.rest(span, got.Resume)
 	}
 	if missing > 0 {
 		return errChanged

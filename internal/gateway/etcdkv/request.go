@@ -27,7 +27,8 @@ func rangeOp(r *pb.RangeRequest) *api.Op {
 	if len(r.RangeEnd) == 0 {
 		return &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: r.Key}}}
 	}
-	return scanOp(newSelection(r).firstScan())
+	chosen := newSelection(r)
+	return scanOp(chosen.scan(chosen.span()))
 }
 
 func putOp(r *pb.PutRequest) (*api.Op, error) {

@@ -48,19 +48,22 @@ func (s *selection) passes(kv *api.KeyValue) bool {
 }
 
 // ascending reports whether the response is in the order of a forward scan.
-func (s *selection) ascending() bool {
-	return s.SortTarget == pb.RangeRequest_KEY && s.SortOrder != pb.RangeRequest_DESCEND
-}
+func (s *selection) ascending() bool { return s.byKey() && !s.backward() }
 
-// needs returns how many more keys a forward scan may have to show. One past the
-// limit tells whether there are more.
+// backward reports whether the span is read from its end, which is the order of the response.
+func (s *selection) backward() bool { return s.byKey() && s.SortOrder == pb.RangeRequest_DESCEND }
+
+func (s *selection) byKey() bool { return s.SortTarget == pb.RangeRequest_KEY }
+
+// needs returns how many more keys a scan may have to show. One past the limit tells
+// whether there are more.
 func (s *selection) needs() int {
 	switch {
-	case s.CountOnly, s.ascending() && len(s.kept) > s.limit:
+	case s.CountOnly, s.byKey() && len(s.kept) > s.limit:
 		return 0
 	case s.limit == all || s.filters():
 		return all
-	case s.ascending(), s.SortOrder == pb.RangeRequest_NONE:
+	case s.byKey(), s.SortOrder == pb.RangeRequest_NONE:
 		// Given a target and no order, etcd sorts only the keys that come first.
 		return s.limit + 1 - len(s.kept)
 	}
@@ -71,18 +74,17 @@ func (s *selection) needs() int {
 func (s *selection) scan(span keys.Span) *api.Scan {
 	needs := s.needs()
 	return &api.Scan{
-		Start: span.Start, End: span.End, Count: true, MaxKeys: uint32(max(needs, 1)) % all,
+		Start: span.Start, End: span.End, Reverse: s.backward(), Count: true, MaxKeys: uint32(max(needs, 1)) % all,
 		KeysOnly: needs == 0 || s.KeysOnly && s.SortTarget != pb.RangeRequest_VALUE,
 	}
 }
 
-// firstScan asks for all that is needed, supposing that it fits one answer.
-func (s *selection) firstScan() *api.Scan {
-	scan := s.scan(s.span())
-	if s.needs() == all && s.limit < all && s.SortTarget == pb.RangeRequest_KEY && !s.filters() {
-		scan.Reverse, scan.MaxKeys = true, uint32(s.limit+1)
+// rest returns what is left of span after a scan that stopped at resume, or nothing without a resume key.
+func (s *selection) rest(span keys.Span, resume []byte) []keys.Span {
+	if s.backward() && len(resume) > 0 {
+		return []keys.Span{{Start: span.Start, End: resume}}
 	}
-	return scan
+	return after(span, resume)
 }
 
 // add takes the next keys of a scan.
@@ -100,7 +102,7 @@ func (s *selection) add(kvs []*api.KeyValue) {
 }
 
 func (s *selection) keep(kv *api.KeyValue) {
-	s.kept, s.size = append(s.kept, kv), s.size+kv.SizeVT()+listingBytes
+	s.kept, s.size = append(s.kept, kv), s.size+listedSize(kv)
 }
 
 // detach copies a key, which would otherwise keep its whole page in memory.
@@ -108,6 +110,8 @@ func detach(kv *api.KeyValue) *api.KeyValue { return proto.CloneOf(kv) }
 
 // listingBytes covers the memory that a key takes besides its encoding.
 const listingBytes = 128
+
+func listedSize(kv *api.KeyValue) int { return kv.SizeVT() + listingBytes }
 
 // shed drops the keys that can no longer be in the response.
 func (s *selection) shed() {
