@@ -12,6 +12,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	keyspace "tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // hasty returns a ledger that archives with no pause, so that many rounds race each post.
@@ -45,4 +47,24 @@ func TestADistantPosterIsNotStarvedByArchivingInALoop(t *testing.T) {
 	}
 	stop()
 	check(t, errors.Join(err, home.Wait()))
+}
+
+func TestArchivedIDsWithABraceCanBeSplitApart(t *testing.T) {
+	kv := newOneRange(t).kv
+	l := New(kv)
+	for _, id := range []string{"{till-7}-1", "{till-7}-2", "newest"} {
+		_, err := l.Post(t.Context(), shop, Posting{ID: id, Amount: 1})
+		check(t, err)
+	}
+	_, err := l.Archive(t.Context(), shop, 1)
+	check(t, err)
+	page, err := kv.Scan(t.Context(), client.Prefix(shop.keys().of(archiveIDs)), client.ScanOptions{})
+	if check(t, err); len(page.KeyValues) != 2 {
+		t.Fatalf("%d IDs were archived, and 2 should be", len(page.KeyValues))
+	}
+	var shared error
+	if group := keyspace.Group(page.KeyValues[0].Key); bytes.Equal(group, keyspace.Group(page.KeyValues[1].Key)) {
+		shared = fmt.Errorf("both are in the key group %q", group)
+	}
+	known.Failure(t, "braced-ids", shared)
 }

@@ -30,6 +30,8 @@ type kernelNet struct {
 	regions []string
 	// lossy drops 1% of the packets between regions, and split all of them.
 	lossy, split atomic.Bool
+	// badHost, unless it is zero, loses a tenth of the packets that it sends or is sent.
+	badHost atomic.Int64
 	// flows has the connections between regions whose opening was seen. As in a firewall, the
 	// packets of any other are dropped.
 	flows sync.Map
@@ -139,6 +141,9 @@ func (k *kernelNet) route(ctx context.Context, from int) {
 		to, delay := int(data[ipv4HeaderBytes-1]), time.Duration(0)
 		if to >= len(paths) {
 			to = 0
+		}
+		if bad := int(k.badHost.Load()); bad != 0 && (from == bad || to == bad) && rand.N(10) == 0 {
+			continue
 		}
 		if from != 0 && to != 0 && k.regions[from] != k.regions[to] {
 			if delay = rtt.OneWay(k.regions[from], k.regions[to]); k.split.Load() || !k.knows(data[:n], from, to) || k.lossy.Load() && rand.N(100) == 0 {

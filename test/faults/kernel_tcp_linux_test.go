@@ -8,12 +8,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 	"tallybrook.example/leasekeeper/ledger"
@@ -140,6 +142,37 @@ func TestOverTheKernelsTCP(t *testing.T) {
 			}
 		}
 	})
+	traffic.Stop()
+	check(t, traffic.Wait().Err())
+}
+
+func TestANodeThatLosesPacketsGivesItsLeasesAway(t *testing.T) {
+	if t.Parallel(); !inOwnNamespaces(t) {
+		return
+	}
+	const key = "east/{small}"
+	h := newHosted(t)
+	kv := must(client.Dial(h.ctx, h.addrs, client.Options{Timeout: 30 * time.Second}))(t)
+	defer kv.Close()
+	traffic := must(workload.Start(h.ctx, ledger.New(kv), workload.Config{Merchants: 75, Rate: 100, Profile: workload.Day, Seed: 1}))(t)
+	h.hold(t, 10*time.Second)
+	holder := func() uint32 { return must(kv.Do(h.ctx, batchOf(client.Get(key))))(t).Node }
+	bad := holder()
+	for i, n := range h.Nodes {
+		if slices.ContainsFunc(must(n.Leases(h.ctx))(t), func(l lab.Lease) bool { return l.Start == key }) {
+			h.badHost.Store(int64(i + 1))
+		}
+	}
+	if h.badHost.Load() == 0 {
+		t.Fatalf("no node lists the lease of %s", key)
+	}
+	h.hold(t, time.Minute)
+	var stayed error
+	if holder() == bad {
+		stayed = fmt.Errorf("node %d still has the lease after a minute", bad)
+	}
+	known.Failure(t, "lossy-node", stayed)
+	h.badHost.Store(0)
 	traffic.Stop()
 	check(t, traffic.Wait().Err())
 }
