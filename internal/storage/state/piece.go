@@ -49,8 +49,6 @@ func (s *Snapshot) Piece(from []byte) (Piece, error) {
 	if err != nil && !IsDamage(err) {
 		return Piece{}, fmt.Errorf("reading a piece of range %d: %w", desc.ID, err)
 	}
-	// A loss of request IDs stays listed for good, but counts only until their groups' keys
-	// have been refilled.
 	if s.Intact() != nil {
 		p = p.shortOfLosses(s.losses, data)
 	}
@@ -63,8 +61,16 @@ func (p Piece) shortOfLosses(l *lossList, data extent) Piece {
 	if l.covers(data) {
 		return Piece{} // The replica is wrong as a whole, and so may lack request IDs too.
 	}
+	// A loss of request IDs stays listed for good, but counts only until their groups' keys
+	// have been refilled.
+	parts := []extent{data}
+	for version := l; version != nil && len(parts) == 1; version = version.next.Load() {
+		if slices.ContainsFunc(version.lost, func(lost loss) bool { return lost.forIDs && lost.overlaps(data) }) {
+			parts = append(parts, prefixExtent(idPrefix))
+		}
+	}
 	for lost := range l.ofContent() {
-		for _, part := range []extent{prefixExtent(idPrefix), data} {
+		for _, part := range parts {
 			if x, some := lost.within(part); some && x.overlaps(extent{p.From, p.Next}) {
 				p = p.before(x.lo)
 			}

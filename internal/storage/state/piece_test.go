@@ -94,6 +94,13 @@ func (c copyOf) salvage(from ...copyOf) bool {
 func TestPiecesAddUpToTheRange(t *testing.T) {
 	bothSizes(t, func(t *testing.T, size int) {
 		sound := func() copyOf { return newCopy(t, size) }
+		refilled := func() copyOf {
+			c := sound().loseIDs("k3")
+			if !c.salvage(sound()) {
+				t.Fatal("a sound copy did not refill it")
+			}
+			return c
+		}
 		for name, c := range map[string]struct {
 			from []copyOf
 			want bool
@@ -103,6 +110,7 @@ func TestPiecesAddUpToTheRange(t *testing.T) {
 			"two with different bad values":                {[]copyOf{sound().rot("k3"), sound().rot("k4")}, true},
 			"two that have lost different IDs":             {[]copyOf{sound().loseIDs("k3"), sound().loseIDs("k5")}, true},
 			"two that have lost the same IDs":              {[]copyOf{sound().loseIDs("k3"), sound().loseIDs("k3")}, false},
+			"two that were once refilled for the same IDs": {[]copyOf{refilled().lose("k0"), refilled().lose("k1")}, true},
 			"one without a key's IDs, one without the key": {[]copyOf{sound().loseIDs("k3"), sound().lose("k3")}, true},
 			"two that agree against a third":               {[]copyOf{sound().change("k3"), sound(), sound()}, true},
 			"two that differ":                              {[]copyOf{sound().change("k3"), sound()}, false},
