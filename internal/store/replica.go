@@ -55,11 +55,12 @@ type localReplica struct {
 	// waiting means that it is in admission.waiting.
 	waiting bool
 
-	takeover takeover
-	keeping  keeping
-	upkeep   upkeep
-	gap      gap
-	history  history
+	departure departure
+	takeover  takeover
+	keeping   keeping
+	upkeep    upkeep
+	gap       gap
+	history   history
 	// cause explains the next change of lease, if this node is behind it.
 	cause string
 }
@@ -282,6 +283,9 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 		return
 	}
 	r.tenure.followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
+	if before.Joint() {
+		r.noteDeparture(before)
+	}
 	for _, gone := range before.Replicas {
 		if desc.Removed(gone.ID) {
 			r.tellRemoved(gone)

@@ -57,7 +57,8 @@ type FollowerReport struct {
 	NeedsSnapshot bool
 }
 
-// Reports describes every local replica, in key order, over a few turns of the loop.
+// Reports describes every local replica, in key order, over a few turns of the loop. A leader
+// shows a voter as gone only once no loss of power can bring it back.
 func (s *Store) Reports(done func([]Report)) {
 	all := *s.index.published.Load()
 	s.reportOn(all, len(all), func(*ranges.Descriptor) bool { return true }, done)
@@ -90,7 +91,7 @@ func (s *Store) reportOn(left entries, limit int, keep func(*ranges.Descriptor) 
 		turn := left[:min(len(left), reportsPerTurn)]
 		for _, e := range turn {
 			if len(reports) < limit && keep(e.desc) && !e.replica.closed {
-				reports = append(reports, e.replica.report())
+				reports = append(reports, e.replica.lastingReport())
 			}
 		}
 		if left = left[len(turn):]; len(left) == 0 || len(reports) == limit {

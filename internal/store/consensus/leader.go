@@ -66,7 +66,7 @@ func (g *Group) sendEarly() {
 		if !f.Replicating && f.next == g.first {
 			g.send(&pb.Message{
 				Type: pb.MsgApp, From: uint64(g.key.Replica), To: uint64(f.Replica), Term: g.standing.Term,
-				Index: entries[0].Index - 1, LogTerm: g.standing.Term, Entries: entries,
+				Index: entries[0].Index - 1, LogTerm: g.standing.Term, Entries: entries, Commit: g.storage.hard.Commit,
 			}, Urgent)
 		}
 	}
