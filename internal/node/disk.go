@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync"
 	"time"
@@ -23,6 +22,7 @@ const (
 	reclaimEvery = 5 * time.Second
 	// roundsToTidy is how many of those periods a node that has room lets pass.
 	roundsToTidy = 4
+	tendEvery    = time.Second
 	sweepEvery   = 250 * time.Millisecond
 )
 
@@ -41,11 +41,18 @@ type diskWatch struct {
 }
 
 func (w *diskWatch) tend(ctx context.Context) {
-	system.Repeat(ctx, w.log, "tending the data directory", datadir.PulseEvery, func(context.Context) error {
+	var pulsing sync.WaitGroup
+	defer pulsing.Wait()
+	pulsing.Go(func() {
+		system.Repeat(ctx, w.log, "renewing the data directory's pulse", datadir.PulseEvery, func(context.Context) error {
+			return w.dir.Pulse(w.store.Synced())
+		})
+	})
+	system.Repeat(ctx, w.log, "tending the data directory", tendEvery, func(context.Context) error {
 		if err := w.recordProof(); err != nil {
 			return err
 		}
-		return errors.Join(w.checkSpace(), w.dir.Pulse())
+		return w.checkSpace()
 	})
 }
 

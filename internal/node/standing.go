@@ -12,11 +12,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
+// Without this a store would not wait for its slow peers at a start.
+var _ store.Dialer = network{}
+
 // stand records the start of a member whose store has opened and has yet to run, and
 // has it answer as its node.
 func (m *member) stand() error {
-	if starts := m.id.History; len(starts) > 0 && m.store.Started() < starts[len(starts)-1].Position {
-		return errors.Join(fmt.Errorf("%w: its log has fewer writes than it had at an earlier start", store.ErrOldDisk), m.store.Stop())
+	if err := m.checkFiles(); err != nil {
+		return errors.Join(err, m.store.Stop())
 	}
 	if err := m.dir.RecordStart(m.store.Started()); err != nil {
 		return errors.Join(err, m.store.Stop())
@@ -25,6 +28,22 @@ func (m *member) stand() error {
 	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
 		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
 	}})
+	return nil
+}
+
+// checkFiles looks for what the directory shows by itself against its being the node.
+func (m *member) checkFiles() error {
+	reached := m.dir.Reached()
+	if starts := m.id.History; len(starts) > 0 {
+		reached = max(reached, starts[len(starts)-1].Position)
+	}
+	switch {
+	case m.store.Started() < reached:
+		return fmt.Errorf("%w: its log ends at write %d, and once had write %d", store.ErrOldDisk, m.store.Started(), reached)
+	case m.id.Copied && m.store.Status().Replicas == 0:
+		// Its original may since have been given replicas, and voted. A new ID costs it nothing.
+		return fmt.Errorf("%w: it is a copy with no replicas, so it has no peer that could prove it current", store.ErrOldDisk)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -21,6 +22,8 @@ const (
 type self struct {
 	startedAt     clock.Mono
 	startPosition ranges.LogPosition
+	// synced is the log's position at the last beat, for other goroutines.
+	synced atomic.Uint64
 	// vetted means that no peer in reach has found the disk old. Until then the
 	// node does not vote, acknowledge or write its log.
 	vetted, stopped bool
@@ -76,6 +79,7 @@ func (m *meter) read(count uint64, now clock.Mono) {
 // examineSelf runs on each beat.
 func (s *Store) examineSelf() {
 	me, now := &s.self, s.now.Mono
+	me.synced.Store(uint64(s.log.Position()))
 	if !me.vetted {
 		s.vet()
 	}

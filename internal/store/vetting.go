@@ -9,15 +9,31 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// witnessWait is how long a starting node gives its peers to say that its disk
-// is old. Those that answer later are still heeded.
+// witnessWait is the least time that a starting node gives a silent peer to say that its
+// disk is old. Those that answer later are still heeded.
 const witnessWait = time.Second
+
+// Dialer is a Network that has to connect, and whose handshake shows whether the disk is old.
+type Dialer interface {
+	// Tried reports whether an attempt to connect to the node has ended, well or badly.
+	Tried(ranges.NodeID) bool
+}
+
+// mayYetTestify reports whether a starting node must go on waiting for a peer's first frame. Only
+// the network's giving up tells a dead peer from a slow one, so no peer that it can reach is passed over.
+func (s *Store) mayYetTestify(l *link) bool {
+	dialer, dials := s.cfg.Network.(Dialer)
+	return l.LatestAt == 0 && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait || dials && !dialer.Tried(l.node))
+}
 
 const onlyCopies = "the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: " +
 	"if they were moved and their originals have not run since, start each with --moved"
 
 // Started returns the position at which this process found the log.
 func (s *Store) Started() ranges.LogPosition { return s.self.startPosition }
+
+// Synced returns a position that the log has durably reached, which is a beat old, or zero.
+func (s *Store) Synced() ranges.LogPosition { return ranges.LogPosition(s.self.synced.Load()) }
 
 // Witness returns the furthest that this node has seen a peer's log reach.
 func (s *Store) Witness(peer ranges.NodeID) ranges.Witness { return s.log.Witness(peer) }
@@ -40,7 +56,7 @@ func (s *Store) vet() {
 			return l.shared > 0 && missing(l) && s.log.Witness(l.node) != ranges.Barred && (s.cfg.Excused == nil || !s.cfg.Excused(l.node))
 		})
 	}
-	if awaits(func(l *link) bool { return l.LatestAt == 0 }) && (s.cfg.Copied || s.now.Mono.Sub(me.startedAt) < witnessWait) {
+	if awaits(s.mayYetTestify) {
 		return
 	}
 	warned := me.amongCopies

@@ -97,7 +97,8 @@ var harms = []harm{
 	{"table-deleted", false, kept, func(s scene) error { return s.remove(s.any(tables)) }},
 	{"state-manifest", false, either, func(s scene) error { return s.spoil(s.last("state/MANIFEST-*")) }},
 	{"state-gone", false, either, func(s scene) error { return s.remove("state") }},
-	{"identity", false, disowned, func(s scene) error { return s.spoil("identity") }},
+	{"identity", false, kept, func(s scene) error { return s.spoil("identity") }},
+	{"identities", false, disowned, func(s scene) error { return errors.Join(s.spoil("identity"), s.spoil("identity.spare")) }},
 }
 
 func (s scene) matching(pattern string) (names []string) {
@@ -187,7 +188,10 @@ func (s scene) replace(with image) error {
 }
 
 // rollBack stands in for a block device's snapshot: a file that has not changed is not touched.
+// A snapshot would bring back the old pulse file itself. Its content in the new file would show a
+// copy, so the pulse is left empty, as after a loss of power.
 func (s scene) rollBack(prefix string) (err error) {
+	s.old["pulse"] = nil
 	for name := range s.now {
 		if _, existed := s.old[name]; !existed && strings.HasPrefix(name, prefix) {
 			err = errors.Join(err, os.Remove(filepath.Join(s.dir, name)))

@@ -3,6 +3,7 @@ package transport
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -35,6 +36,8 @@ type frameSender struct {
 	destination
 	// wanted asks for a new connection, since there is none or it is silent.
 	wanted chan struct{}
+	// tried means that an attempt to connect has ended, and its outcome has been heeded.
+	tried atomic.Bool
 
 	mu   sync.Mutex
 	conn *frameConn
@@ -52,6 +55,15 @@ func (t *Transport) Send(to ranges.NodeID, frame []byte) { t.send(destination{to
 // for that connection.
 func (t *Transport) SendHeartbeat(to ranges.NodeID, frame []byte) {
 	t.send(destination{to, heartbeatLane}, frame)
+}
+
+// Tried reports whether an attempt to connect for Send has ended, in a handshake or in failure.
+// If the node answered with proof that this one is old, ProvedOld has been told.
+func (t *Transport) Tried(to ranges.NodeID) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := t.senders[destination{to, frameLane}]
+	return s != nil && s.tried.Load()
 }
 
 func (t *Transport) send(to destination, frame []byte) {
@@ -167,6 +179,7 @@ func (s *frameSender) run() {
 			s.use(nil)
 		case <-s.wanted:
 			err = s.t.Heed(s.redial())
+			s.tried.Store(true)
 		}
 		if err == nil || s.t.ctx.Err() != nil {
 			continue

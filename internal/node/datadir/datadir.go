@@ -17,6 +17,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,6 +60,9 @@ type Dir struct {
 	// mu orders changes of identity, and is held while they wait on the disk.
 	mu       sync.Mutex
 	identity atomic.Pointer[Identity]
+	// mu guards the position that each pulse repeats, and their count.
+	reached ranges.LogPosition
+	pulses  int
 }
 
 // Open locks the directory, creating it if need be, and records a new process.
@@ -83,10 +87,10 @@ func (d *Dir) create() error {
 		return err
 	}
 	names, err := d.fs.List(d.path)
-	if err != nil || slices.Contains(names, string(identityFile)) {
+	if err != nil || slices.Contains(names, string(identityFile)) || slices.Contains(names, string(spareFile)) {
 		return err
 	}
-	harmless := []string{"lost+found", lockName, markName, pulseName, string(identityFile)}
+	harmless := []string{"lost+found", lockName, markName, pulseName, string(identityFile), string(spareFile)}
 	slices.Sort(names)
 	for _, name := range names {
 		if !slices.Contains(harmless, strings.TrimSuffix(name, ".tmp")) {
@@ -111,6 +115,9 @@ func (d *Dir) start(opts Options) error {
 		return err
 	}
 	id.Copied = id.Copied || !original
+	if id.Node != 0 {
+		d.reached = d.readPulse().Reached
+	}
 	id.Process = nextProcess(id.Process, opts.Now)
 	if opts.Moved {
 		id.Old = ""
@@ -197,6 +204,12 @@ func (d *Dir) MarkOld(proof string) error {
 }
 
 // Close releases the lock.
-func (d *Dir) Close() error { return errors.Join(d.Pulse(), d.lock.Close()) }
+func (d *Dir) Close() error {
+	err := d.Pulse(0)
+	if errors.Is(err, syscall.ENOSPC) {
+		err = nil // The last pulse stays, as after a crash.
+	}
+	return errors.Join(err, d.lock.Close())
+}
 
 func (d *Dir) join(name string) string { return d.fs.PathJoin(d.path, name) }

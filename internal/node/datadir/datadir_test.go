@@ -191,8 +191,9 @@ func TestProcessIDsRiseWhateverTheClock(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	for _, c := range []struct{ name, script, region, want string }{
 		{"foreign files", "rm -r ./*; echo mine > notes.txt", "east", `"notes.txt"`},
-		{"later format", "echo leasekeeper 3 > identity", "east", "format 3"},
-		{"damaged identity", "echo x >> identity", "east", "damaged"},
+		{"later format", "echo leasekeeper 3 | tee identity > identity.spare", "east", "format 3"},
+		{"damaged identity", "echo x | tee -a identity >> identity.spare", "east", "damaged"},
+		{"no identity and a damaged spare", "rm identity; echo x >> identity.spare", "east", "damaged"},
 		{"other region", "true", "west", `region "east"`},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -19,6 +19,8 @@ const (
 	CacheFile File = "cache"
 
 	identityFile File = "identity"
+	// spareFile is a second copy of the identity. It is written first, so it is never the older.
+	spareFile File = "identity.spare"
 )
 
 const (

@@ -2,7 +2,9 @@ package datadir
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io/fs"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -34,6 +36,14 @@ func (d *Dir) readIdentity() (Identity, error) {
 	var id Identity
 	data, err := d.Read(identityFile)
 	if err != nil {
+		// Only the absence of both may pass for a new directory.
+		if spare, spareErr := d.Read(spareFile); spareErr == nil {
+			data, err = spare, nil
+		} else if errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("it has no %s file, and no spare: %w", identityFile, spareErr)
+		}
+	}
+	if err != nil {
 		return id, err
 	}
 	if err := json.Unmarshal(data, &id); err != nil {
@@ -47,8 +57,10 @@ func (d *Dir) writeIdentity(id Identity) error {
 	if err != nil {
 		return err
 	}
-	if err := d.Write(identityFile, append(data, '\n')); err != nil {
-		return err
+	for _, file := range []File{spareFile, identityFile} {
+		if err := d.Write(file, append(data, '\n')); err != nil {
+			return err
+		}
 	}
 	d.identity.Store(&id)
 	return nil

@@ -6,8 +6,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
@@ -18,20 +16,13 @@ import (
 // to a new place makes another file.
 //
 // A copy over the old files may leave the mark alone, or write into it. So a running
-// node keeps making a new pulse file, which is modified at the instant of its birth.
-// A restore gives the pulse a modification time that is not its birth time.
+// node keeps making a new pulse file, which says which file it is, and differs from the
+// last in content and size. A restore cannot pass it over, and puts its content in
+// another file than the one that it names.
 //
 // A file system that keeps no birth times is judged by change times instead. A change
 // of owner or mode moves those too, so there it looks like a copy.
-const (
-	markName  = "mark"
-	pulseName = "pulse"
-
-	// PulseEvery is how often Pulse is due. rsync compares whole seconds.
-	PulseEvery = time.Second
-	// pulseSlack allows for file systems that read the clock once for each time.
-	pulseSlack = 10 * time.Millisecond
-)
+const markName = "mark"
 
 // mark identifies a mark file, by its births if Born is set and otherwise by Changed.
 // Times are in Unix nanoseconds.
@@ -70,11 +61,12 @@ func (d *Dir) readMark(byBirth bool) (_ mark, pulsed bool, _ error) {
 	file, fileErr := d.stat(markName)
 	pulse, pulseErr := d.stat(pulseName)
 	dir, dirErr := d.stat(".")
-	m, made := mark{Inode: file.number, Changed: file.changed}, pulse.changed
+	// A restore that keeps times shows even if the pulse's content was lost with the power.
+	m, backdated := mark{Inode: file.number, Changed: file.changed}, time.Duration(pulse.changed-pulse.modified).Abs()
 	if byBirth && file.born != 0 {
-		m, made = mark{Inode: file.number, Born: file.born, DirBorn: dir.born, Modified: file.modified}, pulse.born
+		m, backdated = mark{Inode: file.number, Born: file.born, DirBorn: dir.born, Modified: file.modified}, time.Duration(pulse.born-pulse.modified)
 	}
-	return m, time.Duration(made-pulse.modified).Abs() <= pulseSlack, errors.Join(fileErr, pulseErr, dirErr)
+	return m, backdated <= pulseSlack && d.readPulse().writtenTo(pulse), errors.Join(fileErr, pulseErr, dirErr)
 }
 
 // carries reports whether the directory is the one that want was taken from.
@@ -104,32 +96,3 @@ func (d *Dir) remark(id *Identity) (err error) {
 
 // ProveCurrent records that peers have shown a copy to be the node's latest state.
 func (d *Dir) ProveCurrent() error { return d.change(d.remark) }
-
-// Pulse shows that the directory is newer than any copy made before now. It
-// costs no sync.
-func (d *Dir) Pulse() error {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.Identity().Mark.Born != 0 {
-		return d.renewPulse()
-	}
-	f, err := d.fs.OpenReadWrite(d.join(pulseName), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = f.WriteAt([]byte("\n"), 0)
-	return errors.Join(err, f.Close())
-}
-
-// renewPulse leaves the file empty, so a loss of power has no content to tear.
-func (d *Dir) renewPulse() error {
-	fresh := d.join(pulseName + ".tmp")
-	f, err := d.fs.Create(fresh, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if err := f.Close(); err != nil {
-		return err
-	}
-	return d.fs.Rename(fresh, d.join(pulseName))
-}
