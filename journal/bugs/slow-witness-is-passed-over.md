@@ -18,6 +18,9 @@ The node also waits until its first attempt to connect to each silent peer has e
 reached at all has had its say by then. No timeout was added. A peer whose handshake takes longer than the transport allows is out of reach for every
 purpose, and cannot be told from one that is paused: see [a rollback with no witness](rollback-with-no-witness.md).
 
+As first written, an attempt that failed for want of an address counted. A directory that is started with `--moved` has forgotten them all, so it waited only 1 s
+again. The log of a test with moved directories showed that. An address now has as long to turn up as a connection has to open.
+
 Ending the wait once the silent peers and the node are no majority was considered. It gains nothing, since the ranges then have a majority without the node.
 
 ## Cost
@@ -28,11 +31,11 @@ These follow from the transport's limits, and were not measured. They matter onl
 |---|---|
 | Refuses connections | 1 s, as before |
 | Drops packets | 1.5 s |
-| Accepts and does not answer | 3 s |
+| Accepts and does not answer, or has no known address | 3 s |
 | Has a name that no name server answers for | Until the lookup fails, at most 30 s |
 
 The simulation has no connections, so its starts still wait 1 s, and its limits do not include this.
 
 ## Tests
 
-`TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp` in `internal/store`, and `TestASlowWitnessStopsARolledBackDisk` in `test/faults`.
+`TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp` in `internal/store`, `TestAPeerIsTriedOnlyOnceItsAddressHasHadTimeToTurnUp` in `internal/net/transport`, and `TestASlowWitnessStopsARolledBackDisk` in `test/faults`.

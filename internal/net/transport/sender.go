@@ -159,6 +159,7 @@ func (s *frameSender) run() {
 		pause    time.Duration
 		failedAt time.Time
 		reported string
+		began    = time.Now()
 	)
 	for {
 		var (
@@ -178,8 +179,11 @@ func (s *frameSender) run() {
 		case err = <-ended:
 			s.use(nil)
 		case <-s.wanted:
-			err = s.t.Heed(s.redial())
-			s.tried.Store(true)
+			// A moved directory has forgotten the addresses, and is asking its --join nodes for them.
+			counts := s.t.cfg.Resolve(s.to) != "" || time.Since(began) > openTimeout
+			if err = s.t.Heed(s.redial()); counts {
+				s.tried.Store(true)
+			}
 		}
 		if err == nil || s.t.ctx.Err() != nil {
 			continue
