@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -57,6 +58,10 @@ func (s *Store) asHolder(id ranges.ID, done func(error), start func(*localReplic
 // Split makes the keys from key on a new range, whose ID must never have been used.
 func (s *Store) Split(id ranges.ID, key []byte, right ranges.ID, done func(error)) {
 	s.asHolder(id, done, func(r *localReplica) error {
+		// This is no rule of Descriptor.Split, since logs of format 1 may hold longer splits.
+		if len(key) > batch.MaxBoundary {
+			return fmt.Errorf("the split key has %d bytes, and the limit is %d: split at a shorter key", len(key), batch.MaxBoundary)
+		}
 		left, _, err := r.state.Desc.Split(key, right)
 		if err != nil {
 			return err

@@ -31,7 +31,8 @@ const (
 
 	// MaxBoundary is the longest key at which a user range may split. The key of its
 	// entry, and the key just after that, must be within the limit on keys.
-	MaxBoundary = batch.MaxKeyBytes - len(byEnd) - 1
+	MaxBoundary = batch.MaxBoundary
+	_           = uint(batch.MaxKeyBytes - len(byEnd) - 1 - MaxBoundary)
 )
 
 func entryKey(end []byte) []byte {
@@ -102,6 +103,10 @@ func decodeEntries(kvs []*api.KeyValue) (page []*ranges.Descriptor, err error) {
 
 // publish stores d unless the directory has it, or something newer.
 func publish(ctx context.Context, do system.Do, d *ranges.Descriptor) error {
+	if len(d.Span.End) > MaxBoundary {
+		// An earlier version made this split, whose entry would not fit. Locate asks the replicas.
+		return nil
+	}
 	key, value := entry(d)
 	stored, err := do.Get(ctx, key)
 	if err != nil || slices.Compare(stored, generationPrefix(d)) > 0 {

@@ -50,6 +50,10 @@ const (
 	MaxExaminedBytes = 64 << 20
 )
 
+// MaxBoundary is the longest key at which a range may split. The directory files a range
+// under its end, which leaves the rest of a key for its own prefix.
+const MaxBoundary = MaxKeyBytes - 12
+
 // IDLifetime is how long a write may be retried. A holder proposes the cluster's
 // time less this as its range's mark.
 const IDLifetime = 10 * time.Minute

@@ -7,15 +7,29 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
+// ShortBound returns a bound that Check accepts, and that has the same keys on each side as
+// the given one. It is never higher, so it may fall in an earlier range.
+func ShortBound(bound []byte) []byte { return bound[:min(len(bound), MaxKeyBytes+1)] }
+
+// boundPast is ShortBound for a bound that must not fall in an earlier range. It returns
+// nil if no key can follow.
+func boundPast(bound []byte) []byte {
+	if len(bound) <= MaxKeyBytes+1 {
+		return bound
+	}
+	return keys.Prefix(bound[:MaxKeyBytes]).End
+}
+
 // clip returns the part of span that is in the range. If span goes on past the
-// range, in the given direction, it also returns the range's edge.
+// range, in the given direction, it also returns the range's edge. An earlier version let
+// a range split at a key of any length, and the caller must be able to send the edge back.
 func (e *Evaluator) clip(span keys.Span, reverse bool) (inside keys.Span, edge []byte) {
 	switch {
 	case empty(span):
 	case reverse && bytes.Compare(span.Start, e.bounds.Start) < 0:
-		span.Start, edge = e.bounds.Start, e.bounds.Start
+		span.Start, edge = e.bounds.Start, ShortBound(e.bounds.Start)
 	case !reverse && !e.bounds.ContainsBefore(span.End):
-		span.End, edge = e.bounds.End, e.bounds.End
+		span.End, edge = e.bounds.End, boundPast(e.bounds.End)
 	}
 	return span, edge
 }
