@@ -132,7 +132,11 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		for i, c := range waiting {
 			nodes[i] = bootstrap.Node{Directory: c.GetDirectory(), Addr: c.GetAddr(), Region: c.GetRegion()}
 		}
-		if plan, err = bootstrap.NewPlan(cluster, nodes, bootstrap.LayoutFromProto(req)); err != nil {
+		layout := bootstrap.LayoutFromProto(req)
+		if layout.Source.Backup != "" {
+			layout.Source.Began = l.process.cfg.Clock.Now().Wall
+		}
+		if plan, err = bootstrap.NewPlan(cluster, nodes, layout); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 		if req.GetDryRun() {
@@ -141,7 +145,7 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		return plan.Encode(), nil
 	})
 	if errors.Is(err, errDryRun) {
-		return stream.SendAndClose(&api.InitResponse{Warning: admin.InitWarning(plan.Nodes())})
+		return stream.SendAndClose(&api.InitResponse{Warning: strings.TrimSpace(admin.InitWarning(plan.Nodes()) + "\n" + plan.Warning())})
 	} else if err != nil {
 		return err
 	}

@@ -42,6 +42,9 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 			w.SaveDescriptor(desc)
 			origin.Desc, origin.Importing = desc, plan.rules.Restore.Unfinished && !desc.System()
 			origin.Unmeasured = desc.System() // Their keys are seeded, and not written through the log.
+			if !desc.System() {
+				origin.Mark = plan.source.Began
+			}
 			w.SaveProgress(&origin)
 		}
 		if keepsDirectory && !desc.System() {

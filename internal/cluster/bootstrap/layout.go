@@ -2,12 +2,14 @@ package bootstrap
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -33,6 +35,9 @@ type Source struct {
 	Backup string
 	// Revision is where the logs begin, so that every write has a higher one.
 	Revision int64
+	// Began is when the restore did, by the clock of the node that plans it. A backup has no
+	// request IDs, so the ranges refuse earlier ones, whose writes it may hold.
+	Began clock.Wall `json:",omitzero"`
 }
 
 // maxRevision leaves a log more room than it can use.
@@ -47,7 +52,7 @@ func (s Source) check() error {
 
 // LayoutFromProto shares req's keys.
 func LayoutFromProto(req *api.InitRequest) Layout {
-	l := Layout{Splits: req.GetSplitKeys(), Source: Source{req.GetRestore().GetBackupId(), req.GetRestore().GetRevision()}}
+	l := Layout{Splits: req.GetSplitKeys(), Source: Source{Backup: req.GetRestore().GetBackupId(), Revision: req.GetRestore().GetRevision()}}
 	for _, p := range req.GetPolicies() {
 		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions()})
 	}
@@ -70,6 +75,28 @@ func (l Layout) Proto() *api.InitRequest {
 		req.RoundTrips = append(req.RoundTrips, &api.RegionRoundTrip{A: trip.A, B: trip.B, Nanos: int64(trip.Time)})
 	}
 	return req
+}
+
+// Check returns what NewPlan would refuse of l on any nodes.
+func (l Layout) Check() error {
+	_, _, err := l.arrange()
+	return err
+}
+
+// arrange returns l's policies, and in order the splits that it and they need.
+func (l Layout) arrange() (*placement.Table, [][]byte, error) {
+	table, err := placement.NewTable(l.Policies)
+	splits := slices.SortedFunc(slices.Values(l.Splits), bytes.Compare)
+	if err := cmp.Or(l.Source.check(), err, checkSplits(splits)); err != nil {
+		return nil, nil, err
+	}
+	if l.Source.Backup != "" {
+		if err := l.Nearness.Validate(regionsOf(nil, l.Nearness)); err != nil {
+			return nil, nil, err
+		}
+	}
+	splits = withBoundaries(splits, table)
+	return table, splits, checkSplits(splits)
 }
 
 func checkSplit(key []byte) error {

@@ -4,7 +4,6 @@
 package bootstrap
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -63,31 +62,16 @@ func (p *Plan) lay(layout Layout) (err error) {
 	if err := checkNodes(p.nodes); err != nil {
 		return err
 	}
-	if err := layout.Source.check(); err != nil {
+	if p.rules.Table, p.splits, err = layout.arrange(); err != nil {
 		return err
 	}
 	p.source = layout.Source
-	p.rules = placement.Rules{Version: 1, Nearness: layout.Nearness, Restore: placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != ""}}
-	if p.rules.Table, err = placement.NewTable(layout.Policies); err != nil {
-		return err
-	}
+	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
+	p.rules.Restore = placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != ""}
 	if p.topology, err = p.viewWithoutRanges().Topology(); err != nil {
 		return err
 	}
-	for _, policy := range layout.Policies {
-		if err := policy.Within(p.topology.Regions()); err != nil {
-			return err
-		}
-	}
-	if err := layout.Nearness.Validate(p.topology.Regions()); err != nil {
-		return err
-	}
-	splits := slices.SortedFunc(slices.Values(layout.Splits), bytes.Compare)
-	if err := checkSplits(splits); err != nil {
-		return err
-	}
-	p.splits = withBoundaries(splits, p.rules.Table)
-	return checkSplits(p.splits)
+	return p.checkRegions()
 }
 
 func checkNodes(nodes []Node) error {

@@ -82,6 +82,13 @@ func ReceiveInit(stream api.Admin_InitServer) (*api.InitRequest, error) {
 	}
 }
 
+// CheckInit returns the error that ReceiveInit would have for req.
+func CheckInit(req *api.InitRequest) error {
+	var total initTotal
+	total.add(req)
+	return total.check()
+}
+
 // initTotal is what the chunks of a request have held so far.
 type initTotal struct{ bytes, splits, policies, regionNames, roundTrips int }
 

@@ -26,6 +26,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -110,19 +111,32 @@ func (m *Manifest) Size() (count, stored int64) {
 	return count, stored
 }
 
-// Layout returns the cluster that a restore starts from. Each gap is one empty range.
+// Layout returns the cluster that a restore starts from, if it starts now. Each gap is one
+// empty range. Pieces share a range where an earlier version split at too long a key.
 func (m *Manifest) Layout() bootstrap.Layout {
-	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID}}
+	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID, Revision: m.firstRevision(time.Now())}}
 	for _, p := range m.Pieces {
-		l.Source.Revision = max(l.Source.Revision, p.Revision+revisionGap)
 		l.Splits = append(l.Splits, p.Start)
 	}
 	for _, gap := range m.Missing {
 		l.Splits = append(l.Splits, gap.Start)
 	}
 	slices.SortFunc(l.Splits, bytes.Compare)
-	l.Splits = l.Splits[1:]
+	l.Splits = slices.DeleteFunc(l.Splits[1:], func(key []byte) bool { return len(key) > batch.MaxBoundary })
 	return l
+}
+
+// firstRevision is above the revisions of the old cluster, and of those restored before now.
+//
+// No range uses up a revision every microsecond. So a cluster that starts from the time in
+// microseconds starts above all that any earlier one has reached. A backup whose revisions are
+// close to that time already needs a higher start, which then rises with the time as well.
+func (m *Manifest) firstRevision(now time.Time) int64 {
+	var highest int64
+	for _, p := range m.Pieces {
+		highest = max(highest, p.Revision)
+	}
+	return max(now.UnixMicro(), highest+revisionGap+max(now.Sub(m.Began).Microseconds(), 0))
 }
 
 func (m *Manifest) checkCoverage() error {

@@ -48,7 +48,7 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 		return Outcome{}, fmt.Errorf("cluster %s exists already, and was not changed. A restore makes a new cluster: start nodes on empty directories, and do not run init", r.id)
 	}
 	if about.Restoring {
-		if err := r.fill(ctx, v.Pieces); err != nil {
+		if err := r.fill(ctx, v.Pieces, v.seals); err != nil {
 			return Outcome{}, fmt.Errorf("%w\nThe cluster refuses clients until the restore is finished: repeat the command to go on from here", err)
 		}
 	}
@@ -61,7 +61,7 @@ type restorer struct {
 	meter meter
 }
 
-func (r restorer) fill(ctx context.Context, pieces []Piece) error {
+func (r restorer) fill(ctx context.Context, pieces []Piece, seals []seal) error {
 	places, err := r.places(ctx)
 	if err != nil {
 		return err
@@ -74,7 +74,7 @@ func (r restorer) fill(ctx context.Context, pieces []Piece) error {
 		}
 		defer room.Release(share)
 		after := sort.Search(len(places), func(j int) bool { return bytes.Compare(places[j].span.Start, p.Start) > 0 })
-		if err := r.load(ctx, p, r.near(ctx, places[after-1], p.Start)); err != nil {
+		if err := r.load(ctx, p, seals[i], r.near(ctx, places[after-1], p.Start)); err != nil {
 			return fmt.Errorf("restoring range %v: %w", p.span(), err)
 		}
 		return nil
@@ -91,11 +91,11 @@ func (r restorer) fill(ctx context.Context, pieces []Piece) error {
 
 // load sends one batch at a time, so the keys that a range has are always the first
 // of its piece.
-func (r restorer) load(ctx context.Context, p Piece, nodes func(int) ([]string, error)) error {
+func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(int) ([]string, error)) error {
 	if p.Keys == 0 {
 		return nil
 	}
-	loaded, err := call(ctx, r.cluster, nodes, api.BackupClient.LastLoaded, &api.LastLoadedRequest{Start: p.Start, End: p.End})
+	loaded, err := call(ctx, r.cluster, nodes, api.BackupClient.LastLoaded, &api.LastLoadedRequest{Start: batch.ShortBound(p.Start), End: batch.ShortBound(p.End)})
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,7 @@ func (r restorer) load(ctx context.Context, p Piece, nodes func(int) ([]string, 
 		kvs, size = kvs[:0], 0
 		return err
 	}
-	err = p.read(ctx, r.dir, r.meter, func(kv *api.KeyValue) error {
+	err = p.read(ctx, r.dir, checked.match, r.meter, func(kv *api.KeyValue) error {
 		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
 			return nil
 		}

@@ -32,7 +32,8 @@ func TestAScanResumesPastABoundaryLongerThanAnyKey(t *testing.T) {
 				}
 				if len(result.Resume) == 0 {
 					break
-				} else if reverse {
+				}
+				if reverse {
 					op.GetScan().End = result.Resume
 				} else {
 					op.GetScan().Start = result.Resume
