@@ -34,6 +34,8 @@ var (
 	DiskFull = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the node's disk is nearly full"}
 	// NoRoomForResponse is for a result that callers' unread responses leave no room for.
 	NoRoomForResponse = overloaded("responses that their callers have not read leave no memory for this one", longWait)
+	// NoRoomToArrive is for a call whose Arrival was refused.
+	NoRoomToArrive = overloaded("the memory for calls in flight is in use", longWait)
 
 	waitedTooLong     = overloaded("the request waited too long behind this client's others, or for the node to catch up", standingWait)
 	longWaitedTooLong = overloaded("the request is large or costly, and waited too long for its turn", longWait)

@@ -3,6 +3,7 @@ package ledgerapi
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -49,6 +50,11 @@ func kindOf(err error) kind {
 		}
 	}
 	return kind{"outcome-unknown", codes.Unavailable}
+}
+
+// Overloaded returns the error of a call that was refused for load before it was read.
+func Overloaded(ctx context.Context, why error) error {
+	return named(ctx, fmt.Errorf("%w: %w", client.ErrOverloaded, why))
 }
 
 // named returns the status for err, and puts its name in the call's trailer.

@@ -22,15 +22,17 @@ func requestMemory() int64 {
 	return admission.Budget(limit)
 }
 
-// registerKV adds the APIs that read and write keys. A node that has no store yet has no responses to count.
+// registerKV adds the APIs that read and write keys. A node that has no store yet has no memory to count.
 func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer) {
 	var controller *admission.Controller
+	counting := func(server.Overloaded) grpc.ServiceRegistrar { return s }
 	if serving, ok := kv.(*server.Server); ok {
-		s, controller = serving.Counting(s), serving.Admission()
+		controller = serving.Admission()
+		counting = func(overloaded server.Overloaded) grpc.ServiceRegistrar { return serving.Counting(s, overloaded) }
 	}
-	api.RegisterKVServer(s, kv)
-	etcdkv.Register(s, kv, controller, id.Cluster, id.Node)
-	api.RegisterLedgerServer(s, ledgerapi.New(id.Cluster, kv.Do))
+	api.RegisterKVServer(counting(server.KVOverloaded), kv)
+	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, id.Cluster, id.Node)
+	api.RegisterLedgerServer(counting(ledgerapi.Overloaded), ledgerapi.New(id.Cluster, kv.Do))
 }
 
 // yielding is a snapshot that gives way to requests, unless its range needs it for a majority.

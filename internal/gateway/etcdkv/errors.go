@@ -1,6 +1,8 @@
 package etcdkv
 
 import (
+	"context"
+
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,6 +30,9 @@ var (
 	errTooMuch = status.Errorf(codes.InvalidArgument,
 		prefix+"the result would pass the limit of %d bytes: narrow the span, or set a limit", maxGatherBytes)
 )
+
+// Overloaded returns the error of a call that was refused for load before it was read.
+func Overloaded(context.Context, error) error { return rpctypes.ErrGRPCRequestTooManyRequests }
 
 func unsupported(message string) error { return status.Error(codes.Unimplemented, prefix+message) }
 

@@ -27,9 +27,6 @@ const maxPage = 1024
 // maxStreams bounds the streams that are open at once. A client uses one.
 const maxStreams = 32 << 10
 
-// callOverhead is the memory of a unary call beyond its request, most of it a goroutine's stack.
-const callOverhead = 8 << 10
-
 const usersOnly = "only the user space is open to clients"
 
 // Store is the part of a node's store that serves requests.
@@ -109,7 +106,7 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 	if refused := s.forbid(req); refused != nil {
 		return refused
 	}
-	size := req.SizeVT() + callOverhead
+	size := req.SizeVT() + admission.CallOverhead
 	if refused := s.controller.Reserve(size); refused != nil {
 		return s.controller.Refuse(refused)
 	}
@@ -141,6 +138,7 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	}
 	defer s.streams.Add(-1)
 	if s.streams.Add(1) > maxStreams {
+		s.controller.CountRefusal()
 		return rpc.AtLimit(maxStreams, "streams")
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
@@ -185,6 +183,9 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	}
 	if !s.cfg.System {
 		if err := s.locating.Await(ctx); err != nil {
+			if _, refused := errors.AsType[*admission.Refusal](err); refused {
+				s.controller.CountRefusal()
+			}
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 	}

@@ -56,7 +56,7 @@ func serve(t *testing.T, cfg server.Config) api.KVClient {
 	listener := must(net.Listen("tcp", "127.0.0.1:0"))
 	s := rpc.NewServer(nil)
 	kv := server.New(cfg)
-	api.RegisterKVServer(kv.Counting(s), kv)
+	api.RegisterKVServer(kv.Counting(s, server.KVOverloaded), kv)
 	healthpb.RegisterHealthServer(s, health.NewServer())
 	go func() { _ = s.Serve(listener) }()
 	t.Cleanup(s.Stop)

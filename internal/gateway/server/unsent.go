@@ -3,11 +3,9 @@ package server
 import (
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/peer"
 
 	"tallybrook.example/leasekeeper/internal/admission"
@@ -103,47 +101,4 @@ func (u *unsent) collect() {
 		runtime.GC()
 	}
 	time.AfterFunc(collectEvery, u.collect)
-}
-
-// Counting returns a registrar whose services' responses count against the node's memory
-// until they have been written.
-func (s *Server) Counting(registrar grpc.ServiceRegistrar) grpc.ServiceRegistrar {
-	return countingRegistrar{registrar, &s.unsent}
-}
-
-type countingRegistrar struct {
-	next   grpc.ServiceRegistrar
-	unsent *unsent
-}
-
-func (r countingRegistrar) RegisterService(service *grpc.ServiceDesc, impl any) {
-	desc := *service
-	desc.Methods, desc.Streams = slices.Clone(desc.Methods), slices.Clone(desc.Streams)
-	for i, method := range desc.Methods {
-		desc.Methods[i].Handler = func(srv any, ctx context.Context, decode func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-			resp, err := method.Handler(srv, ctx, decode, intercept)
-			if err != nil {
-				return nil, err
-			}
-			return &rpc.Tracked{Message: resp, Call: ctx, Tracker: r.unsent}, nil
-		}
-	}
-	for i, stream := range desc.Streams {
-		desc.Streams[i].Handler = func(srv any, call grpc.ServerStream) error {
-			return stream.Handler(srv, &countedStream{call, rpc.Tracked{Call: call.Context(), Tracker: r.unsent}})
-		}
-	}
-	r.next.RegisterService(&desc, impl)
-}
-
-type countedStream struct {
-	grpc.ServerStream
-	sending rpc.Tracked
-}
-
-// SendMsg can reuse its wrapper, since gRPC has encoded a message by the time that it returns.
-func (s *countedStream) SendMsg(message any) error {
-	s.sending.Message = message
-	defer func() { s.sending.Message = nil }()
-	return s.ServerStream.SendMsg(&s.sending)
 }

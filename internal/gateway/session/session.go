@@ -16,7 +16,12 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
+
+// A request of minChecked bytes is checked before it is queued. One that is past the limits on
+// its parts can hold a hundred times the size that it would be charged.
+const minChecked = 32 << 10
 
 // Store is the part of a node's store that serves requests.
 type Store interface {
@@ -114,6 +119,11 @@ func (s *Session) admit(req *api.Request, now clock.Mono) *api.Response {
 	if s.cfg.Forbid != nil {
 		if refused := s.cfg.Forbid(req); refused != nil {
 			return refused
+		}
+	}
+	if req.SizeVT() >= minChecked {
+		if _, err := batch.Check(req); err != nil {
+			return Refusal(api.Code_CODE_INVALID, err.Error())
 		}
 	}
 	j := newJob(s, req)

@@ -21,6 +21,10 @@ const (
 
 	// maxUncounted is too short to pass maxInner or maxListed, or to overflow the stack.
 	maxUncounted = 2 * maxInner
+
+	innerBytes, listedBytes = 200, 24
+	// minCosted is the shortest message whose parts are worth counting for their memory.
+	minCosted = 4 << 10
 )
 
 var (
@@ -35,6 +39,19 @@ func CheckParts(data []byte, m proto.Message) error {
 		return nil
 	}
 	return new(parts).count(data, m.ProtoReflect().Descriptor(), 1)
+}
+
+// decodedBytes is CheckParts that also returns the most that data's parts add to its size once decoded.
+func decodedBytes(data []byte, m proto.Message) (int, error) {
+	if len(data) < minCosted {
+		return 0, nil
+	}
+	var p parts
+	err := p.count(data, m.ProtoReflect().Descriptor(), 1)
+	if err != nil && len(data) <= maxUncounted {
+		return len(data) / 2 * innerBytes, nil // It is safe to decode, which gives a better error.
+	}
+	return p.inner*innerBytes + p.listed*listedBytes, err
 }
 
 // parts counts what an encoded message holds, without allocating.

@@ -1,0 +1,79 @@
+package rpc
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// ErrNoRoom means that Receive was refused the memory for a request, and has not decoded it.
+var ErrNoRoom = errors.New("no memory for the request")
+
+// callStream is how gRPC's server reads a call. Its documented hooks run either before a
+// request's length is known, or after all of the request has been buffered and decoded.
+// The tests of package server fail if a later gRPC takes these methods away.
+type callStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(n int) (mem.BufferSlice, error)
+}
+
+// Receive reads and decodes the request of a unary call, in place of gRPC. It asks claim for
+// the request's bytes before it reads them, and for what decoding adds before it decodes.
+func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(callStream)
+	if !ok {
+		return status.Error(codes.Internal, "this version of gRPC cannot be asked for a request's length")
+	}
+	var header [5]byte // a flag for compression, and the length
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return unreadable(err)
+	}
+	size := int(binary.BigEndian.Uint32(header[1:]))
+	switch {
+	case header[0] != 0:
+		return status.Error(codes.Unimplemented, "requests cannot be compressed")
+	case size > MaxMessage:
+		return status.Errorf(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
+	case !claim(size):
+		return ErrNoRoom
+	}
+	data, err := stream.Read(size)
+	if err != nil {
+		return unreadable(err)
+	}
+	buf := data.MaterializeToBuffer(buffers)
+	data.Free()
+	defer buf.Free()
+	if err := stream.ReadMessageHeader(header[:]); err == nil {
+		return status.Error(codes.Internal, "the call has more than one request")
+	} else if !errors.Is(err, io.EOF) {
+		return unreadable(err)
+	}
+	m, err := methodsOf(into)
+	if err != nil {
+		return unreadable(err)
+	}
+	decoded, err := decodedBytes(buf.ReadOnlyData(), into.(proto.Message))
+	if err != nil {
+		return unreadable(err)
+	}
+	if !claim(decoded) {
+		return ErrNoRoom
+	}
+	return unreadable(m.UnmarshalVT(buf.ReadOnlyData()))
+}
+
+// unreadable gives err the code that gRPC would. It keeps that of a call that has ended, and nil.
+func unreadable(err error) error {
+	if _, coded := status.FromError(err); coded {
+		return err
+	}
+	return status.Errorf(codes.Internal, "cannot read the request: %v", err)
+}
