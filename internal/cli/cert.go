@@ -23,6 +23,7 @@ func newCertCommand() *cobra.Command {
 		newCreateCertCommand(certs.Node, "serve at the given DNS names and IP addresses", "certs/n1 n1.example.com 10.0.0.1"),
 		newCreateCertCommand(certs.Admin, "operate the cluster, and read and write keys", "certs/admin --name alice"),
 		newCreateCertCommand(certs.Client, "read and write keys", "certs/app --name payments"),
+		newCreateCertCommand(certs.Monitor, "read metrics, and nothing else", "certs/prometheus"),
 		newListCertsCommand(),
 		newRenewCertsCommand(),
 	)

@@ -38,7 +38,7 @@ func (p *process) endpointOptions() transport.Options {
 	if p.keyring != nil {
 		opts.ServeClients = func() *tls.Config { return p.keyring.Serving(certs.Client) }
 		opts.ServeNodes = func() *tls.Config { return p.keyring.Serving(certs.Node) }
-		opts.DialNodes, opts.Authorize = p.keyring.Dialing, authorize
+		opts.DialNodes, opts.Accepts, opts.Authorize = p.keyring.Dialing, p.keyring.Accepts, authorize
 	}
 	return opts
 }

@@ -141,7 +141,8 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 		"locating users' keys": {certs.Client, func(role certs.Role) error {
 			return second(api.NewKVClient(value(pools[role].Conn(n.cfg.Addr))).Locate(ctx, &api.LocateRequest{}))
 		}},
-		"metrics": {certs.Client, pageIs("/metrics")},
+		"metrics": {certs.Monitor, pageIs("/metrics")},
+		"probes":  {certs.Client, pageIs("/livez")},
 		"status":  {certs.Admin, func(role certs.Role) error { return second(operator(role).Status(ctx, &api.StatusRequest{})) }},
 		"leases":  {certs.Admin, pageIs("/v1/leases")},
 		"pprof":   {certs.Admin, pageIs("/debug/pprof/heap")},

@@ -31,9 +31,10 @@ type files struct{ ca, cert, key []byte }
 
 type loaded struct {
 	files
-	pair      tls.Certificate
-	roots     *x509.CertPool
-	caExpires time.Time
+	pair        tls.Certificate
+	roots       *x509.CertPool
+	authorities []*x509.Certificate
+	caExpires   time.Time
 }
 
 // Load reads the identity of a role from dir. If host is set, the certificate
@@ -110,7 +111,7 @@ func (k *Keyring) check(f files) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &loaded{files: f, roots: poolOf(authorities)}
+	l := &loaded{files: f, authorities: authorities, roots: poolOf(authorities)}
 	if l.pair, err = tls.X509KeyPair(f.cert, f.key); err != nil {
 		return nil, fmt.Errorf("%s: %w", keyPath(k.dir, k.role.String()), err)
 	}
@@ -184,6 +185,20 @@ func (k *Keyring) Dialing() *tls.Config {
 		// none, and its refusal would name the wrong cause.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &l.pair, nil },
 	}
+}
+
+// Accepts reports whether a certificate that a handshake verified, with these chains, would
+// still be accepted. No signature needs checking again.
+func (k *Keyring) Accepts(chains [][]*x509.Certificate) bool {
+	now, authorities := time.Now(), k.current.Load().authorities
+	expired := func(cert *x509.Certificate) bool { return now.After(cert.NotAfter) }
+	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
+		issued, root := chain[:len(chain)-1], chain[len(chain)-1]
+		// An authority that was issued again with the same key still vouches for what it signed.
+		return !slices.ContainsFunc(issued, expired) && slices.ContainsFunc(authorities, func(ca *x509.Certificate) bool {
+			return !expired(ca) && bytes.Equal(ca.RawSubject, root.RawSubject) && bytes.Equal(ca.RawSubjectPublicKeyInfo, root.RawSubjectPublicKeyInfo)
+		})
+	})
 }
 
 // Expires returns when the certificate in use runs out, and when its authority does.

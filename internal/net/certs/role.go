@@ -20,7 +20,9 @@ type Role int
 const (
 	// Nobody is a certificate that names no role, or several.
 	Nobody Role = iota
-	// Client reads and writes users' keys.
+	// Monitor reads metrics.
+	Monitor
+	// Client also reads and writes users' keys.
 	Client
 	// Admin also operates and inspects the cluster.
 	Admin
@@ -29,11 +31,11 @@ const (
 )
 
 // Roles lists those that a certificate can have.
-var Roles = []Role{Client, Admin, Node}
+var Roles = []Role{Monitor, Client, Admin, Node}
 
 const caName = "ca"
 
-func (r Role) String() string { return [...]string{"nobody", "client", "admin", "node"}[r] }
+func (r Role) String() string { return [...]string{"nobody", "monitor", "client", "admin", "node"}[r] }
 
 // unit is prefixed, so that a company's authority does not grant a role by accident.
 func (r Role) unit() string { return "leasekeeper-" + r.String() }

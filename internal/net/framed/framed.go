@@ -139,5 +139,18 @@ func (c *Conn) Close() { c.spool.fail(net.ErrClosed) }
 // SetReadDeadline is that of net.Conn.
 func (c *Conn) SetReadDeadline(t time.Time) error { return c.spool.SetReadDeadline(t) }
 
+// Vet passes the outcome of the TLS handshake, if there was one, to vet. An error closes the connection.
+func (c *Conn) Vet(vet func(remote net.Addr, state tls.ConnectionState) error) error {
+	secured, ok := c.stream.(*tls.Conn)
+	if !ok {
+		return nil
+	}
+	err := vet(c.RemoteAddr(), secured.ConnectionState())
+	if err != nil {
+		c.Close()
+	}
+	return err
+}
+
 // RemoteAddr is that of net.Conn.
 func (c *Conn) RemoteAddr() net.Addr { return c.spool.RemoteAddr() }

@@ -29,8 +29,8 @@ func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.Clien
 }
 
 // DialPeer is Dial for a connection between nodes, which connect opens.
-func DialPeer(addr string, security Security, connect Connector) (*grpc.ClientConn, error) {
-	return newClient(target{{Addr: addr}}, security, connect, nil)
+func DialPeer(addr string, security Security, connect Connector, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return newClient(target{{Addr: addr}}, security, connect, extra)
 }
 
 // target lists the ways to reach one host, which gRPC tries in order. Each names the host, so

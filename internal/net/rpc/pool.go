@@ -40,8 +40,8 @@ func NewPool(security Security, extra ...grpc.DialOption) *Pool {
 }
 
 // NewPeerPool returns a pool that calls DialPeer with these arguments.
-func NewPeerPool(security Security, connect Connector) *Pool {
-	return &Pool{security: security, connect: connect, conns: map[string]*pooled{}}
+func NewPeerPool(security Security, connect Connector, extra ...grpc.DialOption) *Pool {
+	return &Pool{security: security, connect: connect, extra: extra, conns: map[string]*pooled{}}
 }
 
 // Redial breaks a peer pool's connection to addr, which then connects again. Calls in
@@ -85,7 +85,7 @@ func (p *Pool) dial(addr string, kept *pooled) (*grpc.ClientConn, error) {
 			kept.socket.Store(&socket)
 		}
 		return socket, err
-	})
+	}, p.extra...)
 }
 
 func (p *Pool) dropAbandoned() {

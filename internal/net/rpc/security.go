@@ -44,3 +44,42 @@ func (r renewing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo
 }
 
 func (r renewing) Clone() credentials.TransportCredentials { return r }
+
+// Vet is told of each TLS handshake that has succeeded, and may refuse its connection. A
+// tls.Config's own hooks will not do, since they run before the other end has shown that it
+// has its certificate's key.
+type Vet func(remote net.Addr, state tls.ConnectionState) error
+
+// Vetted is Credentials that call vet.
+func (s Security) Vetted(vet Vet) credentials.TransportCredentials {
+	if s == nil {
+		return s.Credentials()
+	}
+	return vetted{s.Credentials(), vet}
+}
+
+type vetted struct {
+	credentials.TransportCredentials
+	vet Vet
+}
+
+func (v vetted) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return v.check(v.TransportCredentials.ClientHandshake(ctx, authority, conn))
+}
+
+func (v vetted) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return v.check(v.TransportCredentials.ServerHandshake(conn))
+}
+
+func (v vetted) check(conn net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := v.vet(conn.RemoteAddr(), info.(credentials.TLSInfo).State); err != nil {
+		conn.Close()
+		return nil, nil, err
+	}
+	return conn, info, nil
+}
+
+func (v vetted) Clone() credentials.TransportCredentials { return v }

@@ -20,10 +20,10 @@ const (
 	maxOrdinary = 4096
 	// Connections past the limit are told so, and closed after about refusalTime.
 	// Past maxRefused of those, they are closed without a word.
-	// A low limit on clients lowers it, and maxUngreeted, to a quarter of that limit.
+	// A low limit on clients lowers it, and maxStrangers, to a quarter of that limit.
 	maxRefused = 256
-	// maxUngreeted bounds the connections that have yet to say what they are.
-	maxUngreeted = 1024
+	// maxStrangers bounds the connections that have yet to say and prove what they are.
+	maxStrangers = 1024
 	refusalTime  = time.Second
 	// maxCalls bounds one connection's open calls. gRPC makes further ones wait.
 	maxCalls = 4096
@@ -40,25 +40,51 @@ type connCount struct {
 func (c *connCount) add(conn *net.TCPConn, limit int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	room := c.under(limit)
+	if room {
+		c.conns = append(c.conns, conn)
+	}
+	return room
+}
+
+func (c *connCount) hasRoom(limit int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.under(limit)
+}
+
+// under needs the lock.
+func (c *connCount) under(limit int) bool {
 	if len(c.conns) >= limit {
 		c.conns = slices.DeleteFunc(c.conns, rpc.IsClosed)
 	}
-	if len(c.conns) >= limit {
-		return false
+	return len(c.conns) < limit
+}
+
+// prune forgets the connections that have been closed, which count includes until then.
+func (c *connCount) prune() { c.hasRoom(0) }
+
+func (c *connCount) count() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.conns)
+}
+
+// push is displace without its search for closed connections, which a flood would make it repeat.
+func (c *connCount) push(conn *net.TCPConn, limit int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.conns) >= limit {
+		c.conns[0].Close()
+		c.conns[0], c.conns = nil, c.conns[1:]
 	}
 	c.conns = append(c.conns, conn)
-	return true
 }
 
 // displace adds conn, and closes the oldest connection if there is no room.
 func (c *connCount) displace(conn *net.TCPConn, limit int) {
-	for !c.add(conn, limit) {
-		c.mu.Lock()
-		if len(c.conns) >= limit {
-			c.conns[0].Close()
-		}
-		c.mu.Unlock()
-	}
+	c.hasRoom(limit)
+	c.push(conn, limit)
 }
 
 func (c *connCount) remove(conn *net.TCPConn) {
@@ -90,22 +116,35 @@ func (l *boundListener) Accept() (net.Conn, error) {
 	return conn, nil
 }
 
-// admit reports whether there was room for a client. Those that speak in frames leave an eighth
-// of it to the others, so that they cannot lock an operator out.
-func (e *Endpoint) admit(conn *net.TCPConn, g greeting) bool {
-	limit := e.opts.MaxClients
+// clientLimit has those that speak in frames leave an eighth of the room to the others, so
+// that they cannot lock an operator out.
+func (e *Endpoint) clientLimit(g greeting) int {
 	if g.lane == sessionLane {
-		return e.clients.add(conn, limit-limit/8)
+		return e.opts.MaxClients - e.opts.MaxClients/8
 	}
-	if !e.clients.add(conn, limit) {
+	return e.opts.MaxClients
+}
+
+func (g greeting) ordinary() bool { return g.lane == clientLane && !g.insists }
+
+// hasRoom reports whether admit would take a client now.
+func (e *Endpoint) hasRoom(g greeting) bool {
+	return e.clients.hasRoom(e.clientLimit(g)) && (!g.ordinary() || e.ordinary.hasRoom(maxOrdinary))
+}
+
+// admit reports whether there was room for a client.
+func (e *Endpoint) admit(conn *net.TCPConn, g greeting) bool {
+	if !e.clients.add(conn, e.clientLimit(g)) {
 		return false
 	}
-	if !g.insists && !e.ordinary.add(conn, maxOrdinary) {
+	if g.ordinary() && !e.ordinary.add(conn, maxOrdinary) {
 		e.clients.remove(conn)
 		return false
 	}
 	return true
 }
+
+func (e *Endpoint) turnsAway(g greeting) bool { return g.ordinary() && e.turningAway.Load() }
 
 // TurnAway has the node close its gRPC clients' connections, and each new one unless the caller
 // insists. That alone sends etcd's client elsewhere, which repeats no write for a server's error.

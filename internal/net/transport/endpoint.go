@@ -13,6 +13,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -70,7 +71,10 @@ type Options struct {
 	ServeClients, ServeNodes, DialNodes rpc.Security
 	// MaxClients bounds clients' connections. Zero is DefaultMaxClients.
 	MaxClients int
-	// Authorize, if set, may refuse each of a client's calls.
+	// Accepts, if set, reports whether a certificate with these verified chains is still good.
+	// A connection is closed once its other end's is not.
+	Accepts func(chains [][]*x509.Certificate) bool
+	// Authorize, if set, may refuse each of a client's calls. It must not block.
 	Authorize func(ctx context.Context, method string) error
 }
 
@@ -82,8 +86,10 @@ type Endpoint struct {
 	closed   chan struct{}
 	calls    *rpc.Pool
 
-	// ordinary has those of the clients that may be turned away.
-	clients, ordinary, refused, ungreeted connCount
+	// ordinary has those of the clients that may be turned away. strangers have yet to say
+	// what they are, or to prove it with a certificate.
+	clients, ordinary, refused, strangers connCount
+	certified                             certified
 	turningAway                           atomic.Bool
 }
 
@@ -100,7 +106,10 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 	for i := range e.accepted {
 		e.accepted[i] = make(chan net.Conn)
 	}
-	e.calls = rpc.NewPeerPool(opts.DialNodes, e.dialer(callLane))
+	e.calls = rpc.NewPeerPool(opts.DialNodes, e.dialer(callLane), grpc.WithTransportCredentials(opts.DialNodes.Vetted(e.certified.proved)))
+	if opts.ServeClients != nil || opts.ServeNodes != nil || opts.DialNodes != nil {
+		go e.reviewCertificates()
+	}
 	go e.accept()
 	return e, nil
 }
@@ -132,6 +141,9 @@ func (e *Endpoint) dialer(l lane) rpc.Connector {
 		if err != nil {
 			return nil, err
 		}
+		if e.opts.DialNodes != nil {
+			e.certified.expect(conn.(*net.TCPConn), func() bool { return true })
+		}
 		wrapped := e.wrap(conn, l, addr)
 		defer context.AfterFunc(ctx, func() { wrapped.Close() })()
 		if _, err := wrapped.Write(greeting); err != nil {
@@ -158,8 +170,8 @@ func (e *Endpoint) accept() {
 			e.opts.Logger.Warn("cannot accept a connection", "error", err)
 			time.Sleep(acceptPause)
 		default:
-			// A peer greets at once, so those that are displaced are the idle ones.
-			e.ungreeted.displace(conn.(*net.TCPConn), e.spare(maxUngreeted))
+			// A peer or a client proves itself at once, so those that are displaced are the idle ones.
+			e.strangers.push(conn.(*net.TCPConn), e.strangersLimit())
 			go e.sort(conn.(*net.TCPConn))
 		}
 	}
@@ -168,35 +180,55 @@ func (e *Endpoint) accept() {
 // spare scales a limit on connections that do no work to the limit on clients.
 func (e *Endpoint) spare(most int) int { return min(most, max(e.opts.MaxClients/4, minSpare)) }
 
+// strangersLimit lends the places that clients are not using to TLS handshakes, so that
+// those of a crowd that reconnects all at once do not displace each other.
+func (e *Endpoint) strangersLimit() int {
+	if e.opts.ServeClients == nil {
+		return e.spare(maxStrangers)
+	}
+	return e.spare(maxStrangers) + e.opts.MaxClients - e.clients.count()
+}
+
 // sort hands a new connection to the server of its lane.
 func (e *Endpoint) sort(tcp *net.TCPConn) {
 	deadlineErr := tcp.SetReadDeadline(time.Now().Add(greetTimeout))
 	g, err := readGreeting(tcp)
-	e.ungreeted.remove(tcp)
-	l, conn := g.lane, net.Conn(tcp)
-	switch {
-	case errors.Join(deadlineErr, err, tcp.SetReadDeadline(time.Time{})) != nil:
-		tcp.Close()
-		return
-	case l != clientLane && l != sessionLane:
-		conn = e.wrap(conn, l, g.peer)
-	case e.admit(tcp, g):
+	l, conn, security := g.lane, net.Conn(tcp), e.opts.ServeClients
+	if !g.client() {
+		security = e.opts.ServeNodes
+	}
+	admit := func() bool {
+		e.strangers.remove(tcp)
 		// It is listed before the check, so that a TurnAway at this moment cannot miss it.
-		if l == clientLane && !g.insists && e.turningAway.Load() {
-			tcp.Close()
-			return
-		}
-	case l == clientLane && e.refused.add(tcp, e.spare(maxRefused)):
-		l = refusedLane
-	default:
-		tcp.Close()
+		return !g.client() || e.admit(tcp, g) && !e.turnsAway(g)
+	}
+	full := err == nil && g.client() && !e.hasRoom(g)
+	switch {
+	case errors.Join(deadlineErr, err, tcp.SetReadDeadline(time.Time{})) != nil, e.turnsAway(g):
+		e.dismiss(tcp)
 		return
+	case full && l == clientLane && e.refused.add(tcp, e.spare(maxRefused)):
+		e.strangers.remove(tcp)
+		l = refusedLane
+	case !full && security != nil:
+		e.certified.expect(tcp, admit)
+	case full || !admit():
+		e.dismiss(tcp)
+		return
+	}
+	if !g.client() {
+		conn = e.wrap(conn, l, g.peer)
 	}
 	select {
 	case e.accepted[l] <- conn:
 	case <-e.closed:
 		conn.Close()
 	}
+}
+
+func (e *Endpoint) dismiss(tcp *net.TCPConn) {
+	e.strangers.remove(tcp)
+	tcp.Close()
 }
 
 // greeting is what the first bytes of a connection say.
@@ -206,6 +238,8 @@ type greeting struct {
 	// peer is the advertised address of a node that calls.
 	peer string
 }
+
+func (g greeting) client() bool { return g.lane == clientLane || g.lane == sessionLane }
 
 func readGreeting(conn *net.TCPConn) (greeting, error) {
 	var head [3]byte

@@ -57,6 +57,9 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 		return nil, err
 	}
 	conn, err := framed.Client(ctx, raw, t.endpoint.opts.DialNodes.Config(), addr)
+	if err == nil {
+		err = conn.Vet(t.endpoint.certified.proved)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -17,6 +17,7 @@ type FrameHandler func(ctx context.Context, conn *framed.Conn)
 type frameServer struct {
 	accepted <-chan net.Conn
 	security rpc.Security
+	vet      rpc.Vet
 
 	// accepting ends before serving does.
 	accepting, serving  context.Context
@@ -24,8 +25,8 @@ type frameServer struct {
 	running             sync.WaitGroup
 }
 
-func newFrameServer(accepted <-chan net.Conn, security rpc.Security) *frameServer {
-	s := &frameServer{accepted: accepted, security: security}
+func newFrameServer(accepted <-chan net.Conn, security rpc.Security, vet rpc.Vet) *frameServer {
+	s := &frameServer{accepted: accepted, security: security, vet: vet}
 	s.serving, s.stop = context.WithCancel(context.Background())
 	s.accepting, s.stopAccepting = context.WithCancel(s.serving)
 	return s
@@ -53,7 +54,7 @@ func (s *frameServer) serve(raw net.Conn, handle FrameHandler) {
 	ctx, cancel := context.WithTimeout(s.serving, rpc.HandshakeTimeout)
 	conn, err := framed.Server(ctx, raw, s.security.Config())
 	cancel()
-	if err != nil {
+	if err != nil || conn.Vet(s.vet) != nil {
 		return
 	}
 	defer conn.Close()

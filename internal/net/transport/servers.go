@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/tap"
 
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -50,18 +51,22 @@ func (t *Transport) NewServers(to Receiver) *Servers {
 
 func (e *Endpoint) newServers(peer peerpb.PeerServer, member memberCheck, clientOpts []grpc.ServerOption) *Servers {
 	if e.opts.Authorize != nil {
-		clientOpts = append(Guard(e.opts.Authorize), clientOpts...)
+		// An interceptor would run only once the request had been read and decoded.
+		clientOpts = append(clientOpts, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
+			return ctx, e.opts.Authorize(ctx, call.FullMethodName)
+		}))
 	}
-	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Credentials())...)
+	vet := e.certified.proved
+	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Vetted(vet))...)
 	s := &Servers{
 		Clients:   rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
-		Nodes:     rpc.NewServer(e.opts.ServeNodes, append(Guard(member.guard), grpc.WaitForHandlers(true))...),
+		Nodes:     rpc.NewServer(e.opts.ServeNodes, append(Guard(member.guard), grpc.Creds(e.opts.ServeNodes.Vetted(vet)), grpc.WaitForHandlers(true))...),
 		refuser:   e.newRefuser(),
 		listeners: map[lane]*laneListener{},
 		framed: map[lane]*frameServer{
-			frameLane:     newFrameServer(e.accepted[frameLane], e.opts.ServeNodes),
-			heartbeatLane: newFrameServer(e.accepted[heartbeatLane], e.opts.ServeNodes),
-			sessionLane:   newFrameServer(e.accepted[sessionLane], e.opts.ServeClients),
+			frameLane:     newFrameServer(e.accepted[frameLane], e.opts.ServeNodes, vet),
+			heartbeatLane: newFrameServer(e.accepted[heartbeatLane], e.opts.ServeNodes, vet),
+			sessionLane:   newFrameServer(e.accepted[sessionLane], e.opts.ServeClients, vet),
 		},
 	}
 	for l := range s.byLane() {

@@ -1,34 +1,56 @@
 package web
 
 import (
+	"cmp"
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tallybrook.example/leasekeeper/internal/net/certs"
 )
 
-// openToClients lists the pages that show no key, no memory and no layout. All
-// others need an admin's certificate.
-var openToClients = []string{"/livez", "/readyz", "/metrics"}
+// lesserRoles has the pages that show no key, no memory and no layout. All others need an
+// admin's certificate.
+var lesserRoles = map[string]certs.Role{"/metrics": certs.Monitor, "/livez": certs.Client, "/readyz": certs.Client}
 
 // StartTLS is Start with mutual TLS. It also exports the certificates' expiry.
 func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
 	s.registry.MustRegister(keyringCollector{keyring})
 	pages := s.http.Handler
 	s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if err := certs.Admin.Admit(*r.TLS); err != nil && !slices.Contains(openToClients, r.URL.Path) {
+		if !keyring.Accepts(r.TLS.VerifiedChains) {
+			w.Header().Set("Connection", "close")
+			http.Error(w, "the certificate has expired, or its authority is no longer trusted", http.StatusForbidden)
+			return
+		}
+		if err := cmp.Or(lesserRoles[r.URL.Path], certs.Admin).Admit(*r.TLS); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
-		pages.ServeHTTP(w, r)
+		ctx, cancel := context.WithCancel(r.Context())
+		defer cancel()
+		go cancelWithCertificate(ctx, cancel, keyring, r.TLS)
+		pages.ServeHTTP(w, r.WithContext(ctx))
 	})
 	s.Start(tls.NewListener(listener, &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return keyring.Serving(certs.Client), nil },
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return keyring.Serving(certs.Monitor), nil },
 	}))
+}
+
+// cancelWithCertificate ends a page that streams, such as the console's, once its reader would be refused.
+func cancelWithCertificate(ctx context.Context, cancel func(), keyring *certs.Keyring, reader *tls.ConnectionState) {
+	defer cancel()
+	for keyring.Accepts(reader.VerifiedChains) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(certs.ReloadEvery):
+		}
+	}
 }
 
 var (
