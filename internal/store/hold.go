@@ -147,7 +147,8 @@ func (r *localReplica) followCatchUp(h *hold) {
 	switch {
 	case i < 0 || r.caughtUp(all[i]) || s.node(r.member(h.follower).Node).Condition == health.Silent:
 	case !all[i].NeedsSnapshot:
-		r.holdLog(h.follower, max(h.index, all[i].Match), s.cfg.Node)
+		// The next leader may take the hold for an acknowledgement, and shares only our committed entries.
+		r.holdLog(h.follower, max(h.index, min(all[i].Match, r.group.Committed().Index)), s.cfg.Node)
 		h.announceUntil = s.now.Mono.Add(announceEvery)
 	case all[i].Match < h.index && h.index <= r.group.Committed().Index:
 		// Another node sent the snapshot. A deposed leader's log may differ from it past the
