@@ -111,7 +111,9 @@ type ListCopiesResponse struct {
 	// The files that hold histories which lost a conflict.
 	Conflicts []string `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// For each range with a log and no replica here, the oldest entry at which a snapshot will do.
-	LogStarts     map[uint64]uint64 `protobuf:"bytes,10,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	LogStarts map[uint64]uint64 `protobuf:"bytes,10,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The directory is a copy, and takes no part until every peer has shown it to be current.
+	Unproved      bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,13 @@ func (x *ListCopiesResponse) GetLogStarts() map[uint64]uint64 {
 		return x.LogStarts
 	}
 	return nil
+}
+
+func (x *ListCopiesResponse) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
 }
 
 // KeySpan has the keys from start up to end. An empty end has no limit.
@@ -989,7 +998,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xa4\x04\n" +
+	"\x11ListCopiesRequest\"\xc0\x04\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1007,7 +1016,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\tconflicts\x18\t \x03(\tR\tconflicts\x12P\n" +
 	"\n" +
 	"log_starts\x18\n" +
-	" \x03(\v21.leasekeeper.v1.ListCopiesResponse.LogStartsEntryR\tlogStarts\x1a=\n" +
+	" \x03(\v21.leasekeeper.v1.ListCopiesResponse.LogStartsEntryR\tlogStarts\x12\x1a\n" +
+	"\bunproved\x18\v \x01(\bR\bunproved\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +

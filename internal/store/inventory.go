@@ -18,6 +18,8 @@ type Inventory struct {
 	Tombstones map[ranges.ID]ranges.ReplicaID
 	// LogStarts has the Base of each log that has no replica.
 	LogStarts map[uint64]uint64
+	// Unproved means that the directory is a copy, which takes no part yet.
+	Unproved bool
 }
 
 // onLoop has the loop call start, and waits until that or later work calls done.
@@ -56,6 +58,7 @@ func (s *Store) Inventory(ctx context.Context) (Inventory, error) {
 			all.Copies = append(all.Copies, held)
 		}
 		all.Tombstones, all.LogStarts = maps.Clone(s.tombstones), map[uint64]uint64{}
+		all.Unproved = s.cfg.Copied && !s.self.vetted
 		for key := range s.leftovers.logs {
 			all.LogStarts[uint64(key.Range)] = max(all.LogStarts[uint64(key.Range)], s.logStart(key))
 		}

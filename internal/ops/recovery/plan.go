@@ -148,11 +148,19 @@ func (p *Plan) works(s *stretch, desc *ranges.Descriptor) bool {
 	}
 	able := func(r ranges.Replica) bool {
 		h := p.host(r.Node)
-		return h != nil && ranges.ReplicaID(h.GetTombstones()[uint64(desc.ID)]) < r.ID && h.GetLogStarts()[uint64(desc.ID)] <= furthest
+		return h != nil && !p.awaitsProof(h) && ranges.ReplicaID(h.GetTombstones()[uint64(desc.ID)]) < r.ID && h.GetLogStarts()[uint64(desc.ID)] <= furthest
 	}
 	// If the range has split these keys off, its voters say nothing about theirs.
 	now := p.latest[desc.ID]
 	return keys.Span{Start: now.GetStart(), End: now.GetEnd()}.Covers(s.span) && desc.Majority(able) && !s.stranded()
+}
+
+// awaitsProof reports whether h runs on a copied directory that a silent node may be keeping
+// from taking part. Such a host writes nothing, so it cannot even bar the lost nodes.
+func (p *Plan) awaitsProof(h *Host) bool {
+	return h.GetUnproved() && slices.ContainsFunc(p.View.Nodes, func(node membership.Node) bool {
+		return p.host(node.ID) == nil && !node.Gone() && !node.Decommissioning && !slices.Contains(h.GetBarred(), uint32(node.ID))
+	})
 }
 
 func (p *Plan) keep(s *stretch, desc *ranges.Descriptor) {
@@ -237,9 +245,12 @@ func (p *Plan) catchingUp(c *Copy) bool {
 // complete reports whether the voters with no live replica are too few to have committed
 // anything by themselves. Then some survivor, and so the newest, has every committed entry.
 func (p *Plan) complete(r *Rebuild, applied *ranges.Descriptor) bool {
-	return r.Source.live() && applied.Generation == p.latest[applied.ID].GetGeneration() && !applied.Majority(func(member ranges.Replica) bool {
-		return !slices.ContainsFunc(r.Copies, func(c *Copy) bool { return c.live() && c.Host.Node() == member.Node })
-	})
+	survives := func(member ranges.Replica) bool {
+		return slices.ContainsFunc(r.Copies, func(c *Copy) bool { return c.live() && !c.Host.GetUnproved() && c.Host.Node() == member.Node })
+	}
+	// The others may have been on either side of a joint configuration, where one half is enough.
+	return r.Source.live() && applied.Generation == p.latest[applied.ID].GetGeneration() && (!applied.Joint() || applied.Majority(survives)) &&
+		!applied.Majority(func(member ranges.Replica) bool { return !survives(member) })
 }
 
 // Refusal says why the plan must not be carried out, or is nil.
@@ -251,6 +262,10 @@ func (p *Plan) Refusal() error {
 		node := p.Silent[0]
 		return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost",
 			node.ID, p.WhySilent(node))
+	}
+	if i := slices.IndexFunc(p.Hosts, p.awaitsProof); i >= 0 {
+		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
+			"start it with --moved if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
 	}
 	return nil
 }

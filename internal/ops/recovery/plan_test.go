@@ -116,7 +116,8 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 		{name: "a lone survivor gets a second voter", answering: []uint32{2, 6}, copies: []held{whole(2, 2, 5)}, want: `9 ["", end) on 2 6`},
 		{name: "old files that are newer win", answering: []uint32{1, 6}, copies: []held{whole(1, 2, 5), with(whole(6, 2, 6), old)}, want: `9 ["", end) on 6 1`},
 		{name: "old files that are no newer do not", answering: []uint32{1, 6}, copies: []held{whole(1, 2, 5), with(whole(6, 2, 5), old)}, want: `9 ["", end) on 1 6`},
-		{name: "a joint configuration needs both majorities", answering: []uint32{2, 3, 6}, copies: []held{joint(2), joint(3), joint(6)}, want: `9 ["", end) on 2 3 6 complete`},
+		{name: "a joint configuration needs both majorities", answering: []uint32{2, 3, 6}, copies: []held{joint(2), joint(3), joint(6)}, want: `9 ["", end) on 2 3 6`},
+		{name: "the lost voters may have left it and gone on", answering: []uint32{1, 2, 3}, copies: []held{joint(1), joint(2), joint(3)}, want: `9 ["", end) on 1 2 3`},
 		{name: "and works with both", answering: []uint32{2, 3, 4}, copies: []held{joint(2), joint(3), joint(4)}},
 		{name: "the right half survives only in a parent that missed the split", answering: []uint32{1, 2}, copies: []held{left(1), whole(2, 2, 10)},
 			want: `9 ["", "m") on 1 2; new ["m", end) on 2 1`},
@@ -267,5 +268,21 @@ func TestARecoveryIsRefusedUntilEveryNodeIsAccountedFor(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.want)
 			}
 		})
+	}
+}
+
+func TestACopyThatWaitsForLostNodesIsNoVoterAndIsNamed(t *testing.T) {
+	var copies []held
+	for node := uint32(3); node <= 5; node++ {
+		copies = append(copies, held{node: node, id: 9, generation: 1, term: 2, index: 5})
+	}
+	census := censusOf([]uint32{3, 4, 5, 6}, copies)
+	census.Hosts[0].Unproved = true
+	plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{1, 2}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got, refusal := summary(plan), fmt.Sprint(plan.Refusal()); got != `9 ["", end) on 3 4 5` || !strings.HasPrefix(refusal, "node 3 runs on a copy") {
+		t.Errorf("the plan is %q, and its refusal %q", got, refusal)
 	}
 }

@@ -105,7 +105,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		return err
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
-	resp.LogStarts = found.LogStarts
+	resp.LogStarts, resp.Unproved = found.LogStarts, found.Unproved
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
