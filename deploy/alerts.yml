@@ -3,14 +3,30 @@
 groups:
   - name: leasekeeper-promises
     rules:
-      # A node that is cut off, stalled or far behind cannot tell who holds a lease,
-      # so only one that has caught up is believed.
+      # A replica that knows of no lease may only be cut off from the holder. So it is not believed if
+      # the nodes' leases covered every key meanwhile. A lease that moves between two nodes' scrapes
+      # spoils that sum, so a node that alone cannot serve is doubted for longer.
+      # The last part is for a range that has no replica left to report it.
       - alert: LeasekeeperRangesWithoutLease
         expr: |
           max by (class) (
             leasekeeper_ranges_without_lease
             and (leasekeeper_oldest_lease_gap_seconds{class="user"} > 10 or leasekeeper_oldest_lease_gap_seconds{class="system"} > 3)
-            and on (instance) leasekeeper_caught_up == 1
+            unless on (class) (
+              count_over_time((sum by (class) (leasekeeper_lease_coverage{class="user"}) == 1)[10s:1s])
+              or count_over_time((sum by (class) (leasekeeper_lease_coverage{class="system"}) == 1)[3s:1s])
+            )
+            unless (
+              leasekeeper_ranges_without_lease
+              and on (instance) leasekeeper_ready + leasekeeper_draining == 0
+              and on () max(leasekeeper_ready) == 1
+              and on (class) count_over_time((sum by (class) (leasekeeper_lease_coverage) == 1)[1m:1s])
+            )
+          )
+          or (
+            group by (class) (leasekeeper_lease_coverage)
+            unless count_over_time((sum by (class) (leasekeeper_lease_coverage) == 1)[1m:1s])
+            and on () count(up{job="leasekeeper"} == 0) >= 5
           )
         labels: {severity: page}
         annotations:
@@ -147,7 +163,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
-      # With no node to believe, LeasekeeperRangesWithoutLease stays silent.
+      # With no node running, LeasekeeperRangesWithoutLease stays silent.
       - alert: LeasekeeperMostNodesNotReady
         expr: (sum(leasekeeper_ready) or vector(0)) < count(up{job="leasekeeper"}) / 2
         for: 30s

@@ -3,17 +3,15 @@ rule_files: [alerts.yml]
 evaluation_interval: 1m
 
 tests:
-  - name: a gap pages past its class's limit, unless only a lagging node sees it
+  - name: a gap pages past its class's limit
     interval: 1m
     input_series:
       - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x2'}
       - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '9 9 11'}
       - {series: 'leasekeeper_ranges_without_lease{instance="a", class="system"}', values: '2x2'}
       - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="system"}', values: '2 4 0'}
-      - {series: 'leasekeeper_caught_up{instance="a"}', values: '1x2'}
-      - {series: 'leasekeeper_ranges_without_lease{instance="behind", class="user"}', values: '500x2'}
-      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="behind", class="user"}', values: '99x2'}
-      - {series: 'leasekeeper_caught_up{instance="behind"}', values: '0x2'}
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '77x2'}
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="system"}', values: '77x2'}
     alert_rule_test:
       - {eval_time: 0m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
       - eval_time: 1m
@@ -26,6 +24,92 @@ tests:
         exp_alerts:
           - exp_labels: {severity: page, class: user}
             exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+
+  - name: a node that is being sent replicas still reports the ranges that have no majority
+    interval: 1s
+    input_series:
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x120'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '0x48 1+1x71'}
+      - {series: 'leasekeeper_caught_up{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_ready{instance="a"}', values: '1x120'}
+      - {series: 'leasekeeper_draining{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '1x48 500x71'}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+      - eval_time: 2m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+
+  - name: a broken link does not page while every key is served, even as a lease moves
+    interval: 1s
+    input_series:
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x120'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '0+1x120'}
+      - {series: 'leasekeeper_caught_up{instance="a"}', values: '1x120'}
+      - {series: 'leasekeeper_ready{instance="a"}', values: '1x120'}
+      - {series: 'leasekeeper_draining{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '-499x120'}
+      - {series: 'leasekeeper_lease_coverage{instance="b", class="user"}', values: '500x117 77x2'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
+      - {eval_time: 2m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
+
+  - name: a node that alone cannot serve is believed once some keys have gone unserved for a minute
+    interval: 1s
+    input_series:
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x120'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '0+1x120'}
+      - {series: 'leasekeeper_caught_up{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_ready{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_draining{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_ready{instance="b"}', values: '1x120'}
+      - {series: 'leasekeeper_draining{instance="b"}', values: '0x120'}
+      - {series: 'leasekeeper_lease_coverage{instance="b", class="user"}', values: '1x30 500x89'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
+      - eval_time: 2m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+
+  - name: with no node able to serve, any is believed at once
+    interval: 1s
+    input_series:
+      - {series: 'leasekeeper_ranges_without_lease{instance="a", class="user"}', values: '7x120'}
+      - {series: 'leasekeeper_oldest_lease_gap_seconds{instance="a", class="user"}', values: '0x48 1+1x71'}
+      - {series: 'leasekeeper_ready{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_draining{instance="a"}', values: '0x120'}
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '1x48 0x71'}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
+
+  - name: a range that has lost all five replicas pages too
+    interval: 1s
+    input_series:
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '1x30 500x89'}
+      - {series: 'up{job="leasekeeper", instance="b"}', values: '1x30 0x89'}
+      - {series: 'up{job="leasekeeper", instance="c"}', values: '1x30 0x89'}
+      - {series: 'up{job="leasekeeper", instance="d"}', values: '1x30 0x89'}
+      - {series: 'up{job="leasekeeper", instance="e"}', values: '1x30 0x89'}
+      - {series: 'up{job="leasekeeper", instance="f"}', values: '1x30 0x89'}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: LeasekeeperRangesWithoutLease, exp_alerts: []}
+      - eval_time: 2m
+        alertname: LeasekeeperRangesWithoutLease
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "At least 1 user ranges have no lease. Run: leasekeeper status"}
 
   - name: one slow recovery among many is reported, however le is spelled
     interval: 1m

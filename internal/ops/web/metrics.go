@@ -52,7 +52,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)
 	}
-	held := store.CountLeases(c.held())
+	leases := c.held()
+	collectCoverage(out, leases)
+	held := store.CountLeases(leases)
 	gauge("user_leases", "User ranges that this node would serve.", float64(held.User))
 	gauge("system_leases", "System ranges that this node would serve.", float64(held.System))
 	gauge("preferred_leases", "User ranges that this node would serve in their preferred region.", float64(held.Preferred))
