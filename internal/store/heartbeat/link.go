@@ -151,14 +151,16 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 		l.askedUntil = now.Mono.Add(askedFor)
 	}
 	// Heartbeats that all arrive seconds late keep coming in order, and prove nothing about the present.
-	if m.echo != 0 && now.Mono.Sub(m.echo)-m.held < health.UsableTrip {
+	if trip := now.Mono.Sub(m.echo) - m.held; m.echo != 0 && trip < health.UsableTrip {
 		// It shows that the peer worked when it last heard us, or last had its disk answer.
 		unheard := max(m.held-health.QuickBeat, 0)
 		age := max(unheard, m.stalled)
 		l.set.touch(&l.detector, awake.Add(-unheard), awake)
 		l.detector.Hear(awake.Add(-age), awake, m.overloaded)
 		l.workedAt = max(l.workedAt, now.Mono.Add(-age))
-		length := l.detector.Timeout()
+		// The holder times a promise from when it sent the heartbeat, so a round trip and two
+		// quick beats of it are gone before the next arrives.
+		length := max(l.detector.Timeout(), 2*trip)
 		if m.ending {
 			length = vouch.MaxLength
 		}
