@@ -74,7 +74,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 		SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
 	})
 	m.store, err = store.New(store.Config{
-		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused,
+		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
 		Clock: p.cfg.Clock, Network: network{m.transport, m}, Logger: p.log,
 		Retention: store.Retention{Extended: store.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
@@ -147,6 +147,7 @@ func (m *member) run(stop context.Context) error {
 	case <-stop.Done():
 		m.awaitDrain(ctx)
 	}
+	defer m.limitClosing(context.Cause(ctx))()
 	m.enter("stopping")
 	servers.Stop(callGrace)
 	fail(nil)

@@ -48,6 +48,8 @@ type process struct {
 	waiting bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
+	// aborted takes a failure after which the node cannot stop cleanly.
+	aborted chan error
 }
 
 // Run runs a node until ctx ends, then hands its leases over and stops.
@@ -57,7 +59,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	out := newLogWriter(cfg.Log)
 	defer out.close()
-	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel}))}
+	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
 	p.web = web.New(p.log)
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
@@ -83,11 +85,15 @@ func Run(ctx context.Context, cfg Config) error {
 	select {
 	case err := <-stopped:
 		return err
+	case err := <-p.aborted:
+		return err
 	case <-ctx.Done():
 	}
 	stopTime := cmp.Or(cfg.StopTime, defaultStopTime)
 	select {
 	case err := <-stopped:
+		return err
+	case err := <-p.aborted:
 		return err
 	case <-time.After(stopTime):
 		return fmt.Errorf("did not stop cleanly within %v: is the disk under %s stalled?", stopTime, cfg.Dir)
@@ -156,7 +162,7 @@ func (p *process) run(ctx context.Context) (err error) {
 			if err != nil {
 				return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 			}
-		case errors.Is(err, state.ErrReopen) || damaged(err):
+		case reopens(err):
 			p.log.Warn("opening the store again", "why", err)
 			p.enter("opening its store again")
 			if !system.Pause(ctx, reopenEvery-time.Since(began)) {
@@ -213,6 +219,6 @@ func (p *process) openEngine() (*state.Engine, error) {
 	}
 	return state.Open(state.Options{
 		FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.memTableBytes(usage.TotalBytes),
-		MaxOpenFiles: p.limits.tables, SpareBytes: logReserve(usage.TotalBytes), Logger: p.log,
+		MaxOpenFiles: p.limits.tables, SpareBytes: logReserve(usage.TotalBytes), Logger: p.log, Fatal: p.engineFailed,
 	})
 }

@@ -45,6 +45,9 @@ func (s *Store) Run(ctx context.Context) error {
 	defer timer.Stop()
 	for roundEnds := time.Now(); ; {
 		idle, err := s.Turn()
+		if err != nil && s.cfg.Failed != nil {
+			s.cfg.Failed(err)
+		}
 		if err != nil || ctx.Err() != nil {
 			return errors.Join(err, s.Stop())
 		}

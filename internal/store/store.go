@@ -73,6 +73,8 @@ type Config struct {
 	Copied bool
 	// Excused, if set, names the peers that a copy does not wait for. It must not block.
 	Excused func(ranges.NodeID) bool
+	// Failed, if set, is told why Run is about to end, which a failed disk can put off for ever.
+	Failed func(error)
 }
 
 // Store is one node's replicas.

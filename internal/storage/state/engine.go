@@ -49,6 +49,9 @@ type Options struct {
 	MaxOpenFiles int
 	// Logger may be nil.
 	Logger *slog.Logger
+	// Fatal is told of a failure after which the engine cannot tell what is on its disk, and
+	// must not return. If it is nil, the engine panics.
+	Fatal func(error)
 }
 
 // Engine is safe for concurrent use.

@@ -27,7 +27,7 @@ const blockBytes = 16 << 10
 // pebbleOptions derives the sizes of levels and tables from that of a write buffer, so a store
 // with a small buffer is a scale model of one with a large.
 func pebbleOptions(opts Options, corrupt func(pebble.DataCorruptionInfo), failure *writeFailure) *pebble.Options {
-	log := &pebbleLogger{Logger: opts.Logger, errors: rate.Sometimes{Interval: time.Second}}
+	log := &pebbleLogger{Logger: opts.Logger, fatal: opts.Fatal, errors: rate.Sometimes{Interval: time.Second}}
 	o := &pebble.Options{
 		// With a file system given, Pebble adds no stall detector. The store's
 		// heartbeats notice a stall far sooner.
@@ -105,6 +105,7 @@ func separateTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 
 type pebbleLogger struct {
 	*slog.Logger
+	fatal func(error)
 	// errors thins the log: Pebble retries a failed flush until it succeeds.
 	errors rate.Sometimes
 }
@@ -119,5 +120,9 @@ func (l *pebbleLogger) Errorf(format string, args ...any) {
 
 // Fatalf must not return: Pebble calls it when it cannot tell what is on disk.
 func (l *pebbleLogger) Fatalf(format string, args ...any) {
-	panic("state engine: " + fmt.Sprintf(format, args...))
+	err := fmt.Errorf("state engine: %s", fmt.Sprintf(format, args...))
+	if l.fatal != nil {
+		l.fatal(err)
+	}
+	panic(err)
 }
