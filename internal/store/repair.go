@@ -236,6 +236,6 @@ func (r *localReplica) caughtUp(f consensus.Follower) bool {
 // mayTakeOver reports whether a lease sent to the follower would be served at once.
 func (r *localReplica) mayTakeOver(id ranges.ReplicaID) bool {
 	s := r.store
-	return s.now.Mono >= r.tenure.movesResumeAt && !s.links.find(r.member(id).Node).out.congested() &&
+	return s.now.Mono >= r.keeping.movesResumeAt && !s.links.find(r.member(id).Node).out.congested() &&
 		slices.ContainsFunc(r.followerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.caughtUp(f) })
 }

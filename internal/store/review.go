@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -43,6 +44,10 @@ type keeping struct {
 	restraint clock.Mono
 	// reclaiming puts it first in the order of candidates, until a leader is known.
 	reclaiming bool
+	// No move starts before movesResumeAt, unless the last one's target, sentTo, has had the
+	// lease. It outlives the tenure, since a target that stands and loses ends that.
+	sentTo        ranges.ReplicaID
+	movesResumeAt clock.Mono
 	// queued means that it is in elections.queue.
 	queued bool
 	load   meter
@@ -182,6 +187,7 @@ func (r *localReplica) facts() *keeper.Range {
 		return facts
 	}
 	facts.Tenure, facts.RenewAt, facts.DoubtedAt = t.phase, t.renewAt, r.takeover.doubtedAt
+	facts.Waited = s.now.Mono.Sub(max(r.since, t.phaseSetAt))
 	if t.phase == keeper.Elected {
 		if _, plain := r.inherit(); plain {
 			facts.Tenure = keeper.Vacant

@@ -23,6 +23,8 @@ const failedMovePause = 5 * time.Second
 // the Raft term, so a holder that restarts or is deposed cannot go on serving.
 type tenure struct {
 	phase keeper.Tenure
+	// phaseSetAt is when setPhase last ran, or zero.
+	phaseSetAt clock.Mono
 	// acquired is the index of the acquisition, and data the last task that must
 	// be in the engine before the lease is served.
 	acquired uint64
@@ -39,7 +41,6 @@ type tenure struct {
 	extendedAt, renewAt clock.Mono
 	// acquiredAt and moveDeadline are those of keeper.Range.
 	acquiredAt, moveDeadline clock.Mono
-	movesResumeAt            clock.Mono
 	changingRange            bool
 	// kept is the left half, from when a split is proposed until it applies.
 	kept *ranges.Descriptor
@@ -62,7 +63,7 @@ func (r *localReplica) setPhase(phase keeper.Tenure) {
 	if r.holding() {
 		*count--
 	}
-	r.tenure.phase = phase
+	r.tenure.phase, r.tenure.phaseSetAt = phase, r.store.now.Mono
 	if r.holding() {
 		*count++
 	}
@@ -173,6 +174,7 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 		}
 	}
 	r.tenure.moveDeadline = s.now.Mono.Add(keeper.MoveTime(slowest))
+	r.keeping.sentTo, r.keeping.movesResumeAt = target.ID, r.tenure.moveDeadline.Add(failedMovePause)
 	r.cause = string(reason)
 	s.give(target.Node, r.keeping.load.rate)
 	s.counters.Moves++
@@ -183,7 +185,6 @@ func (r *localReplica) move(target ranges.Replica, reason keeper.Reason) {
 
 func (r *localReplica) abortMove() {
 	r.group.Transfer(r.self)
-	r.tenure.movesResumeAt = r.store.now.Mono.Add(failedMovePause)
 	r.setPhase(keeper.Vacant)
 	r.store.counters.FailedMoves++
 }
@@ -248,6 +249,8 @@ func (r *localReplica) leaseChanged() {
 	r.yielded = false
 	if now.Released {
 		r.leaseSeen = r.store.now.Mono
+	} else if now.Holder.Replica == r.keeping.sentTo {
+		r.keeping.movesResumeAt = 0
 	}
 	r.record()
 	r.poke()

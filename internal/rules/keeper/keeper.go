@@ -47,6 +47,8 @@ type Range struct {
 	// The rest is for leaders.
 
 	Tenure Tenure
+	// Waited is how long the tenure has been in that phase.
+	Waited time.Duration
 	// Free is when the last holder is sure to have stopped serving.
 	Free clock.Mono
 	// DoubtedAt is when another replica was last known to campaign, or zero.
@@ -149,6 +151,10 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
+	case r.Tenure < Holding && r.Waited >= resignAfter+timing.Grace && doubted(r, now):
+		// A node that is heard may have no replica to answer with. The rival may have a
+		// majority all the same, but only with our vote, which a leader never gives.
+		return Decision{Action: StepDown, Reason: Stuck, Next: now}
 	}
 	switch r.Tenure {
 	case Elected, Acquiring:
