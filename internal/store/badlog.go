@@ -13,13 +13,14 @@ import (
 // so once the engine has flushed them nothing here needs them, and the follower that did
 // is sent a snapshot instead. Until then each load fails again, and asks for a checkpoint.
 func (r *localReplica) skipBadEntries(load *consensus.Load) {
-	if load.Damage == nil || r.closed {
+	damage := load.Damage()
+	if damage == nil || r.closed {
 		return
 	}
 	s := r.store
 	s.checkpoints.wanted = true
 	if r.group.Forget(s.durable(r.group.Key())) {
-		s.cfg.Logger.Error("some applied entries of the log are damaged, and have been dropped: check the disk", "range", r.state.Desc.ID, "error", load.Damage)
+		s.cfg.Logger.Error("some applied entries of the log are damaged, and have been dropped: check the disk", "range", r.state.Desc.ID, "error", damage)
 	}
 }
 

@@ -16,6 +16,8 @@ type Load struct {
 	entries   []Entry // all but Data
 	slots     []slot
 	bytes     int
+	// missing is the place in slots of the entry whose segment Run did not find.
+	missing int
 }
 
 // StartLoad plans a read of the entries [lo, hi). Entry lo must be in the log and
@@ -47,6 +49,7 @@ func (ld *Load) Run() ([]Entry, error) {
 	for i, s := range ld.slots {
 		size := s.shape.size()
 		if err := r.read(s, buf[:size]); errors.Is(err, os.ErrNotExist) {
+			ld.missing = i
 			return nil, ErrTruncated
 		} else if err != nil {
 			return nil, err
@@ -54,6 +57,16 @@ func (ld *Load) Run() ([]Entry, error) {
 		ld.entries[i].Data, buf = buf[:size:size], buf[size:]
 	}
 	return ld.entries, nil
+}
+
+// Lost follows a load that ended with ErrTruncated. It returns ErrCorrupt if the log still
+// keeps the entry in the segment that was not found, which no truncation can then have removed.
+func (g *Group) Lost(ld *Load) error {
+	index, s := ld.entries[ld.missing].Index, ld.slots[ld.missing]
+	if g.dropped || index <= g.base.Index || index > g.Last() || *g.slot(index) != s {
+		return nil
+	}
+	return fmt.Errorf("%s: %w: the file is missing", ld.directory.segment(s.segment), ErrCorrupt)
 }
 
 // reader fetches entries' Data, and keeps open the segment that it used last.

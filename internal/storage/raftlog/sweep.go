@@ -80,7 +80,9 @@ func (s *Sweep) run() error {
 	}
 	useless, err := s.recycle()
 	for _, id := range useless {
-		err = errors.Join(err, f.fs.Remove(f.segment(id)))
+		if removed := f.fs.Remove(f.segment(id)); !errors.Is(removed, os.ErrNotExist) {
+			err = errors.Join(err, removed)
+		}
 	}
 	for err == nil && f.lastNamed() < s.needed {
 		err = f.addSpare(f.lastNamed()+1, s.sectors)
@@ -110,10 +112,12 @@ func (s *Sweep) recycle() (useless []segmentID, err error) {
 			useless = append(useless, id)
 			continue
 		}
-		last++
-		if err := f.fs.Rename(f.segment(id), f.segment(last)); err != nil {
+		if err := f.fs.Rename(f.segment(id), f.segment(last+1)); errors.Is(err, os.ErrNotExist) {
+			continue // It has gone missing, and nothing needs it any more.
+		} else if err != nil {
 			return nil, err
 		}
+		last++
 		if err := f.labelSpare(last, 0); err != nil {
 			return nil, err
 		}

@@ -15,8 +15,8 @@ type Load struct {
 	follower ranges.ReplicaID
 	read     *raftlog.Load
 	entries  []raftlog.Entry
-	// Damage is set by Run if an entry is not what was written.
-	Damage error
+	// failure is raftlog's ErrTruncated or ErrCorrupt, or nil.
+	failure error
 }
 
 // onDisk reports whether the next entry for f is in the log, and not in memory.
@@ -52,13 +52,20 @@ func (g *Group) Forget(through uint64) bool { return g.storage.log.Forget(throug
 
 // Run reads the entries.
 func (l *Load) Run() (err error) {
-	if l.entries, err = l.read.Run(); errors.Is(err, raftlog.ErrTruncated) {
-		return nil // The next ping finds them moved, or a snapshot needed.
-	} else if errors.Is(err, raftlog.ErrCorrupt) {
-		l.Damage = err
-		return nil
+	if l.entries, err = l.read.Run(); errors.Is(err, raftlog.ErrTruncated) || errors.Is(err, raftlog.ErrCorrupt) {
+		l.failure, err = err, nil
 	}
 	return err
+}
+
+// Damage follows Run, on the group's goroutine, and says if an entry is missing or is not what
+// was written. One that has only been truncated is no damage: the next ping finds it moved, or
+// a snapshot needed.
+func (l *Load) Damage() error {
+	if errors.Is(l.failure, raftlog.ErrTruncated) {
+		return l.group.storage.log.Lost(l.read)
+	}
+	return l.failure
 }
 
 // Finish sends the entries to the follower, and returns how many bytes they hold.
