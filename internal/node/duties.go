@@ -106,7 +106,8 @@ func (m *member) beat(ctx context.Context) {
 	}}
 	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.BeatEvery, func(ctx context.Context) error {
 		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
-		if m.store.Status().Replicas > 0 && !m.store.Working() {
+		// A node with no replicas has no peers to hear.
+		if m.store.Stalled() || m.store.Status().Replicas > 0 && !m.store.Working() {
 			return nil
 		}
 		return heart.Beat(ctx)

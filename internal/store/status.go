@@ -220,6 +220,9 @@ func (s *Store) Working() bool {
 		now.Sub(clock.Mono(s.board.heard.Load())) < workingPeer
 }
 
+// Stalled reports whether a sync of the log has been waiting for as long as peers would.
+func (s *Store) Stalled() bool { return s.syncWait(s.cfg.Clock.Now().Mono) >= health.Silence }
+
 // Now returns the cluster's time: the median of this node's and its peers' wall clocks.
 func (s *Store) Now() clock.Wall {
 	return clock.Wall(int64(s.cfg.Clock.Now().Mono) + s.board.clusterAhead.Load())

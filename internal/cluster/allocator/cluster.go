@@ -26,6 +26,9 @@ type cluster struct {
 	unsettled map[string]bool
 	// heirs has the working node that took each lost disk's place.
 	heirs map[ranges.NodeID]ranges.NodeID
+	// unreached has the nodes that this one has lately failed to fill, and does not hear.
+	// Their heartbeats may be timely all the same.
+	unreached unreached
 }
 
 // assess puts together the list of nodes, their heartbeats and what this node hears

@@ -39,10 +39,12 @@ type driver struct {
 	ended      chan ended
 
 	cluster *cluster
-	flow    flow
-	notes   map[ranges.ID]*notes
-	queues  [lanes][]candidate
-	running [lanes]int
+	// unreached is shared with cluster.
+	unreached unreached
+	flow      flow
+	notes     map[ranges.ID]*notes
+	queues    [lanes][]candidate
+	running   [lanes]int
 
 	// These are as they were at the last survey.
 	surveys    uint64
@@ -92,7 +94,7 @@ func newDriver(cfg Config) *driver {
 	for _, limits := range laneLimits {
 		places += limits.places
 	}
-	d := &driver{cfg: cfg, notes: map[ranges.ID]*notes{}, ended: make(chan ended, places), warnings: rate.Sometimes{Interval: time.Minute}}
+	d := &driver{cfg: cfg, notes: map[ranges.ID]*notes{}, unreached: unreached{}, ended: make(chan ended, places), warnings: rate.Sometimes{Interval: time.Minute}}
 	d.heartbeats.latest.Store(&reading{})
 	return d
 }
@@ -116,6 +118,8 @@ func (d *driver) glance() {
 
 	beats := d.heartbeats.latest.Load()
 	d.cluster = assess(d.cfg.Node, view, beats.Liveness, status.Peers, d.cfg.Limits.DeadAfter)
+	d.unreached.forgive(status.Peers, now)
+	d.cluster.unreached = d.unreached
 	if status.Draining || now.Sub(beats.at) > 3*readPeriod(view) {
 		for _, region := range view.Regions() {
 			d.cluster.unsettled[region] = true
@@ -188,6 +192,9 @@ func (d *driver) advance(ctx context.Context, l lane, r *store.Report) bool {
 			n.fitAt = now
 		}
 		w = waited{now.Sub(n.watchedSince), now.Sub(n.fitAt)}
+		if w.unfit >= unfitPatience && !learner.Healthy {
+			d.unreached[learner.Replica.Node] = now
+		}
 	}
 	p := planMove(r, d.cluster, &d.flow, w)
 	if p.action < watch {

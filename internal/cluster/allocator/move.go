@@ -89,12 +89,16 @@ func planLearner(r *store.Report, c *cluster, f *flow, learner store.FollowerRep
 }
 
 // next asks placement for the range's move, and has it choose the favourite node
-// wherever that would do.
+// wherever that would do, and an unreached one only where nothing else would.
 func next(r *store.Report, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
 	if c.topology == nil {
 		return placement.Move{}, false
 	}
 	return c.topology.Next(r.Desc, c.view.Rules.Table.Preferred(r.Desc), func(id ranges.NodeID) placement.Standing {
+		_, member := r.Desc.On(id)
+		if _, failed := c.unreached[id]; failed && !member {
+			return placement.Standing{Condition: c.nodes[id].Condition, Replicas: 1 << 30, Burdened: true}
+		}
 		if id == favourite {
 			return placement.Standing{Replicas: -1 << 30}
 		}
