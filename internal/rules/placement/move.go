@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -75,23 +76,22 @@ func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(
 	if l.shares == nil {
 		l.shares = t.divide(t.presentOrder(desc))
 	}
-	var lost ranges.NodeID
 	for _, r := range desc.Replicas {
 		switch s := t.spots[r.Node]; {
 		case !r.Votes():
 		case s == nil:
-			lost = r.Node
+			l.leaving = append(l.leaving, r)
 		default:
 			l.members = append(l.members, s)
 		}
 	}
-	if move, ok := l.refill(lost); ok {
+	if move, ok := l.refill(); ok {
 		return move, true
 	}
 	if move, ok := l.replaceDead(); ok {
 		return move, true
 	}
-	if lost != 0 || len(l.members) < Replicas {
+	if len(l.leaving) > 0 || len(l.members) < Replicas {
 		return Move{}, false
 	}
 	if move, ok := l.shed(); ok {
@@ -103,13 +103,15 @@ func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(
 	return l.tidy()
 }
 
-// layout is one range's voters, of those that are in the topology.
+// layout is one range's voters.
 type layout struct {
 	*Topology
-	nodes   func(ranges.NodeID) Standing
-	salt    uint64
-	shares  []Share
+	nodes  func(ranges.NodeID) Standing
+	salt   uint64
+	shares []Share
+	// members are in the topology, and leaving are not.
 	members []*spot
+	leaving []ranges.Replica
 }
 
 func (l *layout) replicas(id ranges.NodeID) int { return l.nodes(id).Replicas }
@@ -166,29 +168,67 @@ func (l *layout) pickShort(others []*spot) *spot {
 	return nil
 }
 
-// refill makes up the number of voters, and retires lost unless it is zero.
-func (l *layout) refill(lost ranges.NodeID) (Move, bool) {
+// refill makes up the number of voters, and retires one that is leaving.
+func (l *layout) refill() (Move, bool) {
 	if len(l.members) >= Replicas {
-		return Move{Remove: lost, Reason: Surplus}, lost != 0
+		return Move{Remove: l.retiree(""), Reason: Surplus}, len(l.leaving) > 0
 	}
-	if to := l.pickShort(l.members); to != nil {
-		return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
-	}
-	// A node that is only resting is worth the wait. If all are dead, then lost was
+	to := l.pickShort(l.members)
+	// A node that is only resting is worth the wait. If all are dead, then a voter was
 	// taken out of a lost region, which is the order to rebuild it elsewhere.
-	for _, share := range l.shares {
-		if l.spare(share.Region) < 0 && slices.ContainsFunc(l.rings[share.Region], func(s *spot) bool {
-			return !slices.Contains(l.members, s) && l.nodes(s.ID).Condition < Dead
-		}) {
-			return Move{}, false
-		}
+	if to == nil && !slices.ContainsFunc(l.shares, func(s Share) bool { return l.spare(s.Region) < 0 && l.mayOffer(s.Region) }) {
+		to = l.pickElsewhere()
 	}
+	if to == nil {
+		return Move{}, false
+	}
+	return Move{Add: to.Node, Remove: l.retiree(to.Region), Reason: Missing}, true
+}
+
+// mayOffer reports whether region has a live node that is not yet a voter.
+func (l *layout) mayOffer(region string) bool {
+	return slices.ContainsFunc(l.rings[region], func(s *spot) bool {
+		return !slices.Contains(l.members, s) && l.nodes(s.ID).Condition < Dead
+	})
+}
+
+// pickElsewhere returns a node of the region with the fewest voters that has one, or nil.
+// It gives no region a majority that waiting for a resting node would avoid.
+func (l *layout) pickElsewhere() *spot {
+	avoidable := false
 	for _, region := range slices.SortedStableFunc(slices.Values(l.regions), func(a, b string) int { return cmp.Compare(l.voters(a), l.voters(b)) }) {
-		if to := l.pick(region, l.members); to != nil {
-			return Move{Add: to.Node, Remove: lost, Reason: Missing}, true
+		crowds := l.voters(region) >= Replicas/2
+		if crowds && avoidable {
+			break
 		}
+		if to := l.pick(region, l.members); to != nil {
+			return to
+		}
+		avoidable = avoidable || !crowds && l.mayOffer(region)
 	}
-	return Move{}, false
+	return nil
+}
+
+// retiree returns the leaving voter that makes way for one in region, or zero if there is
+// none. A voter counts towards its region's majority until it has left, so one of that
+// same region goes first, and then one of the region that has the most.
+func (l *layout) retiree(region string) ranges.NodeID {
+	if len(l.leaving) == 0 {
+		return 0
+	}
+	urgency := func(r ranges.Replica) int {
+		if r.Region == region {
+			return math.MaxInt
+		}
+		n := l.voters(r.Region)
+		for _, other := range l.leaving {
+			if other.Region == r.Region {
+				n++
+			}
+		}
+		return n
+	}
+	return slices.MaxFunc(l.leaving, func(a, b ranges.Replica) int { return cmp.Compare(urgency(a), urgency(b)) }).Node
 }
 
 // replaceDead keeps within the dead node's region, unless that has too many anyway.
