@@ -84,6 +84,11 @@ func (v *View) seat(node Node, replaces ranges.NodeID) []Node {
 		if !old.Gone() && (old.Addr == node.Addr || old.ID == replaces) {
 			old.ReplacedBy = node.ID
 			replaced = append(replaced, old)
+			// What an operator asked of a directory outlasts its ID. An address passes nothing
+			// on, and nor does a node that a recovery gave up, which is welcome as a new one.
+			if old.ID == replaces && !old.Lost {
+				node.Marks = old.Marks
+			}
 		} else if old.Staying() && old.Region == node.Region {
 			taken[old.Seat] = true
 		}

@@ -60,6 +60,17 @@ func (v *View) Node(id ranges.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
+// Successor returns the node that now has the place of one that is gone, which may
+// have been replaced several times over.
+func (v *View) Successor(node Node) Node {
+	for i := 0; node.Gone() && i < len(v.Nodes); i++ {
+		next, _ := v.Node(node.ReplacedBy)
+		next.ID = node.ReplacedBy // Its record may be yet to come.
+		node = next
+	}
+	return node
+}
+
 func (v *View) index(id ranges.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(v.Nodes, id, func(n Node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
 }
