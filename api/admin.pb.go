@@ -2265,8 +2265,11 @@ type RemainingResponse struct {
 	// Ranges that still have a replica on the node, as their holders see them.
 	Replicas       uint64        `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	ReplicaReasons []*RangeGroup `protobuf:"bytes,6,rep,name=replica_reasons,json=replicaReasons,proto3" json:"replica_reasons,omitempty"`
-	// Some range may have one, and its holder gave no report.
-	Unknown       bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// Some range may have one, and its holder gave no report. Or the list of nodes
+	// could not be read, and the mark may be out of date.
+	Unknown bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
+	// The node that has taken this one's place and is to keep replicas, or 0.
+	Successor     uint32 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2348,6 +2351,13 @@ func (x *RemainingResponse) GetUnknown() bool {
 		return x.Unknown
 	}
 	return false
+}
+
+func (x *RemainingResponse) GetSuccessor() uint32 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 type SafeToStopResponse struct {
@@ -2786,7 +2796,9 @@ type SurveyRequest struct {
 	// The version of the placement rules that the question is about.
 	RulesVersion uint64 `protobuf:"varint,4,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
 	// Nodes that have just failed to answer, and that a leader may still trust.
-	Silent        []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	Silent []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	// What nodes have just said that they do not hear.
+	Cuts          []*CutLink `protobuf:"bytes,6,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2856,6 +2868,66 @@ func (x *SurveyRequest) GetSilent() []uint32 {
 	return nil
 }
 
+func (x *SurveyRequest) GetCuts() []*CutLink {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+// CutLink says that one node does not hear another, with which it shares ranges.
+type CutLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          uint32                 `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            uint32                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CutLink) Reset() {
+	*x = CutLink{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CutLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CutLink) ProtoMessage() {}
+
+func (x *CutLink) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CutLink.ProtoReflect.Descriptor instead.
+func (*CutLink) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *CutLink) GetFrom() uint32 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *CutLink) GetTo() uint32 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 type SurveyResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vitals *NodeVitals            `protobuf:"bytes,1,opt,name=vitals,proto3" json:"vitals,omitempty"`
@@ -2866,14 +2938,18 @@ type SurveyResponse struct {
 	// With SURVEY_QUESTION_LEAVE about the node itself, why it keeps its leases.
 	LeaseReasons []*RangeGroup `protobuf:"bytes,5,rep,name=lease_reasons,json=leaseReasons,proto3" json:"lease_reasons,omitempty"`
 	// Every node that has a replica of a range that this one serves.
-	Members       []uint32 `protobuf:"varint,6,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Members []uint32 `protobuf:"varint,6,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// With SURVEY_QUESTION_STOP, the peers that it does not hear.
+	Unheard []uint32 `protobuf:"varint,7,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
+	// The node answers, and can do no work, as with a stalled disk.
+	Unable        bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2885,7 +2961,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2898,7 +2974,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -2943,6 +3019,20 @@ func (x *SurveyResponse) GetMembers() []uint32 {
 	return nil
 }
 
+func (x *SurveyResponse) GetUnheard() []uint32 {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetUnable() bool {
+	if x != nil {
+		return x.Unable
+	}
+	return false
+}
+
 // SpaceSurvey takes about 30 bytes for each lease, replicas included.
 type SpaceSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2963,7 +3053,7 @@ type SpaceSurvey struct {
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2975,7 +3065,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2988,7 +3078,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -3040,7 +3130,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3142,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3155,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -3101,7 +3191,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3203,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3216,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -3154,7 +3244,7 @@ type SplitHeldRequest struct {
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3256,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3269,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -3213,7 +3303,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3225,7 +3315,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3238,7 +3328,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -3414,7 +3504,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"RangeGroup\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\xb1\x02\n" +
+	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\xcf\x02\n" +
 	"\x11RemainingResponse\x12,\n" +
 	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12\x16\n" +
@@ -3422,7 +3512,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rlease_reasons\x18\x04 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x1a\n" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12C\n" +
 	"\x0freplica_reasons\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\x0ereplicaReasons\x12\x18\n" +
-	"\aunknown\x18\a \x01(\bR\aunknown\"z\n" +
+	"\aunknown\x18\a \x01(\bR\aunknown\x12\x1c\n" +
+	"\tsuccessor\x18\b \x01(\rR\tsuccessor\"z\n" +
 	"\x12SafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
 	"\x06ranges\x18\x02 \x01(\x04R\x06ranges\x128\n" +
@@ -3443,21 +3534,27 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rPulseResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\x04R\x06system\x12\x12\n" +
-	"\x04away\x18\x03 \x01(\x04R\x04away\"\xc6\x01\n" +
+	"\x04away\x18\x03 \x01(\x04R\x04away\"\xf3\x01\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
 	"\bquestion\x18\x03 \x01(\x0e2\x1e.leasekeeper.v1.SurveyQuestionR\bquestion\x12#\n" +
 	"\rrules_version\x18\x04 \x01(\x04R\frulesVersion\x12\x16\n" +
-	"\x06silent\x18\x05 \x03(\rR\x06silentB\t\n" +
-	"\a_prefix\"\xbd\x02\n" +
+	"\x06silent\x18\x05 \x03(\rR\x06silent\x12+\n" +
+	"\x04cuts\x18\x06 \x03(\v2\x17.leasekeeper.v1.CutLinkR\x04cutsB\t\n" +
+	"\a_prefix\"-\n" +
+	"\aCutLink\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xef\x02\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
 	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x06system\x126\n" +
 	"\bfindings\x18\x04 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\x12?\n" +
 	"\rlease_reasons\x18\x05 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x18\n" +
-	"\amembers\x18\x06 \x03(\rR\amembers\"\x84\x01\n" +
+	"\amembers\x18\x06 \x03(\rR\amembers\x12\x18\n" +
+	"\aunheard\x18\a \x03(\rR\aunheard\x12\x16\n" +
+	"\x06unable\x18\b \x01(\bR\x06unable\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +
 	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
@@ -3533,7 +3630,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -3579,15 +3676,16 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*PulseRequest)(nil),              // 41: leasekeeper.v1.PulseRequest
 	(*PulseResponse)(nil),             // 42: leasekeeper.v1.PulseResponse
 	(*SurveyRequest)(nil),             // 43: leasekeeper.v1.SurveyRequest
-	(*SurveyResponse)(nil),            // 44: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 45: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 46: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 47: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 48: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 49: leasekeeper.v1.TransferHeldRequest
-	(Space)(0),                        // 50: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 51: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 52: leasekeeper.v1.Range
+	(*CutLink)(nil),                   // 44: leasekeeper.v1.CutLink
+	(*SurveyResponse)(nil),            // 45: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 46: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 47: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 48: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 49: leasekeeper.v1.SplitHeldRequest
+	(*TransferHeldRequest)(nil),       // 50: leasekeeper.v1.TransferHeldRequest
+	(Space)(0),                        // 51: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 52: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 53: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -3598,15 +3696,15 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	13, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
 	10, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
 	32, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	50, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	51, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	51, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	52, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
 	0,  // 10: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
 	12, // 11: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	50, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	51, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
 	1,  // 13: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
 	17, // 14: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
 	16, // 15: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	52, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	53, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
 	21, // 17: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
 	22, // 18: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
 	18, // 19: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
@@ -3626,53 +3724,54 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	32, // 33: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
 	12, // 34: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
 	2,  // 35: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	12, // 36: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	45, // 37: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	45, // 38: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	32, // 39: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	32, // 40: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	14, // 41: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	23, // 42: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	17, // 43: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	3,  // 44: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 45: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	14, // 46: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	23, // 47: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	25, // 48: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	27, // 49: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	30, // 50: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	29, // 51: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	29, // 52: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	35, // 53: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	37, // 54: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	39, // 55: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	41, // 56: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	43, // 57: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	46, // 58: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	48, // 59: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	49, // 60: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	7,  // 61: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 62: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	15, // 63: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	24, // 64: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	26, // 65: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	28, // 66: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	31, // 67: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	33, // 68: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	34, // 69: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	36, // 70: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	38, // 71: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	40, // 72: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	42, // 73: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	44, // 74: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	47, // 75: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	26, // 76: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	28, // 77: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	61, // [61:78] is the sub-list for method output_type
-	44, // [44:61] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	44, // 36: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
+	12, // 37: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	46, // 38: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	46, // 39: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	32, // 40: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	32, // 41: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	14, // 42: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	23, // 43: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	17, // 44: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	3,  // 45: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 46: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	14, // 47: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	23, // 48: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	25, // 49: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	27, // 50: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	30, // 51: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	29, // 52: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	29, // 53: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	35, // 54: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	37, // 55: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	39, // 56: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	41, // 57: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	43, // 58: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	47, // 59: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	49, // 60: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	50, // 61: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	7,  // 62: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 63: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	15, // 64: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	24, // 65: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	26, // 66: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	28, // 67: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	31, // 68: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	33, // 69: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	34, // 70: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	36, // 71: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	38, // 72: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	40, // 73: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	42, // 74: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	45, // 75: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	48, // 76: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	26, // 77: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	28, // 78: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	62, // [62:79] is the sub-list for method output_type
+	45, // [45:62] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -3688,7 +3787,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

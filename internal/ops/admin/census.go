@@ -213,6 +213,18 @@ func (c *census) report(id ranges.NodeID) *api.SurveyResponse {
 	return nil
 }
 
+// cuts returns the links that are down between nodes that answered.
+func (c *census) cuts() (cuts []*api.CutLink) {
+	for _, a := range c.answers {
+		for _, peer := range a.report.GetUnheard() {
+			if c.report(ranges.NodeID(peer)) != nil {
+				cuts = append(cuts, &api.CutLink{From: peer, To: uint32(a.node.ID)})
+			}
+		}
+	}
+	return cuts
+}
+
 // noteUnserved adds the ranges that no holder has spoken for to the findings.
 func (c *census) noteUnserved() {
 	for _, t := range []tally{c.system, c.user} {

@@ -86,6 +86,9 @@ func (s *Service) Split(ctx context.Context, req *api.SplitRequest) (resp *api.S
 
 // Transfer moves a lease, or passes on its holder's refusal.
 func (s *Service) Transfer(ctx context.Context, req *api.TransferRequest) (resp *api.TransferResponse, err error) {
+	if req.GetRange() == nil {
+		return nil, status.Error(codes.InvalidArgument, "name the range whose lease is to move, by its ID or by a key")
+	}
 	err = s.atHolder(ctx, req.GetRange(), func(ctx context.Context, holder api.AdminLocalServer, view *api.ReplicaView) (err error) {
 		desc := ranges.FromProto(view.GetRange())
 		if _, member := desc.On(ranges.NodeID(req.GetTo())); !member {

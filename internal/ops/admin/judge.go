@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,16 +17,28 @@ import (
 // judge says what one node's reports mean. Only a holder's word on its range's
 // other replicas counts, since only a leader knows how far they have got.
 type judge struct {
-	self  ranges.NodeID
-	rules placement.Rules
+	self ranges.NodeID
+	view *membership.View
 	// topology fails if there are too few nodes to arrange.
 	topology func() (*placement.Topology, error)
 	// regions counts those that have a staying node.
 	regions int
+	// cut has the pairs of nodes that cannot talk, each in both orders.
+	cut map[[2]ranges.NodeID]bool
 }
 
 func newJudge(self ranges.NodeID, view *membership.View) judge {
-	return judge{self, view.Rules, sync.OnceValues(func() (*placement.Topology, error) { return view.Topology() }), len(view.Regions())}
+	topology := sync.OnceValues(func() (*placement.Topology, error) { return view.Topology() })
+	return judge{self: self, view: view, topology: topology, regions: len(view.Regions())}
+}
+
+func cutBetween(links []*api.CutLink) map[[2]ranges.NodeID]bool {
+	cut := map[[2]ranges.NodeID]bool{}
+	for _, link := range links {
+		from, to := ranges.NodeID(link.GetFrom()), ranges.NodeID(link.GetTo())
+		cut[[2]ranges.NodeID{from, to}], cut[[2]ranges.NodeID{to, from}] = true, true
+	}
+	return cut
 }
 
 // follower returns what the holder knows of a replica, itself included.
@@ -39,11 +52,16 @@ func (j judge) follower(r *store.Report, member ranges.Replica) store.FollowerRe
 	return store.FollowerReport{}
 }
 
-// survives reports whether the range has a caught-up majority without the nodes.
+// survives reports whether, without the nodes, some replica could lead a caught-up majority.
 func (j judge) survives(r *store.Report, without ...uint32) bool {
-	return r.Desc.Majority(func(member ranges.Replica) bool {
+	works := func(member ranges.Replica) bool {
 		f := j.follower(r, member)
 		return !slices.Contains(without, uint32(member.Node)) && f.Healthy && f.CaughtUp
+	}
+	return slices.ContainsFunc(r.Desc.Replicas, func(leader ranges.Replica) bool {
+		return leader.Votes() && works(leader) && r.Desc.Majority(func(member ranges.Replica) bool {
+			return works(member) && !j.cut[[2]ranges.NodeID{leader.Node, member.Node}]
+		})
 	})
 }
 
@@ -113,7 +131,7 @@ func (j judge) moveStage(r *store.Report) string {
 	case r.Desc.Joint():
 		return "changing voters"
 	case learner < 0:
-		return notStarted
+		return cmp.Or(j.awaitedDrain(r.Desc), notStarted)
 	}
 	switch f := j.follower(r, r.Desc.Replicas[learner]); {
 	case !f.Healthy:
@@ -124,12 +142,35 @@ func (j judge) moveStage(r *store.Report) string {
 	return "the new replica is catching up"
 }
 
+// awaitedDrain names a drained node without which the range cannot make a move that it
+// needs, or returns nothing.
+func (j judge) awaitedDrain(desc *ranges.Descriptor) string {
+	topology, err := j.topology()
+	if err != nil {
+		return ""
+	}
+	next := func(drained placement.Condition) (placement.Move, bool) {
+		move, ok := topology.Next(desc, j.view.Rules.Table.Preferred(desc), func(id ranges.NodeID) (standing placement.Standing) {
+			if node, _ := j.view.Node(id); node.Draining {
+				standing.Condition = drained
+			}
+			return standing
+		})
+		return move, ok && move.Reason <= placement.Surplus
+	}
+	move, needed := next(placement.Usable)
+	if _, possible := next(placement.Resting); !needed || possible {
+		return ""
+	}
+	return fmt.Sprintf("blocked: node %d is drained, and takes no replica until 'leasekeeper node undrain %[1]d'", move.Add.ID)
+}
+
 func (j judge) misplaced(r *store.Report, version uint64) string {
-	preferred := j.rules.Table.Preferred(r.Desc)
+	preferred := j.view.Rules.Table.Preferred(r.Desc)
 	switch stage := j.moveStage(r); {
-	case j.rules.Version < version:
+	case j.view.Rules.Version < version:
 		return "the holder has not yet heard of the policy"
-	case j.rules.Table.Boundary(r.Desc.Span) != nil:
+	case j.view.Rules.Table.Boundary(r.Desc.Span) != nil:
 		return "waiting to split where the policy changes"
 	case preferred == nil:
 		return ""
@@ -159,7 +200,7 @@ func (j judge) brief(r *store.Report) *api.ReplicaView {
 	v := &api.ReplicaView{
 		NodeId: uint32(j.self), Range: r.Desc.Proto(), Serving: r.Serving, Holder: uint32(r.Holder), Leader: uint32(r.Leader),
 		LeaseSequence: uint64(r.Lease.Sequence), LeaseExpiresUnixMilli: r.Lease.Expires.UnixMilli(),
-		Reason: string(r.Reason), PreferredRegions: j.rules.Table.Preferred(r.Desc), Load: float64(r.Load), Applied: r.Applied,
+		Reason: string(r.Reason), PreferredRegions: j.view.Rules.Table.Preferred(r.Desc), Load: float64(r.Load), Applied: r.Applied,
 	}
 	if r.Serving {
 		show(v, j.flags(r))

@@ -88,6 +88,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	now, about := l.store.Status(), ranges.NodeID(req.GetAbout())
 	resp := &api.SurveyResponse{User: &api.SpaceSurvey{}, System: &api.SpaceSurvey{}}
 	judge, findings, leaseReasons, members := newJudge(l.node, l.view()), groups{}, groups{}, map[uint32]bool{}
+	judge.cut = cutBetween(req.GetCuts())
 	summing := req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STATUS
 	if summing {
 		findings.merge(ailments(l.node, now))
@@ -132,6 +133,12 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	}
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
+	resp.Unable = now.Unable && now.NotReady != store.NoMajority
+	for _, peer := range now.Peers {
+		if !peer.Healthy && req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STOP {
+			resp.Unheard = append(resp.Unheard, uint32(peer.Node))
+		}
+	}
 	return resp, nil
 }
 

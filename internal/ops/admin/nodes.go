@@ -52,41 +52,73 @@ func (s *Service) MarkNode(ctx context.Context, req *api.MarkNodeRequest) (*api.
 		return nil, err
 	}
 	resp := &api.MarkNodeResponse{}
+	check := func() error { return nil }
 	switch {
 	case node.Gone() && (!decommission || req.GetUndo()):
-		return nil, refusef("node %d lost its disk, and came back as node %d: name that one", node.ID, node.ReplacedBy)
+		return nil, refusef("%s", s.renamed(node))
+	case node.Lost && req.GetUndo():
+		return nil, refusef("node %d was given up by a recovery, and can only come back as a new node", node.ID)
 	case node.Decommissioning && !decommission && req.GetUndo():
 		return nil, refusef("node %d is being decommissioned: 'leasekeeper node recommission %[1]d' calls that off", node.ID)
 	case decommission && !req.GetUndo() && node.Staying():
 		answers := askAll(ctx, s, api.AdminLocalServer.Survey, &api.SurveyRequest{About: req.GetNodeId()})
-		if resp.Warning, err = feasible(s.cfg.Members.View(), node, answers); err != nil {
-			return nil, refusef("node %d cannot be decommissioned: %v", node.ID, err)
+		check = func() (err error) {
+			if resp.Warning, err = feasible(s.cfg.Members.View(), node, answers); err != nil {
+				return refusef("node %d cannot be decommissioned: %v", node.ID, err)
+			}
+			return nil
 		}
+	}
+	refusal := check()
+	if refusal != nil {
+		return nil, refusal
 	}
 	if req.GetDryRun() {
 		resp.Mark = markOf(node)
 		return resp, nil
 	}
-	node, err = s.cfg.Members.Mark(ctx, node.ID, func(marks *membership.Marks) {
-		if decommission {
+	marked, err := s.cfg.Members.Mark(ctx, node.ID, func(marks *membership.Marks) {
+		// The edit is stored only if the list of nodes has not changed since it ran. So
+		// with the check in here, two decommissions cannot each count on the other's node.
+		switch refusal = check(); {
+		case refusal != nil:
+		case decommission:
 			marks.Decommissioning = !req.GetUndo()
-		} else {
+		default:
 			marks.Draining = !req.GetUndo()
 		}
 	})
 	if err != nil {
 		return nil, needsSystemRanges("marking a node", err)
 	}
-	resp.Mark = markOf(node)
+	if refusal != nil {
+		return nil, refusal
+	}
+	resp.Mark = markOf(marked)
 	return resp, nil
 }
 
-// feasible checks that the nodes that answer and are staying can take over from
+// renamed says what has become of a node that is gone.
+func (s *Service) renamed(node membership.Node) string {
+	return fmt.Sprintf("node %d lost its disk, and came back as node %d: name that one", node.ID, s.cfg.Members.View().Successor(node).ID)
+}
+
+// refreshed reports whether the list of nodes could be brought up to date. The cached one
+// may lack a change just made through another node.
+func (s *Service) refreshed(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	return s.cfg.Members.RefreshNodes(ctx) == nil
+}
+
+// feasible checks that the nodes that work and are staying can take over from
 // the one that leaves.
 func feasible(view *membership.View, leaving membership.Node, answers []answer[api.SurveyResponse]) (warning string, err error) {
 	unusable := []ranges.NodeID{leaving.ID}
-	for _, silent := range silentNodes(answers) {
-		unusable = append(unusable, ranges.NodeID(silent.GetNodeId()))
+	for _, a := range answers {
+		if a.report == nil || a.report.GetUnable() {
+			unusable = append(unusable, a.node.ID)
+		}
 	}
 	after, err := view.Topology(unusable...)
 	if err != nil {
@@ -109,15 +141,8 @@ func feasible(view *membership.View, leaving membership.Node, answers []answer[a
 
 // Remaining counts what is still on a node.
 func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.RemainingResponse, error) {
+	current := s.refreshed(ctx)
 	node, err := s.member(ref.GetNodeId())
-	if err == nil && markOf(node) == api.NodeMark_NODE_MARK_NONE {
-		// Another node may have set the mark a moment ago.
-		refreshing, cancel := context.WithTimeout(ctx, reportTimeout)
-		defer cancel()
-		if s.cfg.Members.RefreshNodes(refreshing) == nil {
-			node, err = s.member(ref.GetNodeId())
-		}
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -132,12 +157,16 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 	}
 	c.noteUnserved()
 	own := c.report(node.ID)
-	return &api.RemainingResponse{
+	resp := &api.RemainingResponse{
 		Mark: markOf(node), Answered: own != nil,
 		Leases: total(own.GetLeaseReasons()), LeaseReasons: own.GetLeaseReasons(),
 		Replicas: c.selected(), ReplicaReasons: c.findings.sorted(),
-		Unknown: c.unserved() > 0 || c.mayHide(node.ID),
-	}, nil
+		Unknown: !current || c.unserved() > 0 || c.mayHide(node.ID),
+	}
+	if successor := s.cfg.Members.View().Successor(node); node.Gone() && !successor.Decommissioning {
+		resp.Successor = uint32(successor.ID)
+	}
+	return resp, nil
 }
 
 // mayHide reports whether the node may have replicas that nobody has mentioned.
@@ -151,15 +180,34 @@ func (s *Service) SafeToStop(ctx context.Context, ref *api.NodeRef) (*api.SafeTo
 	}
 	req := &api.SurveyRequest{About: ref.GetNodeId(), Question: api.SurveyQuestion_SURVEY_QUESTION_STOP}
 	c := s.census(ctx, req)
+	// A holder knows whom it hears, and not whether those hear each other.
+	req.Cuts = c.cuts()
 	// A script asks the moment after it stopped the last node, before any leader has missed it.
-	if !c.whole() || len(silentNodes(c.answers)) > 0 {
+	if !c.whole() || len(silentNodes(c.answers)) > 0 || len(req.Cuts) > 0 {
 		s.lookAgain(ctx, c, req)
 	}
 	c.noteUnserved()
 	resp := &api.SafeToStopResponse{Ranges: c.selected() + c.unserved(), Obstacles: c.findings.sorted()}
-	if c.mayHide(node.ID) {
-		resp.Obstacles = append(resp.Obstacles, &api.RangeGroup{Reason: "the node did not answer, and ranges without a holder may depend on it"})
+	if doubt := s.doubtAbout(ctx, c, node.ID); doubt != "" {
+		resp.Obstacles = append(resp.Obstacles, &api.RangeGroup{Reason: doubt})
 	}
 	resp.Safe = len(resp.Obstacles) == 0
 	return resp, nil
+}
+
+// doubtAbout says why a census may not speak for the machine that the node ran on, or nothing.
+func (s *Service) doubtAbout(ctx context.Context, c *census, id ranges.NodeID) string {
+	if c.report(id) != nil {
+		return ""
+	}
+	if c.mayHide(id) {
+		return "the node did not answer, and ranges without a holder may depend on it"
+	}
+	if !s.refreshed(ctx) {
+		return "the node did not answer, and may have come back under a new ID"
+	}
+	if node, _ := s.cfg.Members.View().Node(id); node.Gone() {
+		return s.renamed(node)
+	}
+	return ""
 }

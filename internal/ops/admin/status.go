@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -13,8 +14,10 @@ const maxMissingSpans = 100
 func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.StatusResponse, error) {
 	req := &api.SurveyRequest{Question: api.SurveyQuestion_SURVEY_QUESTION_STATUS}
 	c := s.census(ctx, req)
-	// A lease on the move is no problem. With a node silent, answer without delay.
-	if !c.whole() && len(silentNodes(c.answers)) == 0 {
+	// A lease on the move is no problem. With a node silent, answer without delay, unless
+	// it was meant to be switched off.
+	missed := func(a answer[api.SurveyResponse]) bool { return a.report == nil && a.node.Staying() }
+	if !c.whole() && !slices.ContainsFunc(c.answers, missed) {
 		s.lookAgain(ctx, c, req)
 	}
 	named := map[uint32]bool{}
