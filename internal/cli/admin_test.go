@@ -60,6 +60,9 @@ func (*ailing) Ranges(_ context.Context, req *api.RangesRequest) (*api.RangesRes
 }
 
 func (*ailing) MarkNode(_ context.Context, req *api.MarkNodeRequest) (*api.MarkNodeResponse, error) {
+	if req.GetUndo() {
+		return &api.MarkNodeResponse{}, nil
+	}
 	return &api.MarkNodeResponse{Mark: req.GetMark()}, nil
 }
 
@@ -115,7 +118,7 @@ func TestAListingFollowsPagesUpToItsLimit(t *testing.T) {
 }
 
 func TestInitSendsAFileLargerThanOneMessage(t *testing.T) {
-	serveAiling(t)
+	serveNode(t, func(s *grpc.Server, _ string) { api.RegisterAdminServer(s, &leased{}) })
 	var file strings.Builder
 	file.WriteString("place east/ east\r\n")
 	for i := range 30_000 {

@@ -45,10 +45,8 @@ split keys and placement:
 		if err != nil {
 			return err
 		}
-		if !resp.GetExisted() {
-			if err := awaitLeases(cmd, cluster, resp.GetUserRanges(), *maxWait); err != nil {
-				return fmt.Errorf("the cluster was created, but: %w", err)
-			}
+		if err := awaitLeases(cmd, cluster, resp.GetUserRanges(), *maxWait); err != nil {
+			return fmt.Errorf("cluster %s exists, but: %w", resp.GetClusterId(), err)
 		}
 		return printResult(cmd, struct {
 			Cluster string `json:"cluster"`
@@ -116,14 +114,17 @@ func callInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit 
 	return resp, err
 }
 
+// awaitLeases waits until every key is in a range that has a lease. userRanges is how
+// many there are at least, which is zero if that is not known.
 func awaitLeases(cmd *cobra.Command, cluster *cluster, userRanges uint64, limit time.Duration) error {
 	return await(cmd, limit, func() (string, error) {
 		resp, err := ask(cmd, cluster, api.AdminClient.Status, &api.StatusRequest{})
 		user, system := resp.GetUser(), resp.GetSystem()
-		if user.GetLeased() >= userRanges && system.GetLeased() >= max(1, system.GetTotal()) {
+		wanted := max(1, userRanges, user.GetTotal())
+		if user.GetLeased() >= wanted && system.GetLeased() >= max(1, system.GetTotal()) && resp.GetMissingCount() == 0 {
 			return "", err
 		}
 		// The node that took the call may itself still be starting.
-		return fmt.Sprintf("%d of %s have a lease", user.GetLeased()+system.GetLeased(), count(userRanges+system.GetTotal(), "range")), nil
+		return fmt.Sprintf("%d of %s have a lease", user.GetLeased()+system.GetLeased(), count(wanted+system.GetTotal(), "range")), nil
 	})
 }

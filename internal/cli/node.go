@@ -139,6 +139,8 @@ type markResult struct {
 	Mark string `json:"mark,omitempty"`
 	// Done means that the command saw nothing left to move.
 	Done bool `json:"done"`
+	// Successor is the node that now runs in this one's place, and keeps replicas.
+	Successor uint32 `json:"successor,omitempty"`
 }
 
 // leaveCommand completes a command that marks a node, and waits until remains
@@ -159,11 +161,16 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 			return err
 		}
 		outcome := "is " + markNames[marked.GetMark()]
+		var left *api.RemainingResponse
 		if *wait {
 			outcome = done
-			err = await(cmd, maxWait, func() (string, error) {
-				left, err := ask(cmd, cluster, api.AdminClient.Remaining, &api.NodeRef{NodeId: node})
-				if err == nil && left.GetMark() < mark {
+			err = await(cmd, maxWait, func() (_ string, err error) {
+				left, err = ask(cmd, cluster, api.AdminClient.Remaining, &api.NodeRef{NodeId: node})
+				switch {
+				case err != nil:
+				case left.GetMark() < mark && left.GetUnknown():
+					return "the node's mark could not be confirmed", nil
+				case left.GetMark() < mark:
 					err = errors.New("someone has taken the node's mark off")
 				}
 				return remains(left), err
@@ -172,7 +179,13 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 		if err != nil {
 			return err
 		}
-		return printResult(cmd, markResult{node, markNames[marked.GetMark()], *wait}, func(w io.Writer) {
+		if successor := left.GetSuccessor(); successor != 0 {
+			if marked.GetMark() != api.NodeMark_NODE_MARK_REPLACED {
+				return fmt.Errorf("node %d came back as node %d meanwhile, which keeps replicas: do not stop it, and repeat the command with that ID", node, successor)
+			}
+			outcome = fmt.Sprintf("is decommissioned: no range needs its old files. It came back as node %d, which keeps replicas and must stay", successor)
+		}
+		return printResult(cmd, markResult{node, markNames[marked.GetMark()], *wait, left.GetSuccessor()}, func(w io.Writer) {
 			fmt.Fprintf(w, "node %d %s\n", node, outcome)
 		})
 	})
@@ -226,11 +239,19 @@ func newUnmarkCommand(name, short string, mark api.NodeMark) *cobra.Command {
 		Short:   short,
 		Example: "  leasekeeper node " + name + " --addr 127.0.0.1:7001 4",
 	}, func(cmd *cobra.Command, cluster *cluster, node uint32) error {
-		if _, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark, Undo: true}); err != nil {
+		resp, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark, Undo: true})
+		if err != nil {
 			return err
 		}
-		return printResult(cmd, markResult{Node: node, Done: true}, func(w io.Writer) {
-			fmt.Fprintf(w, "node %d may take leases and replicas\n", node)
+		return printResult(cmd, markResult{Node: node, Mark: markNames[resp.GetMark()], Done: true}, func(w io.Writer) {
+			switch resp.GetMark() {
+			case api.NodeMark_NODE_MARK_NONE:
+				fmt.Fprintf(w, "node %d may take leases and replicas\n", node)
+			case api.NodeMark_NODE_MARK_DRAINING:
+				fmt.Fprintf(w, "node %d keeps its replicas, and stays drained until 'leasekeeper node undrain'\n", node)
+			default:
+				fmt.Fprintf(w, "node %d is %s\n", node, markNames[resp.GetMark()])
+			}
 		})
 	})
 }

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -68,6 +71,9 @@ func policyCommand(cmd *cobra.Command) *cobra.Command {
 				}
 				return fmt.Sprintf("%d of %s in place%s", p.GetInPlace(), count(p.GetRanges(), "range"), describeGroups(p.GetWaiting())), nil
 			})
+			if err == nil {
+				err = checkPolicyStands(cmd, cluster, policy)
+			}
 		}
 		if err != nil {
 			return err
@@ -81,6 +87,26 @@ func policyCommand(cmd *cobra.Command) *cobra.Command {
 		})
 	}
 	return cmd
+}
+
+// checkPolicyStands fails if the prefix has since been given another policy, since that is
+// then the one by which its ranges were found to be in place.
+func checkPolicyStands(cmd *cobra.Command, cluster *cluster, policy *api.PlacementPolicy) error {
+	resp, err := ask(cmd, cluster, api.AdminClient.ListPlacement, &api.ListPlacementRequest{})
+	if err != nil {
+		return err
+	}
+	var regions []string
+	for _, p := range resp.GetPolicies() {
+		if bytes.Equal(p.GetPrefix(), policy.GetPrefix()) {
+			regions = p.GetRegions()
+		}
+	}
+	if slices.Equal(regions, policy.GetRegions()) {
+		return nil
+	}
+	return fmt.Errorf("someone has changed the policy of %s meanwhile, to %s: 'leasekeeper placement list' shows them",
+		blob(policy.GetPrefix()), cmp.Or(strings.Join(regions, ","), "none"))
 }
 
 func newPlacementListCommand() *cobra.Command {
