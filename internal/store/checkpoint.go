@@ -72,6 +72,8 @@ type checkpoints struct {
 	left int64
 	// buried lists destroyed replicas. Their logs go once the tombstones are durable.
 	buried []raftlog.Key
+	// burials counts the checkpoints that have had any.
+	burials uint64
 }
 
 func (s *Store) keep() LogSize {
@@ -120,19 +122,19 @@ func (s *Store) startCheckpoint() {
 		return s.cfg.Engine.Flush()
 	}
 	s.applier.afterAll(func() {
-		s.work(ChoreLane, flush, func() {
-			for i, e := range all {
-				e.replica.durable = saved[i]
-			}
-			s.finishCheckpoint(buried)
+		s.countBurial(buried, func() {
+			s.work(ChoreLane, flush, func() {
+				for i, e := range all {
+					e.replica.durable = saved[i]
+				}
+				s.finishCheckpoint(buried)
+			})
 		})
 	})
 }
 
 func (s *Store) finishCheckpoint(buried []raftlog.Key) {
-	for _, key := range buried {
-		s.log.Drop(key)
-	}
+	s.dropLogs(buried)
 	keep := s.keep()
 	if !s.self.diskFull {
 		keep.Bytes = max(keep.Bytes, s.checkpoints.left-maxShrink)

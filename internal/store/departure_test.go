@@ -41,8 +41,12 @@ func TestAVoterThatIsReportedGoneIsNotNeededAfterAPowerCut(t *testing.T) {
 	leaver, survivors := c.around(holder)[0], c.around(holder)[1:]
 	flushed := []vfs.FS{c.image(survivors[0]), c.image(survivors[1])}
 	c.remove(holder, leaver)
-	listed := true
+	// The two are slow to sync whatever follows the change.
+	listed, resumeAt := true, c.now.Add(200*time.Millisecond)
 	c.await("the voter to be reported gone", func() bool {
+		for _, n := range survivors {
+			n.stalled[LogLane] = c.now.Before(resumeAt)
+		}
 		holder.Reports(func(all []Report) { _, listed = all[0].Desc.On(leaver.cfg.Node) })
 		return !listed
 	})

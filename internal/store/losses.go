@@ -86,5 +86,6 @@ func (s *Store) restoreRecords() {
 			w.DeleteReplica(id) // A lost deletion may have uncovered it.
 		}
 	})
+	s.saveBurials()
 	s.applier.afterAll(func() { s.work(ChoreLane, mend, func() { s.losses.restoring = false }) })
 }

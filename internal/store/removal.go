@@ -65,10 +65,11 @@ func (s *Store) adoptLeftovers(notes state.Notes) {
 	s.leftovers = leftovers{remnants: notes.Remnants, logs: make(map[raftlog.Key]uint64)}
 	for _, key := range s.log.Keys() {
 		switch r := s.replicas[key.Range]; {
+		// A node gets a new replica only after its old one has left.
+		case key.Replica <= s.tombstones[key.Range], r != nil && r.self > key.Replica:
+			s.checkpoints.buried = append(s.checkpoints.buried, key)
 		case r == nil:
 			s.leftovers.logs[key] = 0
-		case r.self > key.Replica:
-			s.log.Drop(key) // A node gets a new replica only after its old one has left.
 		}
 	}
 	for _, e := range s.index.all() {

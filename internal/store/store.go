@@ -160,6 +160,10 @@ func New(cfg Config) (*Store, error) {
 	if err := checkBothKept(log, states, len(tombstones)+len(notes.Remnants) > 0 || cfg.Engine.DroppedReplicas()); err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
+	burials, err := checkBurials(cfg.Engine, log)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
 	if torn := log.Torn(); torn > 0 {
 		cfg.Logger.Info("cut an unfinished write off the log", "bytes", torn)
 	}
@@ -184,11 +188,7 @@ func New(cfg Config) (*Store, error) {
 	s.applier.writer = cfg.Engine.NewWriter()
 	s.schedule.nodes = s.node
 	s.host.SetTime(s.now.Mono)
-	for _, key := range log.Keys() {
-		if key.Replica <= tombstones[key.Range] {
-			log.Drop(key)
-		}
-	}
+	s.checkpoints.burials = burials
 	for _, st := range states {
 		r, err := s.open(st)
 		if err != nil {

@@ -64,6 +64,7 @@ type Log struct {
 	witnessMu sync.RWMutex
 	witnesses map[ranges.NodeID]ranges.Witness
 	unsaved   []ranges.NodeID // the bars, and witnesses changed since the last StartWrite, each once
+	burials   uint64
 
 	// segments is consecutive and never empty. The next write goes to the last,
 	// which may not be on disk yet.
@@ -161,6 +162,13 @@ func (l *Log) SetWitness(node ranges.NodeID, w ranges.Witness) {
 		l.unsaved = append(l.unsaved, node)
 	}
 }
+
+// Burials returns what was last set, or zero.
+func (l *Log) Burials() uint64 { return l.burials }
+
+// SetBurials saves a count that the node's durable state has reached. Every write from the
+// next on repeats it, so that neither truncation nor a damaged write takes it away.
+func (l *Log) SetBurials(count uint64) { l.burials = count }
 
 // Position returns that of the last finished write.
 func (l *Log) Position() ranges.LogPosition { return l.position }

@@ -16,6 +16,7 @@ const (
 	kindDrop                       // key
 	kindWitness                    // node, process, position
 	kindCensus                     // how many groups the log has, at the end of every write
+	kindBurials                    // the owner's count, in every write once it is not zero
 )
 
 // record is the decoded form. Its kind says which fields are set.
@@ -28,6 +29,7 @@ type record struct {
 	node    ranges.NodeID
 	witness ranges.Witness
 	groups  int
+	burials uint64
 }
 
 type storedEntry struct {
@@ -70,6 +72,10 @@ func appendCensus(buf []byte, groups int) []byte {
 	return wire.Append(wire.Append(buf, kindCensus), groups)
 }
 
+func appendBurials(buf []byte, count uint64) []byte {
+	return wire.Append(wire.Append(buf, kindBurials), count)
+}
+
 // decode reads the next record into rec, reusing its list of entries. Their Data
 // shares the reader's memory.
 func (rec *record) decode(r *wire.Reader) error {
@@ -93,6 +99,8 @@ func (rec *record) decode(r *wire.Reader) error {
 		wire.Read(r, &rec.witness.Position)
 	case kindCensus:
 		wire.Read(r, &rec.groups)
+	case kindBurials:
+		wire.Read(r, &rec.burials)
 	default:
 		r.Fail()
 	}

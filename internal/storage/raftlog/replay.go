@@ -233,6 +233,8 @@ func (r *replayer) frame(body []byte, end address) error {
 			l.witnesses[rec.node] = rec.witness
 		case kindCensus:
 			r.census = rec.groups
+		case kindBurials:
+			l.burials = rec.burials
 		case kindDrop:
 			l.forget(rec.key)
 		default:

@@ -66,6 +66,9 @@ func (l *Log) StartWrite() *Write {
 		w.frame = appendWitness(w.frame, node, l.witnesses[node])
 	}
 	l.keepBarsUnsaved()
+	if l.burials > 0 {
+		w.frame = appendBurials(w.frame, l.burials)
+	}
 	w.frame = appendCensus(w.frame, len(l.groups))
 	w.position = l.position + 1
 

@@ -18,6 +18,7 @@ import (
 //	i bucket                             nothing: see Writer.Clear
 //	i bucket space group time nonce      a request's digest and response
 //	n ...                                this node's notes on splits: see notes.go
+//	r 0 b, s 0 b                         the count of burials, and its spare
 //	r range d                            its descriptor
 //	r range p                            its progress
 //	r range t                            its tombstone
@@ -29,6 +30,7 @@ const (
 	rangePrefix = 'r'
 	dataPrefix  = 'u'
 
+	burialsSuffix    = 'b'
 	descriptorSuffix = 'd'
 	progressSuffix   = 'p'
 	tombstoneSuffix  = 't'

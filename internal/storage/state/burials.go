@@ -1,0 +1,37 @@
+package state
+
+import (
+	"fmt"
+
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+)
+
+// burialsKey belongs to no range. It lies among the ranges' records, and has a spare as they do,
+// so whichever copy of those survives damage has the count beside it.
+func burialsKey() []byte { return rangeKey(nil, 0, burialsSuffix) }
+
+// SaveBurials saves how many times the node has dropped the logs of removed replicas.
+func (w *Writer) SaveBurials(count uint64) { w.setBoth(burialsKey(), wire.Append(nil, count)) }
+
+// Burials returns what was last saved, or zero. It reports false if damage has taken both copies.
+func (e *Engine) Burials() (count uint64, known bool, _ error) {
+	err := withCursor(e.db, func(c *cursor) error {
+		for _, key := range [][]byte{burialsKey(), spareKey(burialsKey())} {
+			if known = e.intact(extent{key, keys.Next(key)}) == nil; !known {
+				continue
+			}
+			value, saved, err := c.get(key)
+			if err != nil || !saved {
+				return err
+			}
+			r := wire.NewReader(value)
+			if wire.Read(&r, &count); r.Err() != nil {
+				return fmt.Errorf("%w: the count of burials: %w", ErrCorrupt, r.Err())
+			}
+			break
+		}
+		return nil
+	})
+	return count, known, err
+}
