@@ -6,7 +6,8 @@
 
 At 6117f8f, with round trips of 310 to 355 ms and every node restarted, all writes were refused as "in the future" after 11 minutes.
 That refusal had gone when the finder's script was run again, and the script failed in a worse way: 13 of 15 puts timed out, and
-no range at all had a lease.
+no range at all had a lease. An independent check of clients' recorded requests found that outage too, with one holder's messages
+delayed by 200 ms.
 
 ## Cause
 
@@ -31,4 +32,6 @@ of 150 ms, most of which its election takes anyway. Not measured.
 
 ## Test
 
-The simulation's `bug_busy_over_slow_links.txt`. On real nodes all 15 puts then succeeded.
+The simulation's `bug_busy_over_slow_links.txt`. On real nodes all 15 puts then succeeded. With a holder delayed by 200 or 300 ms, or
+regions up to 280 ms apart, no request failed in 75 s. Those runs were on a busy machine, where late heartbeats lengthen promises
+and can hide the bug, so the simulation is the better evidence.
