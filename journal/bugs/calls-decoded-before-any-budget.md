@@ -18,6 +18,10 @@ The KV, etcd and ledger services read their own unary requests, in `rpc.Receive`
 and counts and claims the parts before it decodes them. A refusal resets the stream, so the rest is dropped as it arrives. On a stream, a
 large request is checked before it is queued. A call above its role is now refused before its body is read.
 
+That left the same empty conditions free to come on 400 streams, which took a node past 6,150 MiB again: the goroutines took turns, and each
+was partway through decoding. A stream cannot refuse a frame without leaving its other writes unknown, so it waits. Only two messages that
+take 8 MiB or more to decode are decoded at once. The peak was then 805 MiB.
+
 Other ways were considered and dropped. `InTapHandle` runs before the length is known, and a limit on open calls would refuse bursts of
 small ones. Small flow-control windows cost a round trip for each large request. Pausing a connection's reads can deadlock, since its
 calls' bodies are interleaved. So `Receive` uses two exported methods of gRPC's internal stream, which a later gRPC could remove: every
@@ -31,4 +35,5 @@ reflection and operators' services are not counted.
 
 ## Test
 
-`TestCallsAreChargedBeforeTheyAreDecoded` and `TestALargeInvalidRequestIsNotQueued` in `internal/gateway/server`.
+`TestCallsAreChargedBeforeTheyAreDecoded` and `TestALargeInvalidRequestIsNotQueued` in `internal/gateway/server`, and
+`TestOnlyAFewCostlyMessagesAreDecodedAtOnce` in `internal/net/rpc`.

@@ -110,8 +110,5 @@ func (s *serverStream) Recv() (*api.Requests, error) {
 		return nil, errGone
 	}
 	frame := &api.Requests{}
-	if err := rpc.CheckParts(body, frame); err != nil {
-		return nil, err
-	}
-	return frame, frame.UnmarshalVT(body)
+	return frame, rpc.Decode(body, frame)
 }

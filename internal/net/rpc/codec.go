@@ -85,9 +85,7 @@ func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
 	buf := data.MaterializeToBuffer(buffers)
 	defer buf.Free() // UnmarshalVT copies what it keeps
 	if c.serving {
-		if err := CheckParts(buf.ReadOnlyData(), v.(proto.Message)); err != nil {
-			return err
-		}
+		return Decode(buf.ReadOnlyData(), v.(proto.Message))
 	}
 	return m.UnmarshalVT(buf.ReadOnlyData())
 }

@@ -25,6 +25,8 @@ const (
 	innerBytes, listedBytes = 200, 24
 	// minCosted is the shortest message whose parts are worth counting for their memory.
 	minCosted = 4 << 10
+	// costlyBytes is twice what the largest valid batch takes once decoded.
+	costlyBytes = 8 << 20
 )
 
 var (
@@ -33,15 +35,30 @@ var (
 	errTooDeep       = fmt.Errorf("its messages are nested past the limit of %d", maxNesting)
 )
 
-// CheckParts refuses data that would take a server too much memory or stack to decode as m.
-func CheckParts(data []byte, m proto.Message) error {
-	if len(data) <= maxUncounted {
-		return nil
+// decodingCostly has a slot for each costly message that may be decoded at once. Goroutines take
+// turns, so otherwise every stream could be partway through one.
+var decodingCostly = make(chan struct{}, 2)
+
+// Decode decodes a caller's data, or refuses it if that would take a server too much memory or stack.
+func Decode(data []byte, into proto.Message) error {
+	m, err := methodsOf(into)
+	if err != nil {
+		return err
 	}
-	return new(parts).count(data, m.ProtoReflect().Descriptor(), 1)
+	if len(data)/2*innerBytes >= costlyBytes {
+		decoded, err := decodedBytes(data, into)
+		if err != nil {
+			return err
+		}
+		if decoded >= costlyBytes {
+			decodingCostly <- struct{}{}
+			defer func() { <-decodingCostly }()
+		}
+	}
+	return m.UnmarshalVT(data)
 }
 
-// decodedBytes is CheckParts that also returns the most that data's parts add to its size once decoded.
+// decodedBytes returns the most that data's parts add to its size once decoded, or the limit that it passes.
 func decodedBytes(data []byte, m proto.Message) (int, error) {
 	if len(data) < minCosted {
 		return 0, nil
