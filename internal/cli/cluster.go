@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
@@ -31,6 +33,8 @@ type cluster struct {
 	timeout time.Duration
 	// busy means that the command makes enough requests to load the whole directory.
 	busy bool
+	// id is that of the cluster which the command's first admin call reached. It keeps to that one.
+	id string
 	// connect is as in client.Options.
 	connect func(ctx context.Context, addr string) (net.Conn, error)
 }
@@ -87,10 +91,11 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 	}
 	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
-	best := bestNode(ctx, pool, c.addrs.list)
+	best := bestNode(ctx, pool, c.addrs.list, c.id)
 	if best.err != nil {
 		return best.err
 	}
+	c.id = cmp.Or(c.id, best.cluster)
 	return use(api.NewAdminClient(best.conn))
 }
 
@@ -99,45 +104,65 @@ const betterNodeWait = time.Second
 
 // probed is a node's answer to a health check.
 type probed struct {
-	conn    *grpc.ClientConn
+	addr string
+	conn *grpc.ClientConn
+	// cluster is empty for a node that has yet to take its place in one.
+	cluster string
 	serving bool
 	err     error
 }
 
 // bestNode returns the first node to answer that it is serving. Failing that it
 // returns the first to answer at all, which init needs, or else the last failure.
-func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string) (best probed) {
+//
+// Addresses change hands, so nodes that are not of the given cluster count as failures.
+// If none is given, it hears the other addresses out, and fails if they disagree.
+func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) (best probed) {
 	answers := make(chan probed, len(addrs))
 	for _, addr := range addrs {
-		go func() { answers <- probe(ctx, pool, addr) }()
+		go func() { answers <- probe(ctx, pool, addr, cluster) }()
 	}
-	var patience <-chan time.Time // is set once a node has answered
+	var (
+		patience <-chan time.Time // is set once a node has answered
+		member   probed           // is the last to name a cluster
+	)
 	for range addrs {
 		select {
 		case <-patience:
 			return best
 		case next := <-answers:
-			switch {
-			case next.serving:
-				return next
-			case patience != nil:
-			case next.err == nil:
-				best, patience = next, time.After(betterNodeWait)
-			default:
+			if next.cluster != "" {
+				if member.cluster != "" && member.cluster != next.cluster {
+					return probed{err: fmt.Errorf("%s is in cluster %s, and %s in another, %s: correct --addr", member.addr, member.cluster, next.addr, next.cluster)}
+				}
+				member = next
+			}
+			if patience == nil || next.serving && !best.serving {
 				best = next
+			}
+			if best.serving && cluster != "" {
+				return best
+			}
+			if patience == nil && next.err == nil {
+				patience = time.After(betterNodeWait)
 			}
 		}
 	}
 	return best
 }
 
-func probe(ctx context.Context, pool *rpc.Pool, addr string) probed {
+func probe(ctx context.Context, pool *rpc.Pool, addr, cluster string) probed {
 	conn, err := pool.Conn(addr)
 	if err != nil {
 		return probed{err: err}
 	}
-	reply, err := health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{})
-	return probed{conn, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
+	var header metadata.MD
+	reply, err := health.NewHealthClient(conn).Check(ctx, &health.HealthCheckRequest{}, grpc.Header(&header))
+	named := rpc.NamedCluster(header)
+	if cluster != "" && named != "" && named != cluster {
+		return probed{err: fmt.Errorf("%s is now in cluster %s, and the command began in %s", addr, named, cluster)}
+	}
+	return probed{addr, conn, named, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
 }
 
 // ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).

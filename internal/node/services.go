@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
@@ -35,10 +36,23 @@ const healthEvery = 500 * time.Millisecond
 func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
 	registerKV(s, id, kv)
 	api.RegisterAdminServer(s, admin)
-	grpc_health_v1.RegisterHealthServer(s, probe)
+	grpc_health_v1.RegisterHealthServer(s, namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
 	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))
 	grpc_reflection_v1alpha.RegisterServerReflectionServer(s, reflection.NewServer(described))
+}
+
+// namedProbe names the node's cluster in each health check, by which commands choose a node.
+type namedProbe struct {
+	*health.Server
+	cluster string
+}
+
+func (p namedProbe) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	if err := rpc.NameCluster(ctx, p.cluster); err != nil {
+		return nil, err
+	}
+	return p.Server.Check(ctx, req)
 }
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"strings"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -10,7 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/api"
 )
 
-// clusterKey is the metadata in which a KV call names the cluster that it is for.
+// clusterKey is the metadata in which a KV call names the cluster that it is for, and
+// the answer to a health check the one that it is from.
 const clusterKey = "leasekeeper-cluster"
 
 // ForCluster makes the nodes of every other cluster refuse a KV call.
@@ -27,6 +30,14 @@ func CheckCluster(ctx context.Context, own string) error {
 	}
 	return nil
 }
+
+// NameCluster puts the node's cluster in the header of the answer to an incoming call.
+func NameCluster(ctx context.Context, own string) error {
+	return grpc.SetHeader(ctx, metadata.Pairs(clusterKey, own))
+}
+
+// NamedCluster returns the cluster that an answer's header names, or nothing.
+func NamedCluster(header metadata.MD) string { return strings.Join(header.Get(clusterKey), "") }
 
 // AtLimit refuses a call because the node has limit of something already.
 func AtLimit(limit int, things string) error {
