@@ -51,6 +51,13 @@ func (b *addressBook) resolve(id ranges.NodeID) string {
 	return cmp.Or(m.to, record.Addr)
 }
 
+// dismissed reports whether the node is being decommissioned, or has been. It is still
+// called, since it may be running, but its address is no longer the cluster's to claim.
+func (b *addressBook) dismissed(id ranges.NodeID) bool {
+	record, _ := b.view().Node(id)
+	return record.Decommissioning
+}
+
 func (b *addressBook) heard(id ranges.NodeID, addr string) { b.note(id, addr, true) }
 
 func (b *addressBook) note(id ranges.NodeID, addr string, firstHand bool) {

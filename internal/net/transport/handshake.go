@@ -44,6 +44,8 @@ type handshake struct {
 	cluster  string
 	from, to ranges.NodeID
 	caller   health.Party
+	// dismissed means that the caller's cluster has told the node that it calls to leave.
+	dismissed bool
 }
 
 func (h handshake) attach(ctx context.Context) context.Context {
@@ -52,7 +54,11 @@ func (h handshake) attach(ctx context.Context) context.Context {
 
 func (h handshake) encode(v versions) []byte {
 	buf := wire.AppendBytes(wire.AppendBytes(v.encode(), []byte(h.addr)), []byte(h.cluster))
-	return h.caller.Encode(wire.Append(wire.Append(buf, h.from), h.to))
+	var dismissed uint8
+	if h.dismissed {
+		dismissed = 1
+	}
+	return h.caller.Encode(wire.Append(wire.Append(wire.Append(buf, h.from), h.to), dismissed))
 }
 
 func readVersions(r *wire.Reader) (v versions) {
@@ -75,6 +81,9 @@ func decodeHandshake(opening []byte) (handshake, error) {
 	h := handshake{addr: string(r.Bytes()), cluster: string(r.Bytes())}
 	wire.Read(&r, &h.from)
 	wire.Read(&r, &h.to)
+	var dismissed uint8
+	wire.Read(&r, &dismissed)
+	h.dismissed = dismissed != 0
 	if err := h.caller.Decode(&r); err != nil {
 		return handshake{}, refusal("handshake: %v", err)
 	}

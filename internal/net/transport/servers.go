@@ -31,10 +31,13 @@ type Servers struct {
 
 // NewServers returns the servers of a node that is not yet serving. Of other
 // nodes' calls they take only Formation's. called is told the cluster and address
-// of each member that is refused. clientOpts apply to Clients.
+// of each member that is refused, unless that cluster has no more use for the node
+// that was here. clientOpts apply to Clients.
 func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...grpc.ServerOption) *Servers {
 	refuse := func(h handshake) error {
-		called(h.cluster, h.addr)
+		if !h.dismissed {
+			called(h.cluster, h.addr)
+		}
 		return errNotServing
 	}
 	s := e.newServers(peerpb.UnimplementedPeerServer{}, refuse, clientOpts)

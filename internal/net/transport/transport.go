@@ -23,6 +23,9 @@ type Config struct {
 	// Heard is told the address of each member that sends frames, about every
 	// HeardEvery while it does. It must not block.
 	Heard func(node ranges.NodeID, addr string)
+	// Dismissed, if set, reports whether the cluster has told a node to leave. Calls to it
+	// say so, since its address may since have gone to a node of another cluster.
+	Dismissed func(ranges.NodeID) bool
 	// Party returns this node's history, and what it has seen of the given node.
 	Party func(ranges.NodeID) health.Party
 	// ProvedOld is told of a peer's proof that this node has lost what it
@@ -105,5 +108,8 @@ func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterf
 }
 
 func (t *Transport) handshake(to ranges.NodeID) handshake {
-	return handshake{addr: t.endpoint.opts.Advertise, cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to)}
+	return handshake{
+		addr: t.endpoint.opts.Advertise, cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to),
+		dismissed: t.cfg.Dismissed != nil && t.cfg.Dismissed(to),
+	}
 }
