@@ -149,6 +149,10 @@ func (m *model) op(op *api.Op, earlier []*api.OpResult, out *api.OpResult) api.C
 		m.report(true, spliced(op.Get.Key, op.Get.KeySplices, earlier), out)
 	case *api.Op_Put:
 		key, value := spliced(op.Put.Key, op.Put.KeySplices, earlier), spliced(op.Put.Value, op.Put.ValueSplices, earlier)
+		unsorted := func(s *api.Splice) bool { return s.Width > 0 && earlier[s.Op].Number < 0 }
+		if m.rules == Current && slices.ContainsFunc(op.Put.KeySplices, unsorted) {
+			return api.Code_CODE_OUT_OF_BOUNDS
+		}
 		if op.Put.KeepValue {
 			if value = string(m.now[key].Value); !m.now[key].Exists() {
 				return api.Code_CODE_KEY_NOT_FOUND

@@ -16,6 +16,12 @@ func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult
 }
 
 func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult) error {
+	for _, s := range put.KeySplices {
+		// -0005 sorts after -0003, and a scan would return the keys in the wrong order.
+		if sum := earlier[s.Op].Number; sum < 0 && s.Width > 0 && e.Rules != Format1 {
+			return undo(api.Code_CODE_OUT_OF_BOUNDS, fmt.Sprintf("the sum %d is negative, so padded into key %q it would not sort by number", sum, put.Key))
+		}
+	}
 	found, err := e.data.load(e.splice(put.Key, put.KeySplices, earlier))
 	if err != nil {
 		return err

@@ -15,8 +15,8 @@ const (
 	// Current is what batch.proto describes.
 	Current Rules = iota
 	// Format1 is what a request in a log of format 1 means. It tests every nested
-	// condition before any write, refuses TARGET_INTEGER, and ignores the fields
-	// that were added since.
+	// condition before any write, refuses TARGET_INTEGER, pads a negative sum into
+	// a key, and ignores the fields that were added since.
 	Format1
 )
 
