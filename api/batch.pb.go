@@ -135,8 +135,9 @@ func (Comparison) EnumDescriptor() ([]byte, []int) {
 //
 // All its keys share one key group: the prefix through the first '}', or the
 // whole key if it has none. The exception is a batch that is nothing but one
-// Scan or one DeleteRange. That may cross groups, and stops with a resume key
-// where its range ends. A PutMany may cross groups too.
+// Scan or one DeleteRange. That may cross groups, and does only a first part of
+// its span if it stops with a resume key, at a limit or where its range ends. A
+// PutMany may cross groups too.
 //
 // A key is never empty. A span that ends at or before its start has no keys.
 type Batch struct {
@@ -949,6 +950,7 @@ func (x *Delete) GetReturnPrevious() bool {
 
 // DeleteRange alone in its batch stops with a resume key at the server's limit.
 // In any other batch it is atomic, and past that limit it undoes the batch.
+// So for all or nothing, give it as the else_ops too.
 type DeleteRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1118,7 +1120,9 @@ type Splice struct {
 	Op uint32 `protobuf:"varint,1,opt,name=op,proto3" json:"op,omitempty"`
 	// Where to insert, in the bytes as sent. Splices are listed in this order.
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// Pad with zeros to this many digits, so that keys sort by number.
+	// Pad with zeros to this many digits, so that keys sort by number while they
+	// have no more. A negative one would not sort, so in the key of a Put, with any
+	// width, it undoes the batch with CODE_OUT_OF_BOUNDS.
 	Width         uint32 `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -29,6 +29,16 @@ func (b Batch) proto() *api.Batch {
 	return p
 }
 
+// request returns b in a form that runs whole or not at all. A range delete with nothing
+// beside it would stop part of the way, so it gets an else that can never run.
+func (b Batch) request() *api.Request {
+	p := b.proto()
+	if len(b.If)+len(b.Else) == 0 && len(b.Then) == 1 && p.ThenOps[0].GetDeleteRange() != nil {
+		p.ElseOps = p.ThenOps
+	}
+	return &api.Request{Batch: p}
+}
+
 func opProtos(ops []Op) []*api.Op {
 	protos := make([]*api.Op, len(ops))
 	for i, op := range ops {
@@ -115,7 +125,9 @@ func Delete(key string) Op {
 	return Op{&api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(key)}}}}
 }
 
-// DeleteRange removes the keys of span. Its result's Number counts them.
+// DeleteRange removes the keys of span. Its result's Number counts them. If they are
+// more than 10,000, or span leaves the key group, the batch fails with ErrInvalid:
+// Client.DeleteRange has neither limit.
 func DeleteRange(span Span) Op {
 	return Op{&api.Op{Op: &api.Op_DeleteRange{DeleteRange: &api.DeleteRange{Start: []byte(span.Start), End: []byte(span.End)}}}}
 }
@@ -202,12 +214,13 @@ type Splice struct {
 
 // InKey inserts the sum of the Add at position op of the same branch into the
 // key at offset, which must be past the key group. It is padded with zeros to
-// width digits, so that keys sort by number.
+// width digits, so that keys sort by number while it has no more than that. A negative
+// sum would not sort, so with any width it undoes a Put's batch with ErrOutOfBounds.
 func InKey(op, offset, width int) Splice {
 	return Splice{p: &api.Splice{Op: clamp(op), Offset: clamp(offset), Width: clamp(width)}}
 }
 
-// InValue is InKey for a Put's value.
+// InValue is InKey for a Put's value, where the sum may be negative.
 func InValue(op, offset, width int) Splice {
 	return Splice{p: InKey(op, offset, width).p, inValue: true}
 }

@@ -206,10 +206,14 @@ func (c *Client) Close() error {
 // Do runs b atomically. A condition that fails is not an error: see
 // Result.Succeeded.
 func (c *Client) Do(ctx context.Context, b Batch) (Result, error) {
+	return c.send(ctx, b.request())
+}
+
+func (c *Client) send(ctx context.Context, req *api.Request) (Result, error) {
 	if c.through != nil {
-		return newResult(c.through.run(ctx, &api.Request{Batch: b.proto()}))
+		return newResult(c.through.run(ctx, req))
 	}
-	return newResult(c.router.Do(ctx, &api.Request{Batch: b.proto()}))
+	return newResult(c.router.Do(ctx, req))
 }
 
 // Start is Do without a goroutine to wait for it. done is called once, perhaps
@@ -219,7 +223,7 @@ func (c *Client) Start(ctx context.Context, b Batch, done func(Result, error)) {
 		go func() { done(c.Do(ctx, b)) }()
 		return
 	}
-	c.router.Start(ctx, &api.Request{Batch: b.proto()}, func(resp *api.Response, err error) {
+	c.router.Start(ctx, b.request(), func(resp *api.Response, err error) {
 		done(newResult(resp, err))
 	})
 }
@@ -234,8 +238,9 @@ func newResult(resp *api.Response, err error) (Result, error) {
 	}, nil
 }
 
+// one sends op alone, so a scan or range delete may stop with a resume key.
 func (c *Client) one(ctx context.Context, op Op) (*OpResult, error) {
-	result, err := c.Do(ctx, Batch{Then: []Op{op}})
+	result, err := c.send(ctx, &api.Request{Batch: Batch{Then: []Op{op}}.proto()})
 	if err != nil {
 		return nil, err
 	}

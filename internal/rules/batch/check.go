@@ -230,7 +230,7 @@ func (c *checker) span(start, end []byte, reverse bool) error {
 		return nil
 	}
 	if len(start) == 0 || !staysInGroup(start, end) {
-		return fmt.Errorf("the span %v leaves key group %q: only a scan or range delete that is alone in its batch may",
+		return fmt.Errorf("the span %v leaves key group %q: only a scan or delete that goes range by range may",
 			keys.Span{Start: start, End: end}, keys.Group(start))
 	}
 	return c.key(start[:min(len(start), MaxKeyBytes)], nil, nil)

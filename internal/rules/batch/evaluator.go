@@ -42,7 +42,7 @@ var (
 	errResultSize = undo(api.Code_CODE_INVALID,
 		fmt.Sprintf("the batch would return more than the limit of %d bytes: ask for less", MaxResultBytes))
 	errDeleteKeys = undo(api.Code_CODE_INVALID,
-		fmt.Sprintf("the batch would delete more than the limit of %d keys: send the range delete alone", MaxDeleteKeys))
+		fmt.Sprintf("the batch would delete more than the limit of %d keys: delete them in steps, outside a transaction", MaxDeleteKeys))
 	errExamined = undo(api.Code_CODE_INVALID,
 		fmt.Sprintf("the batch would read more than the limit of %d keys or %d bytes: narrow its spans", MaxExaminedKeys, MaxExaminedBytes))
 )
