@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,6 +52,7 @@ it saves the others instead, and records what is missing.`,
 		if err := flags.withAdmin(cmd.Context(), func(api.AdminClient) error { return nil }); err != nil {
 			return err
 		}
+		defer windDownOnHangUp(cmd)()
 		began := time.Now()
 		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) {
 			return backup.Take(cmd.Context(), args[0], opts, p)
@@ -61,9 +64,20 @@ it saves the others instead, and records what is missing.`,
 		}
 		printCaveats(cmd, m)
 		result := newBackupResult(m, m.Cluster, began)
-		return printResult(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "made %v, of cluster %s\n", result, result.Cluster) })
+		return printWritten(cmd, result, func(w io.Writer) { fmt.Fprintf(w, "made %v, of cluster %s\n", result, result.Cluster) })
 	}
 	return cmd
+}
+
+// windDownOnHangUp lets cmd clean up when its terminal or its reader goes away. Under nohup it carries on.
+func windDownOnHangUp(cmd *cobra.Command) (stop func()) {
+	outliveReader()
+	if signal.Ignored(syscall.SIGHUP) {
+		return func() {}
+	}
+	ctx, stop := signal.NotifyContext(cmd.Context(), syscall.SIGHUP)
+	cmd.SetContext(ctx)
+	return stop
 }
 
 // printCaveats says, on standard error, how the backup falls short of the whole cluster at one instant.
@@ -93,7 +107,7 @@ func addCopyFlags(cmd *cobra.Command, parallel int, parallelUsage string) *copyF
 	f := &copyFlags{cluster: addClusterFlags(cmd, certs.Admin)}
 	cmd.Flags().IntVar(&f.parallel, "parallel", parallel, parallelUsage)
 	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB (default no limit)")
-	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve")
+	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve, or for a write to a backup's files")
 	return f
 }
 

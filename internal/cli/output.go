@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os/signal"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -31,11 +33,16 @@ func printResult[T any](cmd *cobra.Command, result T, text func(w io.Writer)) er
 // printWritten is printResult after a write. Failing to print must not exit with
 // exitFailed, which tells a script that the write is safe to repeat.
 func printWritten[T any](cmd *cobra.Command, result T, text func(w io.Writer)) error {
+	outliveReader()
 	if err := printResult(cmd, result, text); err != nil {
 		return exitError{fmt.Errorf("the request was carried out, but its result could not be printed: %w", err), exitUnknown}
 	}
 	return nil
 }
+
+// outliveReader makes a write to a closed pipe an error. Until it is called, such a write
+// kills the process, which suits only a listing that is piped into head.
+func outliveReader() { signal.Ignore(syscall.SIGPIPE) }
 
 func newTable(w io.Writer) *tabwriter.Writer {
 	return tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)

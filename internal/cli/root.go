@@ -48,6 +48,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	if err == nil {
 		return 0
 	}
+	outliveReader()
 	fmt.Fprintln(root.ErrOrStderr(), "leasekeeper:", safeLines(err.Error()))
 	if exit, ok := errors.AsType[exitError](err); ok {
 		return exit.code

@@ -115,6 +115,8 @@ func (in *instant) finish(s *source, m *mark, size int64, err error) {
 
 // fetch writes the range at the end of the file, and checks it on the way.
 func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, meter meter) (Piece, error) {
+	// A write that is given up may land later, so only the end of the whole backup may give one up.
+	out := patientWriter{ctx, io.NewOffsetWriter(to, to.end), to.Name(), max(in.opts.Timeout, in.opts.Patience)}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &exportReader{timeout: in.opts.Timeout}
@@ -124,9 +126,11 @@ func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, 
 	var piece Piece
 	var err error
 	if r.stream, err = s.Export(ctx, &api.ExportRequest{Epoch: uint64(in.epoch), RangeId: uint64(m.id)}); err == nil {
-		piece, err = decodePiece(ctx, io.TeeReader(r, io.NewOffsetWriter(to, to.end)), true, meter, func(*api.KeyValue) error { return nil })
+		piece, err = decodePiece(ctx, io.TeeReader(r, out), true, meter, func(*api.KeyValue) error { return nil })
 	}
 	switch {
+	case errors.Is(err, errHung):
+		return Piece{}, err
 	case err != nil:
 		return Piece{}, cmp.Or(context.Cause(ctx), err)
 	case !bytes.Equal(piece.Start, m.span.Start) || !bytes.Equal(piece.End, m.span.End):

@@ -154,12 +154,17 @@ func (m *Manifest) checkCoverage() error {
 	return err
 }
 
+// save leaves nothing behind if it fails.
 func (m *Manifest) save(dir string) error {
 	body, err := json.Marshal(m)
 	if err := errors.Join(err, m.checkCoverage()); err != nil {
 		return err
 	}
-	return disk.WriteFile(vfs.Default, filepath.Join(dir, manifestName), append(fmt.Appendf(nil, manifestHeader, format, sha256.Sum256(body)), body...))
+	path := filepath.Join(dir, manifestName)
+	if err := disk.WriteFile(vfs.Default, path, append(fmt.Appendf(nil, manifestHeader, format, sha256.Sum256(body)), body...)); err != nil {
+		return errors.Join(err, os.RemoveAll(path+".tmp"), os.RemoveAll(path))
+	}
+	return nil
 }
 
 func loadManifest(dir string) (*Manifest, error) {

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -50,9 +51,19 @@ func Take(ctx context.Context, dir string, opts Options, progress *Progress) (m 
 	files, err := createFiles(dir, cmp.Or(opts.Parallel, min(max(rangesPerNode*len(c.members), leastParallel), MaxParallel)))
 	defer func() {
 		for _, f := range files {
-			_ = f.Close() // They have been synced, or are being removed.
-			if err != nil {
-				err = errors.Join(err, os.Remove(f.Name()))
+			name, discard := f.Name(), err != nil
+			failure := within(context.WithoutCancel(ctx), opts.Timeout, name, func() error {
+				_ = f.Close() // It has been synced, or is being removed.
+				if discard {
+					return os.Remove(name)
+				}
+				return nil
+			})
+			if discard {
+				err = errors.Join(err, failure)
+			}
+			if errors.Is(failure, errHung) {
+				return
 			}
 		}
 	}()
@@ -93,9 +104,18 @@ func (c *coordinator) copyInstant(ctx context.Context, m *Manifest, files []*dat
 	return err
 }
 
+// File is what a backup needs of an *os.File.
+type File interface {
+	io.WriterAt
+	io.Closer
+	Name() string
+	Truncate(size int64) error
+	Sync() error
+}
+
 // dataFile holds one worker's pieces, end to end.
 type dataFile struct {
-	*os.File
+	File
 	number int
 	// end is that of the last whole piece. An attempt that broke is written over.
 	end int64

@@ -1,0 +1,26 @@
+# A backup whose destination hung kept its pins
+
+**Found by** a review of the journal and documents, by a model.
+
+## How it showed
+
+With every write to its files blocked, as on a dead network mount, `backup` ran past `--timeout` and `--max-wait`. All five nodes kept
+40 MB that had been deleted.
+
+## Cause
+
+Only waits for nodes were timed. Nodes drop the pins of a silent command, but another goroutine went on telling them that it was alive.
+
+## Fix
+
+One write may take `--max-wait`. After that the backup fails, releases its pins, and tries to remove its files for `--timeout`. A write
+cannot be interrupted, so it is left running. It might land later, which is why the whole backup fails and the range is not tried again.
+
+The syncs at the end are not timed. The pins are gone by then, and one sync of a large backup can rightly take longer than any limit.
+So a destination that hangs just then still hangs the command, at no cost to the cluster.
+
+Each write costs a goroutine and a copy. That was not measured.
+
+## Test
+
+`TestABackupWaitsForASlowDestinationAndNotForAHungOne` in `internal/ops/backup`.
