@@ -186,6 +186,7 @@ that is not plain text is quoted. A scan across ranges is not one snapshot.`,
 	cmd.Flags().BoolVar(&opts.Reverse, "reverse", false, "start with the last key")
 	cmd.Flags().BoolVar(&opts.KeysOnly, "keys-only", false, "leave out the values")
 	limit := cmd.Flags().Uint32("limit", 0, "the most keys to print (default all)")
+	explicit(cmd.Flags(), "limit", "reverse")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if len(args) == 1 {
 			if cmd.Flags().Changed("prefix") {

@@ -30,9 +30,10 @@ func newPlacementSetCommand() *cobra.Command {
 		Short: "Give a prefix its home region",
 		Long: `Give the keys under a prefix a home region, and after it the regions that their
 leases fall back to. The longest prefix wins, so one merchant can move without
-changing its keys. The empty prefix sets the default.`,
+changing its keys: leave out the closing brace, so that its archive moves too.
+The empty prefix sets the default.`,
 		Example: `  leasekeeper placement set --addr 127.0.0.1:7001 east/ east,central
-  leasekeeper placement set --wait 'east/{00000042}' west`,
+  leasekeeper placement set --wait 'east/{00000042' west`,
 		Args: arguments(2, 2),
 	})
 }
@@ -41,7 +42,7 @@ func newPlacementUnsetCommand() *cobra.Command {
 	return policyCommand(&cobra.Command{
 		Use:     "unset PREFIX",
 		Short:   "Remove a prefix's policy, so that a shorter prefix's applies",
-		Example: "  leasekeeper placement unset --addr 127.0.0.1:7001 --wait 'east/{00000042}'",
+		Example: "  leasekeeper placement unset --addr 127.0.0.1:7001 --wait 'east/{00000042'",
 		Args:    arguments(1, 1),
 	})
 }

@@ -93,7 +93,7 @@ func (l rangeListing[Row]) command(cmd *cobra.Command, req *api.RangesRequest) *
 	only := cmd.Flags().String("only", "", "only ranges with this problem: "+filters)
 	system := cmd.Flags().Bool("system", false, "the system ranges instead of the user ranges")
 	limit := cmd.Flags().Uint32("limit", 0, "the most ranges to print (default all)")
-	explicit(cmd.Flags(), "only", "system", "node")
+	explicit(cmd.Flags(), "only", "system", "node", "limit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		span, err := parseSpan(cmd)
 		if err != nil {

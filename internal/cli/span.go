@@ -2,12 +2,12 @@ package cli
 
 import (
 	"bytes"
-	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/textfile"
 )
 
 // addEscapedFlag gives cmd the --escaped flag that parseKey obeys. No argument
@@ -21,16 +21,11 @@ func parseKey(cmd *cobra.Command, text string) ([]byte, error) {
 	if !switchedOn(cmd, "escaped") {
 		return []byte(text), nil
 	}
-	key, err := unescape(text)
+	key, err := textfile.Unescape(text)
 	if err != nil {
 		return nil, usagef(cmd, `%s has a bad escape: write \\ for a backslash, \" for a quote and \xHH for any byte`, blob(text))
 	}
 	return []byte(key), nil
-}
-
-// unescape reads what would stand between the quotes of a Go string.
-func unescape(text string) (string, error) {
-	return strconv.Unquote(`"` + text + `"`)
 }
 
 // addSpanFlags gives cmd the flags that parseSpan reads.

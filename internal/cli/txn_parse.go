@@ -225,6 +225,11 @@ func (p *clause) literal() string {
 
 func (p *clause) spliced(splice func(op, offset, width int) client.Splice) (string, []client.Splice) {
 	w := p.next()
+	for _, name := range w.dollars {
+		if p.find(name) >= 0 {
+			p.failf("write ${%s} for the add's sum, or use single quotes if $%[1]s is plain text", name)
+		}
+	}
 	var splices []client.Splice
 	for _, h := range w.holes {
 		op := p.find(h.name)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
@@ -14,6 +15,8 @@ type word struct {
 	text   string
 	quoted bool
 	holes  []hole
+	// dollars has each NAME that was written as $NAME, where ${NAME} would be a hole.
+	dollars []string
 }
 
 // hole is where ${name:width} stood in a word.
@@ -22,9 +25,11 @@ type hole struct {
 	offset, width int
 }
 
-var placeholder = regexp.MustCompile(`\$\{([^{}:]*)(?::([0-9]{1,2}))?\}`)
+var placeholder = regexp.MustCompile(`\$\{([^{}:]*)(?::0*([0-9]{1,2}))?\}`)
 
-// splitWords cuts a line into words, up to any comment.
+var unbraced = regexp.MustCompile(`\$(\w+)`)
+
+// splitWords cuts a line into words, without its comments.
 func splitWords(line string) ([]word, error) {
 	written, err := textfile.Words(line)
 	if err != nil {
@@ -49,6 +54,13 @@ func expand(written textfile.Word) (word, error) {
 	}
 	holes := placeholder.FindAllStringSubmatch(written.Raw, -1)
 	for i, raw := range placeholder.Split(written.Raw, -1) {
+		// Stored as text, it would give every run of the transaction the same key.
+		if _, rest, found := strings.Cut(raw, "${"); found {
+			return w, fmt.Errorf("%s is not ${NAME} or ${NAME:WIDTH}, such as ${seq:20}: use single quotes if it is plain text", blob("${"+rest))
+		}
+		for _, match := range unbraced.FindAllStringSubmatch(raw, -1) {
+			w.dollars = append(w.dollars, match[1])
+		}
 		literal, err := textfile.Word{Raw: raw, Quote: written.Quote}.Text()
 		if err != nil {
 			return w, err

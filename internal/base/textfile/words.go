@@ -21,15 +21,22 @@ type Word struct {
 // A quote counts only at the start of a word, so {"a":1} keeps its own.
 var quotedWord = regexp.MustCompile(`^(?:"(?:[^"\\]|\\.)*"|'[^']*')`)
 
-// Words cuts a line into words, up to one that starts with #. "Double quotes" take
+// lineBreaks each end a comment. A flag can hold any of them, and a file's line those that are rare.
+const lineBreaks = "\n\r\v\f\u0085\u2028\u2029"
+
+// Words cuts a line into words. One that starts with # begins a comment. "Double quotes" take
 // Go's escapes, and 'single quotes' take everything as it is. It refuses what a word
 // processor or a web page slips into text, which would otherwise become part of a key.
 func Words(line string) ([]Word, error) {
 	var words []Word
 	for {
 		line = strings.TrimLeftFunc(line, unicode.IsSpace)
-		if line == "" || line[0] == '#' {
+		if line == "" {
 			return words, nil
+		}
+		if line[0] == '#' {
+			line = strings.TrimLeftFunc(line, func(r rune) bool { return !strings.ContainsRune(lineBreaks, r) })
+			continue
 		}
 		w, rest, err := cutWord(line)
 		if err != nil {
@@ -82,9 +89,31 @@ func (w Word) Text() (string, error) {
 	if w.Quote != '"' {
 		return w.Raw, nil
 	}
-	text, err := strconv.Unquote(`"` + w.Raw + `"`)
+	text, err := Unescape(w.Raw)
 	if err != nil {
 		return "", fmt.Errorf(`"%.60s" has a bad escape: write \\ for a backslash, or use single quotes`, w.Raw)
 	}
 	return text, nil
+}
+
+// Unescape reads what would stand between the quotes of a Go string. It keeps bytes that are
+// not UTF-8, all of which strconv.Unquote turns into one and the same character.
+func Unescape(text string) (string, error) {
+	var plain []byte
+	for text != "" {
+		if text[0] >= utf8.RuneSelf {
+			plain, text = append(plain, text[0]), text[1:]
+			continue
+		}
+		r, multibyte, rest, err := strconv.UnquoteChar(text, '"')
+		if err != nil {
+			return "", err
+		}
+		if text = rest; multibyte {
+			plain = utf8.AppendRune(plain, r)
+		} else {
+			plain = append(plain, byte(r))
+		}
+	}
+	return string(plain), nil
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -130,7 +131,8 @@ func parseRef(text string) (*api.RangeRef, error) {
 		return &api.RangeRef{Key: []byte(text)}, nil
 	}
 	key, err := strconv.Unquote(text)
-	if err != nil {
+	// Unquote would turn every byte that is not UTF-8 into the same character.
+	if err != nil || !utf8.ValidString(text) {
 		return nil, invalidf(`a key that starts with a quote must be quoted as in Go, such as "a\x00b"`)
 	}
 	return &api.RangeRef{Key: []byte(key)}, nil
