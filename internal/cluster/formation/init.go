@@ -90,8 +90,9 @@ func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb
 		if err == nil {
 			return nodes, cluster, nil
 		}
-		// A round that was cut short has nothing to tell.
-		if obstacle == nil || ctx.Err() == nil {
+		// A round that was cut short has nothing to tell. A call can fail at the deadline
+		// a moment before ctx ends.
+		if deadline, _ := ctx.Deadline(); obstacle == nil || ctx.Err() == nil && time.Now().Before(deadline) {
 			obstacle = err
 		}
 		select {
