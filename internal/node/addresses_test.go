@@ -2,14 +2,22 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // listedAt returns the ID that the cluster's list of nodes has at an address.
@@ -27,8 +35,9 @@ func listedAt(t *testing.T, operator api.AdminClient, addr string) (id uint32) {
 	return id
 }
 
-func TestADecommissionedAddressCanBeginAnotherCluster(t *testing.T) {
-	t.Parallel()
+// withAFreedAddress returns a cluster, and the address of a sixth node that has been
+// stopped since all of them heard of its decommission.
+func withAFreedAddress(t *testing.T) ([]*testNode, string) {
 	old, freed := newCluster(t), newNode(t)
 	freed.cfg.Join = old[0].cfg.Join
 	freed.start()
@@ -45,14 +54,58 @@ func TestADecommissionedAddressCanBeginAnotherCluster(t *testing.T) {
 		})
 	}
 	freed.stop()
+	return old, freed.cfg.Addr
+}
 
+func TestACallFromAMemberThatMissedADecommissionDrawsNobodyIn(t *testing.T) {
+	t.Parallel()
+	old, freed := withAFreedAddress(t)
+	existing, err := admin.SendInit(t.Context(), api.NewAdminClient(old[0].conn()), &api.InitRequest{})
+	must(t, err)
+	newcomer := newNode(t)
+	newcomer.cfg.Addr = freed
+	newcomer.start()
+
+	// This stands in for the first node, as it would call with a list from before.
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	endpoint, err := transport.NewEndpoint(listener, transport.Options{Advertise: old[0].cfg.Addr, Logger: slog.New(slog.DiscardHandler)})
+	must(t, err)
+	defer endpoint.Close()
+	sleeper := transport.New(endpoint, transport.Config{
+		Cluster: existing.GetClusterId(), Node: 1, Party: func(ranges.NodeID) health.Party { return health.Party{} },
+	})
+	defer sleeper.Close()
+	conn, err := sleeper.ConnAt(6, freed)
+	must(t, err)
+	eventually(t, func() error {
+		_, err := api.NewAdminLocalClient(conn).Pulse(t.Context(), &api.PulseRequest{})
+		if err == nil || mentions(newcomer.logged(), "msg=started") == nil {
+			t.Fatal("the newcomer has joined")
+		}
+		return mentions(newcomer.logged(), "was decommissioned")
+	})
+}
+
+func TestADecommissionedAddressCanBeginAnotherCluster(t *testing.T) {
+	t.Parallel()
+	old, freed := withAFreedAddress(t)
+	operator := api.NewAdminClient(old[0].conn())
 	fresh := []*testNode{newNode(t), newNode(t), newNode(t), newNode(t), newNode(t)}
-	fresh[0].cfg.Addr = freed.cfg.Addr
+	fresh[0].cfg.Addr = freed
 	startAll(fresh)
+	fresh[0].awaitPage("/readyz", "init")
 	// The old cluster calls the address for each status, and is told who is there.
 	eventually(t, func() error {
 		resp, _ := operator.Status(t.Context(), &api.StatusRequest{})
 		return mentions(resp.String(), "the node is not serving yet")
+	})
+	var monitor sync.WaitGroup
+	t.Cleanup(monitor.Wait)
+	monitor.Go(func() {
+		for system.Pause(t.Context(), 200*time.Millisecond) {
+			_, _ = operator.Status(t.Context(), &api.StatusRequest{}) // Only its call matters.
+		}
 	})
 	resp, err := admin.SendInit(t.Context(), api.NewAdminClient(fresh[0].conn()), &api.InitRequest{Nodes: 5})
 	if err != nil || resp.GetExisted() || resp.GetNodes() != 5 {

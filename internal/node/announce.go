@@ -138,6 +138,15 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 	if req.Cluster != f.id.Cluster {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is in cluster %q, and the caller in %q", f.advertise, f.id.Cluster, req.Cluster)
 	}
+	if req.Summoned {
+		// The call that it follows may be from a member that slept through a decommission.
+		if err := f.tracker.RefreshNodes(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+		if addr := req.Self.GetAddr(); f.tracker.View().Vacated(addr) {
+			return nil, status.Errorf(codes.FailedPrecondition, "the node at %s was decommissioned: name a member in --join to add one there", addr)
+		}
+	}
 	replaces := ranges.NodeID(req.Replaces)
 	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(replaces)); err != nil {
 		return nil, err

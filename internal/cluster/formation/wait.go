@@ -63,7 +63,7 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 		if member != nil {
 			var joined *peerpb.JoinResponse
 			joined, err = call(ctx, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
-				&peerpb.JoinRequest{Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces})
+				&peerpb.JoinRequest{Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces, Summoned: n.cfg.Cluster == "" && len(n.named()) == 0})
 			switch status.Code(err) {
 			case codes.OK:
 				n.Become(Member{Cluster: member.Cluster})
@@ -164,12 +164,16 @@ func (n *Node) choose(leads int) (*peerpb.HelloResponse, error) {
 	return members[rand.N(len(members))], nil
 }
 
+func (n *Node) isSelf(addr string) bool { return addr == n.cfg.Self.Addr }
+
+// named returns the other addresses at which the node was told to look.
+func (n *Node) named() []string { return slices.DeleteFunc(slices.Clone(n.cfg.Join), n.isSelf) }
+
 // leads returns some of the addresses at which a cluster may be found.
 func (n *Node) leads() []string {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	isSelf := func(addr string) bool { return addr == n.cfg.Self.Addr }
-	leads := slices.DeleteFunc(slices.Clone(n.cfg.Join), isSelf)
+	leads := n.named()
 	// The node that all the others name has nobody to ask once it is wiped, but
 	// its old peers call it. A node that was told where to look does not follow
 	// callers, since they may be of another cluster that once had this address.
@@ -182,7 +186,7 @@ func (n *Node) leads() []string {
 		leads = append(leads, planned[(at+1+i)%len(planned)].Addr)
 	}
 	slices.Sort(leads)
-	leads = slices.DeleteFunc(slices.Compact(leads), isSelf)
+	leads = slices.DeleteFunc(slices.Compact(leads), n.isSelf)
 	rand.Shuffle(len(leads), func(i, j int) { leads[i], leads[j] = leads[j], leads[i] })
 	return leads[:min(len(leads), maxHellos)]
 }

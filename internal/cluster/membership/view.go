@@ -75,6 +75,12 @@ func (v *View) index(id ranges.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(v.Nodes, id, func(n Node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
 }
 
+// Vacated reports whether the cluster has decommissioned a node at addr, and keeps none there.
+func (v *View) Vacated(addr string) bool {
+	return slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Addr == addr && n.Decommissioning }) &&
+		!slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Addr == addr && n.Staying() })
+}
+
 // Regions returns the regions that have a staying node, sorted.
 func (v *View) Regions() []string {
 	var regions []string

@@ -655,7 +655,9 @@ type JoinRequest struct {
 	// The cluster that the caller means to join.
 	Cluster string `protobuf:"bytes,2,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// The node that this directory was until it proved old or damaged, or 0.
-	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Replaces uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	// The applicant is empty, was told of no cluster, and only follows a call to its address.
+	Summoned      bool `protobuf:"varint,4,opt,name=summoned,proto3" json:"summoned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -709,6 +711,13 @@ func (x *JoinRequest) GetReplaces() uint32 {
 		return x.Replaces
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetSummoned() bool {
+	if x != nil {
+		return x.Summoned
+	}
+	return false
 }
 
 type JoinResponse struct {
@@ -915,11 +924,12 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x05rival\x18\x01 \x01(\v2\x19.leasekeeper.peer.v1.PlanR\x05rival\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\"(\n" +
 	"\fBeginRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"w\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\x93\x01\n" +
 	"\vJoinRequest\x122\n" +
 	"\x04self\x18\x01 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1a\n" +
-	"\breplaces\x18\x03 \x01(\rR\breplaces\"6\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x1a\n" +
+	"\bsummoned\x18\x04 \x01(\bR\bsummoned\"6\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\fR\x04view\"`\n" +
