@@ -24,3 +24,6 @@ Each write costs a goroutine and a copy. That was not measured.
 ## Test
 
 `TestABackupWaitsForASlowDestinationAndNotForAHungOne` in `internal/ops/backup`.
+
+On five processes with the command's writes blocked, it had ended by 143 s and each node had gone from 40 MB to 27 MB. That was first
+taken for a pin that remained. But some nodes stay at 25 to 27 MB after the same delete with no backup at all, for a reason that was not looked into.
