@@ -938,9 +938,9 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x01\x10\x02\"]\n" +
 	"\x0eGossipResponse\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\fR\x04view\x121\n" +
-	"\x05moved\x18\x03 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05movedJ\x04\b\x01\x10\x022K\n" +
-	"\x04Peer\x12C\n" +
-	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x012\x92\x03\n" +
+	"\x05moved\x18\x03 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05movedJ\x04\b\x01\x10\x022M\n" +
+	"\x04Peer\x12E\n" +
+	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x010\x012\x92\x03\n" +
 	"\tFormation\x12N\n" +
 	"\x05Hello\x12!.leasekeeper.peer.v1.HelloRequest\x1a\".leasekeeper.peer.v1.HelloResponse\x12N\n" +
 	"\x05Offer\x12!.leasekeeper.peer.v1.OfferRequest\x1a\".leasekeeper.peer.v1.OfferResponse\x12E\n" +

@@ -30,8 +30,8 @@ const (
 //
 // Peer joins the stores of one cluster. Their frames do not use gRPC.
 type PeerClient interface {
-	// Snapshot returns once the receiver has installed it.
-	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error)
+	// Snapshot answers each chunk as it is read, and ends once the receiver has installed them.
+	Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Chunk, Done], error)
 }
 
 type peerClient struct {
@@ -42,7 +42,7 @@ func NewPeerClient(cc grpc.ClientConnInterface) PeerClient {
 	return &peerClient{cc}
 }
 
-func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Chunk, Done], error) {
+func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Chunk, Done], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Peer_ServiceDesc.Streams[0], Peer_Snapshot_FullMethodName, cOpts...)
 	if err != nil {
@@ -53,7 +53,7 @@ func (c *peerClient) Snapshot(ctx context.Context, opts ...grpc.CallOption) (grp
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_SnapshotClient = grpc.ClientStreamingClient[Chunk, Done]
+type Peer_SnapshotClient = grpc.BidiStreamingClient[Chunk, Done]
 
 // PeerServer is the server API for Peer service.
 // All implementations must embed UnimplementedPeerServer
@@ -61,8 +61,8 @@ type Peer_SnapshotClient = grpc.ClientStreamingClient[Chunk, Done]
 //
 // Peer joins the stores of one cluster. Their frames do not use gRPC.
 type PeerServer interface {
-	// Snapshot returns once the receiver has installed it.
-	Snapshot(grpc.ClientStreamingServer[Chunk, Done]) error
+	// Snapshot answers each chunk as it is read, and ends once the receiver has installed them.
+	Snapshot(grpc.BidiStreamingServer[Chunk, Done]) error
 	mustEmbedUnimplementedPeerServer()
 }
 
@@ -73,7 +73,7 @@ type PeerServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServer struct{}
 
-func (UnimplementedPeerServer) Snapshot(grpc.ClientStreamingServer[Chunk, Done]) error {
+func (UnimplementedPeerServer) Snapshot(grpc.BidiStreamingServer[Chunk, Done]) error {
 	return status.Error(codes.Unimplemented, "method Snapshot not implemented")
 }
 func (UnimplementedPeerServer) mustEmbedUnimplementedPeerServer() {}
@@ -102,7 +102,7 @@ func _Peer_Snapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Peer_SnapshotServer = grpc.ClientStreamingServer[Chunk, Done]
+type Peer_SnapshotServer = grpc.BidiStreamingServer[Chunk, Done]
 
 // Peer_ServiceDesc is the grpc.ServiceDesc for Peer service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -115,6 +115,7 @@ var Peer_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Snapshot",
 			Handler:       _Peer_Snapshot_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

@@ -16,13 +16,14 @@ import (
 )
 
 const (
-	chunkBytes = 256 << 10
+	// chunkBytes arrive within progressTimeout at 2.2 KB/s, which is each snapshot's share of
+	// a link of 100 KB/s when a node receives as many as it will.
+	chunkBytes = 32 << 10
+	// burstBytes makes up for the sleeps of the rate limit, which overrun.
+	burstBytes = 256 << 10
 	// progressTimeout frees a snapshot's slot, at both ends, when the other end or
 	// the network has stopped. It also bounds the install, which moves no data.
 	progressTimeout = 15 * time.Second
-	// drainTimeout is the wait for the answer. A whole window may still be on its way
-	// by then, which takes this long at 70 KB/s.
-	drainTimeout = time.Minute
 )
 
 var errNoProgress = errors.New("the snapshot has stopped making progress")
@@ -55,6 +56,16 @@ func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.
 	if err != nil {
 		return err
 	}
+	// On a slow link a whole window can be on its way for minutes, with gRPC's ping behind it.
+	// The receiver's answers are the only sign of progress, for the timer and for keepalive.
+	result := make(chan error, 1)
+	go func() {
+		_, err := stream.Recv()
+		for ; err == nil; _, err = stream.Recv() {
+			stuck.Reset(progressTimeout)
+		}
+		result <- err
+	}()
 	w := bufio.NewWriterSize(chunkWriter(func(data []byte) error {
 		stuck.Stop()
 		if err := t.snapshotRate.WaitN(ctx, len(data)); err != nil {
@@ -67,11 +78,14 @@ func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.
 		err = w.Flush()
 	}
 	// Send gives io.EOF when the receiver has answered early.
-	if err == nil || errors.Is(err, io.EOF) {
-		stuck.Reset(drainTimeout)
-		_, err = stream.CloseAndRecv()
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
 	}
-	return err
+	_ = stream.CloseSend() // Its errors are reported by Recv.
+	if err := <-result; !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
 }
 
 // chunkWriter is called with at most chunkBytes at a time.
@@ -104,7 +118,7 @@ func (p *peerServer) Snapshot(stream peerpb.Peer_SnapshotServer) error {
 		if err != nil {
 			return status.Error(codes.Aborted, err.Error())
 		}
-		return stream.SendAndClose(new(peerpb.Done))
+		return nil
 	case <-stuck.C:
 		return status.Error(codes.DeadlineExceeded, errNoProgress.Error())
 	case <-stream.Context().Done():
@@ -126,6 +140,9 @@ func (r *chunkReader) Read(buf []byte) (int, error) {
 			return 0, err
 		}
 		r.stuck.Reset(progressTimeout)
+		if err := r.stream.Send(new(peerpb.Done)); err != nil {
+			return 0, err
+		}
 		r.unread = r.chunk.Data
 	}
 	n := copy(buf, r.unread)

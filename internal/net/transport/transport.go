@@ -66,7 +66,7 @@ func New(e *Endpoint, cfg Config) *Transport {
 	t := &Transport{
 		cfg: cfg, endpoint: e,
 		snapshots:    rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
-		snapshotRate: rate.NewLimiter(rate.Limit(cfg.SnapshotBytesPerSecond), chunkBytes),
+		snapshotRate: rate.NewLimiter(rate.Limit(cfg.SnapshotBytesPerSecond), burstBytes),
 		senders:      map[destination]*frameSender{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -181,7 +181,7 @@ func (m *member) sendSnapshot(to ranges.NodeID, data []byte) error {
 
 func TestSnapshots(t *testing.T) {
 	a, b := pair(t)
-	data := make([]byte, 40*chunkBytes+17)
+	data := make([]byte, 10<<20+17)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	b.snapshot = func(r io.Reader) error {
 		if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, data) {
@@ -237,7 +237,7 @@ func TestNodesSpeakOnlyIfTheirWireVersionsOverlap(t *testing.T) {
 		stream, err := peerpb.NewPeerClient(conn).Snapshot(metadata.AppendToOutgoingContext(t.Context(), handshakeKey, string(c.opening)))
 		must(t, err)
 		header, _ := stream.Header()
-		_, err = stream.CloseAndRecv()
+		_, err = stream.Recv()
 		if refused := strings.Contains(fmt.Sprint(err), "run matching versions"); refused != c.refused {
 			t.Errorf("%s: got %v", c.name, err)
 		}
@@ -297,7 +297,7 @@ func TestClientsShareThePortAndAreNotPeers(t *testing.T) {
 	must(t, err)
 	stream, err := peerpb.NewPeerClient(conn).Snapshot(context.Background())
 	must(t, err)
-	if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Unimplemented || m.wrapped.Load() != 0 {
+	if _, err := stream.Recv(); status.Code(err) != codes.Unimplemented || m.wrapped.Load() != 0 {
 		t.Errorf("a client's snapshot got %v over %d peer connections, want no such service and none", err, m.wrapped.Load())
 	}
 }
