@@ -23,7 +23,7 @@ The rate limit's burst had been one chunk, and stays at 256 KiB, since its sleep
 
 ## Cost
 
-The call between nodes is now a stream both ways, with one empty message for each chunk. FILL_RATES
+The call between nodes is now a stream both ways, with one empty message for each chunk. A new disk on a fast link was filled at 108, 114 and 141 MB/s, against 112, 128 and 131 before, in alternate runs on a shared machine.
 
 ## Test
 
