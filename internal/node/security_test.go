@@ -159,7 +159,8 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 				return err
 			}
 			// Only the store aborts a snapshot, which shows that this one reached it.
-			if _, err := stream.CloseAndRecv(); status.Code(err) != codes.Aborted {
+			_ = stream.CloseSend() // Its errors are reported by Recv.
+			if _, err := stream.Recv(); status.Code(err) != codes.Aborted {
 				return err
 			}
 			return nil
