@@ -192,13 +192,14 @@ func (o *offered) recovery(from, to time.Time) (took time.Duration) {
 }
 
 // checkRecovery wants service normal from limit after from at the latest, and until to.
-func (o *offered) checkRecovery(t *testing.T, from, to time.Time, limit time.Duration) {
+func (o *offered) checkRecovery(t *testing.T, from, to time.Time, limit time.Duration) error {
 	t.Helper()
 	took := o.recovery(from, to)
 	t.Logf("service was normal after %v, and watched for %v", took, round(to.Sub(from)))
 	if took > limit || to.Sub(from) < took+steadyFor {
-		t.Errorf("service must be normal within %v, and stay so for %v", limit, steadyFor)
+		return fmt.Errorf("service must be normal within %v, and stay so for %v", limit, steadyFor)
 	}
+	return nil
 }
 
 // bySecond describes the traffic, for the log of a test that failed.
