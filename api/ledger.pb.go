@@ -702,13 +702,9 @@ func (x *LookupRequest) GetId() string {
 type StatementRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
-	// Types that are valid to be assigned to Start:
-	//
-	//	*StatementRequest_FirstSeq
-	//	*StatementRequest_FromUnixMilli
-	Start isStatementRequest_Start `protobuf_oneof:"start"`
-	// Stop before the first entry, from the start on, whose time is at or after this.
-	UntilUnixMilli *int64 `protobuf:"varint,4,opt,name=until_unix_milli,json=untilUnixMilli,proto3,oneof" json:"until_unix_milli,omitempty"`
+	// Start with this entry. The default is the first. A statement starts just after the
+	// last entry of the one before it.
+	FirstSeq *int64 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3,oneof" json:"first_seq,omitempty"`
 	// 1 to 1,000. A page also stops at 2 MiB.
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -752,34 +748,9 @@ func (x *StatementRequest) GetMerchant() *Merchant {
 	return nil
 }
 
-func (x *StatementRequest) GetStart() isStatementRequest_Start {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
 func (x *StatementRequest) GetFirstSeq() int64 {
-	if x != nil {
-		if x, ok := x.Start.(*StatementRequest_FirstSeq); ok {
-			return x.FirstSeq
-		}
-	}
-	return 0
-}
-
-func (x *StatementRequest) GetFromUnixMilli() int64 {
-	if x != nil {
-		if x, ok := x.Start.(*StatementRequest_FromUnixMilli); ok {
-			return x.FromUnixMilli
-		}
-	}
-	return 0
-}
-
-func (x *StatementRequest) GetUntilUnixMilli() int64 {
-	if x != nil && x.UntilUnixMilli != nil {
-		return *x.UntilUnixMilli
+	if x != nil && x.FirstSeq != nil {
+		return *x.FirstSeq
 	}
 	return 0
 }
@@ -790,24 +761,6 @@ func (x *StatementRequest) GetLimit() uint32 {
 	}
 	return 0
 }
-
-type isStatementRequest_Start interface {
-	isStatementRequest_Start()
-}
-
-type StatementRequest_FirstSeq struct {
-	// Start with this entry. The default is the first.
-	FirstSeq int64 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3,oneof"`
-}
-
-type StatementRequest_FromUnixMilli struct {
-	// Start with the first entry whose time is at or after this.
-	FromUnixMilli int64 `protobuf:"varint,3,opt,name=from_unix_milli,json=fromUnixMilli,proto3,oneof"`
-}
-
-func (*StatementRequest_FirstSeq) isStatementRequest_Start() {}
-
-func (*StatementRequest_FromUnixMilli) isStatementRequest_Start() {}
 
 type StatementResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1004,15 +957,13 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"U\n" +
 	"\rLookupRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xf4\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x9a\x01\n" +
 	"\x10StatementRequest\x124\n" +
-	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1d\n" +
-	"\tfirst_seq\x18\x02 \x01(\x03H\x00R\bfirstSeq\x12(\n" +
-	"\x0ffrom_unix_milli\x18\x03 \x01(\x03H\x00R\rfromUnixMilli\x12-\n" +
-	"\x10until_unix_milli\x18\x04 \x01(\x03H\x01R\x0euntilUnixMilli\x88\x01\x01\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limitB\a\n" +
-	"\x05startB\x13\n" +
-	"\x11_until_unix_milli\"e\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12 \n" +
+	"\tfirst_seq\x18\x02 \x01(\x03H\x00R\bfirstSeq\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limitB\f\n" +
+	"\n" +
+	"_first_seqJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"e\n" +
 	"\x11StatementResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.LedgerEntryR\aentries\x12\x19\n" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\"\xbf\x01\n" +
@@ -1106,10 +1057,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*PostAnswer_Receipt)(nil),
 		(*PostAnswer_Error)(nil),
 	}
-	file_leasekeeper_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{
-		(*StatementRequest_FirstSeq)(nil),
-		(*StatementRequest_FromUnixMilli)(nil),
-	}
+	file_leasekeeper_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

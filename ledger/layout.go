@@ -111,8 +111,7 @@ func entryTemplate(p Posting, unixMilli int64) []byte {
 type storedEntry struct {
 	Entry
 	// latest is the highest time of the entries up to this one, in Unix milliseconds.
-	// Times can be out of order, and this cannot, so a bisection of it finds the first
-	// entry at or after a given time. It is 0 in format 1.
+	// It is 0 in format 1.
 	latest int64
 }
 

@@ -83,29 +83,24 @@ func TestPostAllAnswersAsPostsInTurnWould(t *testing.T) {
 	wantError(t, err, ErrNotFound)
 }
 
-func TestStatementsFromAnEntryOrATime(t *testing.T) {
+func TestStatementsFromAnEntry(t *testing.T) {
 	const count = 60
 	l := New(newOneRange(t).kv)
 	fill(t, l, count)
 	_, err := l.Archive(t.Context(), shop, 20)
 	check(t, err)
-	_, start := nth(0)
-	for offset := -5; offset < count+5; offset++ {
-		from := start.Time.Add(time.Duration(offset) * time.Millisecond)
+	for first := int64(1); first < count+5; first++ {
 		var want, got []Entry
-		for n := int64(1); n <= count && len(want) < 10; n++ {
-			if _, e := nth(n); want != nil || !e.Time.Before(from) {
-				want = append(want, e)
-			}
+		for n := first; n <= min(count, first+9); n++ {
+			_, e := nth(n)
+			want = append(want, e)
 		}
-		first, err := l.FirstAt(t.Context(), shop, from)
-		check(t, err)
 		for e, err := range l.Entries(t.Context(), shop, first, first+9) {
 			check(t, err)
 			got = append(got, e)
 		}
 		if diff := cmp.Diff(want, got); diff != "" {
-			t.Fatalf("from %d ms: %s", offset, diff)
+			t.Fatalf("from entry %d: %s", first, diff)
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"time"
 )
 
 // errEnough ends a walk whose caller wants no more entries.
@@ -14,6 +13,9 @@ var errEnough = errors.New("the caller has enough entries")
 // Entries yields m's entries from first to last, oldest first. It ends earlier at the
 // newest entry as of its start, and after yielding an error. Its cost follows the
 // number of entries, wherever they start.
+//
+// A statement starts just after the last entry of the one before it. Only numbers can
+// divide statements: times are the callers' own, and a post can arrive at any time.
 func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		if first < 1 {
@@ -33,35 +35,6 @@ func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) ite
 			yield(Entry{}, err)
 		}
 	}
-}
-
-// FirstAt returns the number of m's first entry whose time is at or after t, to the
-// millisecond. If there is none, that is the number which the next entry will get.
-// Entries of format 1 count as made at the start of 1970.
-//
-// The statement for a period runs from FirstAt of its start to just before FirstAt of
-// its end. Consecutive periods then have each entry once, and their balances join up.
-// A post that is dated back appears in the period during which it was booked.
-func (l *Ledger) FirstAt(ctx context.Context, m Merchant, t time.Time) (int64, error) {
-	newest, err := l.newest(ctx, m)
-	if err != nil {
-		return 0, err
-	}
-	t = t.Truncate(time.Millisecond)
-	low, high := int64(1), newest+1
-	for low < high {
-		middle := low + (high-low)/2
-		e, err := l.entry(ctx, m, middle)
-		if err != nil {
-			return 0, err
-		}
-		if time.UnixMilli(e.latest).Before(t) {
-			low = middle + 1
-		} else {
-			high = middle
-		}
-	}
-	return low, nil
 }
 
 // newest returns the number of m's latest entry, or 0.

@@ -115,9 +115,9 @@ func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*ap
 		if req.Limit < 1 || req.Limit > ledger.MaxList {
 			return nil, fmt.Errorf("%w: a page has 1 to %d entries, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
 		}
-		first, err := s.firstOf(ctx, m, req)
-		if err != nil {
-			return nil, err
+		first := int64(1)
+		if req.FirstSeq != nil {
+			first = *req.FirstSeq
 		}
 		// One entry past the page shows whether there is a next page.
 		last := min(first, math.MaxInt64-ledger.MaxList) + int64(req.Limit)
@@ -126,8 +126,6 @@ func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*ap
 			switch {
 			case err != nil:
 				return nil, err
-			case req.UntilUnixMilli != nil && max(0, e.Time.UnixMilli()) >= *req.UntilUnixMilli:
-				return resp, nil
 			case e.Seq == last || size >= pageBytes:
 				resp.NextSeq = e.Seq
 				return resp, nil
@@ -136,16 +134,6 @@ func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*ap
 		}
 		return resp, nil
 	})
-}
-
-func (s *Service) firstOf(ctx context.Context, m ledger.Merchant, req *api.StatementRequest) (int64, error) {
-	switch start := req.Start.(type) {
-	case *api.StatementRequest_FirstSeq:
-		return start.FirstSeq, nil
-	case *api.StatementRequest_FromUnixMilli:
-		return s.books.FirstAt(ctx, m, time.UnixMilli(start.FromUnixMilli))
-	}
-	return 1, nil
 }
 
 func posting(p *api.Posting) ledger.Posting {

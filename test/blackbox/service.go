@@ -121,7 +121,7 @@ func (s service) Lookup(ctx context.Context, m ledger.Merchant, id string) (ledg
 
 // statement returns one page, and the number at which the next begins.
 func (s service) statement(ctx context.Context, m ledger.Merchant, first int64, limit int) (entries []ledger.Entry, next int64, err error) {
-	req := &api.StatementRequest{Merchant: wireMerchant(m), Start: &api.StatementRequest_FirstSeq{FirstSeq: first}, Limit: uint32(limit)}
+	req := &api.StatementRequest{Merchant: wireMerchant(m), FirstSeq: &first, Limit: uint32(limit)}
 	resp, err := callService(ctx, s, api.LedgerClient.Statement, req)
 	for _, e := range resp.GetEntries() {
 		entries = append(entries, entryFrom(e))

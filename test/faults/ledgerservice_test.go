@@ -135,16 +135,16 @@ func TestTheLedgerServiceNamesItsErrorsAndBoundsItsPages(t *testing.T) {
 		t.Errorf("the list has %d entries, and truncated is %v", len(list.Entries), list.Truncated)
 	}
 	var pages [][]int64
-	req := &api.StatementRequest{Merchant: shop, Start: &api.StatementRequest_FromUnixMilli{FromUnixMilli: 1000}, UntilUnixMilli: new(int64(6000)), Limit: 4}
+	req := &api.StatementRequest{Merchant: shop, FirstSeq: new(int64(2)), Limit: 4}
 	for more := true; more; {
 		page := must(node.Statement(c.ctx, req))(t)
 		var seqs []int64
 		for _, e := range page.Entries {
 			seqs = append(seqs, e.Seq)
 		}
-		pages, more, req.Start = append(pages, seqs), page.NextSeq != 0, &api.StatementRequest_FirstSeq{FirstSeq: page.NextSeq}
+		pages, more, req.FirstSeq = append(pages, seqs), page.NextSeq != 0, &page.NextSeq
 	}
-	if fmt.Sprint(pages) != "[[2 3 4] [5 6]]" {
+	if fmt.Sprint(pages) != "[[2 3 4] [5 6 7]]" {
 		t.Errorf("the statement's pages are %v", pages)
 	}
 
