@@ -6,6 +6,7 @@
 'use strict';
 
 const path = require('node:path');
+const { inspect } = require('node:util');
 const grpc = require('@grpc/grpc-js');
 const protoLoader = require('@grpc/proto-loader');
 
@@ -28,6 +29,49 @@ class LedgerError extends Error {
   }
 }
 
+// The encoder would round, cut or wrap a bad number, and the service could not tell.
+function integer(name, value, min = -(2n ** 63n), max = 2n ** 63n - 1n) {
+  const exact = typeof value === 'bigint' || Number.isSafeInteger(value) || (typeof value === 'string' && /^-?\d+$/.test(value));
+  if (!exact || BigInt(value) < min || BigInt(value) > max) refuse(name, value, `an exact integer from ${min} to ${max}`);
+  return BigInt(value).toString();
+}
+
+function text(name, value) {
+  if (typeof value !== 'string' || /\p{Surrogate}/u.test(value)) refuse(name, value, 'a string of whole characters');
+  return value;
+}
+
+function refuse(name, value, wanted) {
+  throw new LedgerError('invalid', { details: `${name} must be ${wanted}, not ${inspect(value)}` });
+}
+
+const uint32 = (name, value) => Number(integer(name, value, 0n, 2n ** 32n - 1n));
+const optional = (check) => (name, value) => (value === undefined ? undefined : check(name, value));
+// The encoder would read a string as base64.
+const bytes = (name, value) => (value instanceof Uint8Array ? value : refuse(name, value, 'a Buffer'));
+const repeated = (check) => (name, value) =>
+  (Array.isArray(value) ? Array.from(value, (one, i) => check(`${name}[${i}]`, one)) : refuse(name, value, 'an array'));
+
+// The encoder would drop a misspelt field, such as a floor.
+const message = (fields) => (name, value) => {
+  if (typeof value !== 'object' || value === null || Object.keys(value).some((key) => !Object.hasOwn(fields, key))) {
+    refuse(name, value, `an object with no fields but ${Object.keys(fields).join(', ')}`);
+  }
+  return Object.fromEntries(Object.entries(fields).map(([key, check]) => [key, check(`${name}.${key}`, value[key])]));
+};
+
+const merchant = message({ region: text, number: uint32 });
+const posting = message({ id: text, amount: integer, data: optional(bytes), floor: optional(integer), unixMilli: optional(integer) });
+// Each of these returns a request that is encoded exactly as it was given, or throws.
+const requests = {
+  Post: message({ merchant, posting }),
+  PostAll: message({ merchant, postings: repeated(posting) }),
+  Balance: message({ merchant }),
+  List: message({ merchant, limit: uint32 }),
+  Lookup: message({ merchant, id: text }),
+  Statement: message({ merchant, firstSeq: optional(integer), limit: uint32 }),
+};
+
 class Ledger {
   #nodes;
   #best = 0;
@@ -47,7 +91,8 @@ class Ledger {
   async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }
 
   // call makes any call of ledger.proto. Give a long one, such as PostAll, a longer hedgeMs.
-  call(method, request, options = {}) {
+  async call(method, given, options = {}) {
+    const request = requests[method](method, given);
     const { hedgeMs, timeoutMs } = { ...this.#options, ...options };
     const deadline = Date.now() + timeoutMs;
     return new Promise((resolve, reject) => {

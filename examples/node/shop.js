@@ -23,6 +23,18 @@ async function main([region, number, ...addresses]) {
   await assert.rejects(books.post(shop, { id: randomUUID(), amount: String(-opening - 4001n), floor: 0 }), { kind: 'declined' });
   await assert.rejects(books.lookup(shop, randomUUID()), { kind: 'not-found' });
   await assert.rejects(books.list(shop, 0), { kind: 'invalid' });
+  for (const amount of [19.99 * 100, '12.50', '1,000', NaN, 2 ** 53, '9223372036854775808', undefined]) {
+    await assert.rejects(books.post(shop, { id: randomUUID(), amount }), { kind: 'invalid' });
+    await assert.rejects(books.call('PostAll', { merchant: shop, postings: [{ id: randomUUID(), amount }] }), { kind: 'invalid' });
+  }
+  for (const slip of [{ floor: 0.5 }, { flor: 0 }, { data: 'beans' }]) {
+    await assert.rejects(books.post(shop, { id: randomUUID(), amount: 1, ...slip }), { kind: 'invalid' });
+  }
+  for (const wrong of [undefined, 'm42', 2 ** 32]) {
+    await assert.rejects(books.post({ region, number: wrong }, sale), { kind: 'invalid' });
+  }
+  assert.equal((await books.call('PostAll', { merchant: shop, postings: [{ ...sale, amount: 4000n }] })).answers[0].receipt.seq, receipt.seq);
+  assert.equal((await books.call('Statement', { merchant: shop, firstSeq: receipt.seq, limit: 1 })).entries[0].id, sale.id);
 
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();
