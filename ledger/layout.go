@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"time"
 
@@ -105,6 +106,17 @@ func entryTemplate(p Posting, unixMilli int64) []byte {
 		b = strconv.AppendInt(append(b, ' '), n, 10)
 	}
 	return append(append(append(b, ' '), p.ID...), p.Data...)
+}
+
+// checkSize refuses an entry that the store might. It allows for the longest time, so
+// that every copy of a post gets the same answer.
+func (p Posting) checkSize() error {
+	// The store allows for the longest number in each of the entry's two splices.
+	const maxValue, spliced, lastMilli = 1 << 20, 2 * len("-9223372036854775808"), 253402300799999
+	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, lastMilli)) + spliced + len(p.Data); size > maxValue {
+		return fmt.Errorf("%w: the entry could have %d bytes, and the limit is %d", ErrInvalid, size, maxValue)
+	}
+	return nil
 }
 
 // storedEntry is an entry with the part of its value that callers do not see.

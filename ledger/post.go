@@ -115,7 +115,7 @@ type attempt struct {
 }
 
 func (m Merchant) newAttempt(p Posting) (attempt, error) {
-	if err := errors.Join(m.checkID(p.ID), p.checkTime()); err != nil {
+	if err := errors.Join(m.checkID(p.ID), p.checkTime(), p.checkSize()); err != nil {
 		return attempt{}, err
 	}
 	if p.Time.IsZero() {

@@ -49,9 +49,6 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
 	for i, p := range posts {
 		a, err := m.newAttempt(p)
-		if err == nil {
-			err = a.checkSize()
-		}
 		if err != nil {
 			return nil, fmt.Errorf("post %d: %w", i, err)
 		}
@@ -72,16 +69,6 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 		copy(open, left)
 	}
 	return answers, nil
-}
-
-// checkSize finds what the store would refuse only after the earlier posts had been made.
-func (a *attempt) checkSize() error {
-	// The store allows for the longest number in each of the entry's two splices.
-	const maxValue, spliced = 1 << 20, 2 * len("-9223372036854775808")
-	if size := len(entryTemplate(a.Posting, a.Time.UnixMilli())) + spliced; size > maxValue {
-		return fmt.Errorf("%w: its entry would have %d bytes, and the limit is %d", ErrInvalid, size, maxValue)
-	}
-	return nil
 }
 
 // openPost is a post of PostAll, with the place for its answer.
