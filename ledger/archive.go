@@ -153,13 +153,12 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	if err := v.copyAll(ctx, k, liveIDs, archiveIDs, records); err != nil {
 		return err
 	}
-	result, err := v.kv.Do(ctx, roundBatch(k))
+	round, err := v.nextRound(ctx, k)
 	if errors.Is(err, client.ErrNotInteger) {
 		return v.m.damaged("%q does not hold the ledger's numbers", k.head())
 	} else if err != nil {
 		return err
 	}
-	round := result.Ops[0].Number
 	v.rounds.set(v.m, round)
 	time.Sleep(v.pause)
 
@@ -178,8 +177,20 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	return purges.Wait()
 }
 
-func roundBatch(k keys) client.Batch {
-	return client.Batch{Then: []client.Op{k.head().field(copiedField).Add(1)}}
+// nextRound numbers a round by a new revision of the key group. A restore or a recovery
+// takes the head back, but takes revisions forward. So a later round is still above any
+// that a poster remembers from the lost history, which a mere count would not be.
+func (v move) nextRound(ctx context.Context, k keys) (int64, error) {
+	copied := k.head().field(copiedField)
+	touched, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{copied.Add(0)}})
+	if err != nil {
+		return 0, err
+	}
+	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{copied.Add(1), copied.Raise(touched.Revision)}})
+	if err != nil {
+		return 0, err
+	}
+	return result.Ops[1].Number, nil
 }
 
 func purgeBatch(k keys, round int64, records []*client.KeyValue) client.Batch {
@@ -258,8 +269,7 @@ func (c *rounds) get(m Merchant) int64 {
 	return c.of[m]
 }
 
-// set takes the latest word and not the highest. After a range is recovered from an
-// older replica, a round that it has forgotten must not go on vouching for looks.
+// set takes the latest word, which is lower than an earlier one after a restore.
 func (c *rounds) set(m Merchant, round int64) {
 	if c.get(m) == round {
 		return

@@ -30,7 +30,7 @@ type head struct {
 	// written only grows, by about the bytes that each new ID adds to the key group.
 	// It tells how fast the group fills without a scan.
 	written int64
-	// copied counts the rounds in which Archive has copied IDs, and purged is the
+	// copied is the latest round in which Archive has copied IDs, and purged is the
 	// highest round that may have deleted its IDs from the group. An ID that was not
 	// in the archive after round n was copied is still in the group while purged <= n.
 	copied, purged int64
