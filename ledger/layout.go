@@ -109,12 +109,12 @@ func entryTemplate(p Posting, unixMilli int64) []byte {
 }
 
 // checkSize refuses an entry that the store might. It allows for the longest time, so
-// that every copy of a post gets the same answer.
+// that every copy of a post gets the same answer. The error matches the store's too.
 func (p Posting) checkSize() error {
 	// The store allows for the longest number in each of the entry's two splices.
 	const maxValue, spliced, lastMilli = 1 << 20, 2 * len("-9223372036854775808"), 253402300799999
 	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, lastMilli)) + spliced + len(p.Data); size > maxValue {
-		return fmt.Errorf("%w: the entry could have %d bytes, and the limit is %d", ErrInvalid, size, maxValue)
+		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
 	}
 	return nil
 }

@@ -11,7 +11,8 @@ A post within a few bytes of 1 MiB was booked, and its repeat with another time 
 content, so copies may differ in it. The first guess was the balance's digits, but the store allows for the longest.
 
 ## The fix
-`Post` and `PostAll` share one check, before anything is sent, and it allows for the longest time.
+`Post` and `PostAll` share one check, before anything is sent, and it allows for the longest time. A first draft returned
+only `ledger.ErrInvalid`, and `TestPost` caught that released programs get `client.ErrInvalid`. It now matches both.
 
 ## The cost
 The largest post with a present time is 2 bytes smaller. Speed was not measured.
