@@ -20,7 +20,12 @@ A condition that the head's round is at least the poster's is not enough: the ra
 catches up. Numbering rounds by the archiver's clock would have made safety depend on that clock.
 
 ## The cost
-One more small write for each round, of up to 100,000 IDs. It was not measured. One case was neither tested nor
+One more small write for each round, of up to 100,000 IDs. `TestArchivingIsQuickAndCheap` allows archiving half of the
+CPU of posting. It failed once with this fix, at 0.504, beside other tests on its cores. In three alternating runs on a
+busy machine it gave 0.32 to 0.43 before, and 0.43 to 0.46 after. One write is unlikely to explain that, but noise was
+not proved.
+
+One case was neither tested nor
 changed: a single `Archive` that copies before a restore and purges after it.
 
 ## The test
