@@ -32,7 +32,7 @@ These follow from the transport's limits, and were not measured. They matter onl
 | Refuses connections | 1 s, as before |
 | Drops packets | 1.5 s |
 | Accepts and does not answer, or has no known address | 3 s |
-| Has a name that no name server answers for | Until the lookup fails, at most 30 s |
+| Has a name that no name server answers for | 6 s: see [the bug that this first caused](start-waits-for-a-dead-name.md) |
 
 The simulation has no connections, so its starts still wait 1 s, and its limits do not include this.
 

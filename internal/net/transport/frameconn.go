@@ -49,7 +49,10 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	dial.Prepare(t.ctx, addr)
+	// A starting node waits for this attempt. The lookup gets both timeouts, which outlast one silent name server.
+	lookup, giveUp := context.WithTimeout(t.ctx, openTimeout)
+	dial.Prepare(lookup, addr)
+	giveUp()
 	ctx, cancel := context.WithTimeout(t.ctx, openTimeout)
 	defer cancel()
 	raw, err := t.endpoint.dialer(to.lane)(ctx, addr)

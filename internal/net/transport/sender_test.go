@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"net"
 	"testing"
 	"time"
 )
@@ -18,5 +20,24 @@ func TestAPeerIsTriedOnlyOnceItsAddressHasHadTimeToTurnUp(t *testing.T) {
 	}
 	if waited := time.Since(began); waited < openTimeout {
 		t.Errorf("it was given up after %v", waited)
+	}
+}
+
+func TestAPeerWhoseNameGetsNoAnswerIsTriedWithinTheTimeForALease(t *testing.T) {
+	asked, usual := make(chan struct{}, 100), net.DefaultResolver
+	net.DefaultResolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+		asked <- struct{}{}
+		<-t.Context().Done()
+		return nil, net.ErrClosed
+	}}
+	a, began := start(t, "c", 1), time.Now()
+	a.peer.Store(&member{addr: "lost.test:7001"})
+	a.Send(2, []byte("frame"))
+	<-asked
+	net.DefaultResolver = usual
+	for ; !a.Tried(2); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 10*time.Second {
+			t.Fatal("a starting node would still be waiting for it")
+		}
 	}
 }
