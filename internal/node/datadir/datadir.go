@@ -137,7 +137,7 @@ func (d *Dir) start(opts Options) error {
 	if err := d.writeIdentity(id); err != nil {
 		return err
 	}
-	return d.clearLeftovers()
+	return errors.Join(d.outdateChangeTime(), d.clearLeftovers())
 }
 
 // Identity returns what was last saved. It never waits on the disk.

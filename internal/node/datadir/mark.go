@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"io/fs"
+	"os"
 	"syscall"
 	"time"
 
@@ -91,6 +92,19 @@ func (d *Dir) remark(id *Identity) (err error) {
 	}
 	id.Copied = false
 	id.Mark, _, err = d.readMark(true)
+	return err
+}
+
+// outdateChangeTime follows the saving of a mark that rests on births. An identity of format 1
+// names the mark's change time, and must no longer match if a restore puts it back.
+func (d *Dir) outdateChangeTime() error {
+	if id := d.Identity(); id.Copied || id.Mark.Born == 0 {
+		return nil
+	}
+	err := os.Chtimes(d.join(markName), time.Now(), time.Time{})
+	if errors.Is(err, fs.ErrPermission) {
+		return nil // The change of owner has moved it already.
+	}
 	return err
 }
 
