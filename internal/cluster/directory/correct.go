@@ -14,7 +14,12 @@ import (
 // Correct publishes d after a recovery, and deletes the older entries that end inside it.
 // Those are of splits that only the lost nodes had, and no range would ever replace them.
 func Correct(ctx context.Context, do system.Do, d *ranges.Descriptor) error {
-	inside := keys.Span{Start: entryKey(keys.Next(d.Span.Start)), End: entryKey(d.Span.End)}
+	// No entry ends between a long key and its first MaxBoundary bytes.
+	after := func(key []byte) []byte { return entryKey(keys.Next(key[:min(len(key), MaxBoundary)])) }
+	inside := keys.Span{Start: after(d.Span.Start), End: entryKey(d.Span.End)}
+	if len(d.Span.End) > MaxBoundary {
+		inside.End = after(d.Span.End)
+	}
 	var stale []*api.KeyValue
 	err := publish(ctx, do, d)
 	if err == nil && slices.Compare(inside.Start, inside.End) < 0 {
