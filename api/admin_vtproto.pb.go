@@ -142,6 +142,16 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BeganUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganUnixNanos))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.TakenUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenUnixNanos))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
 		i--
@@ -2999,6 +3009,12 @@ func (m *RestoreSource) SizeVT() (n int) {
 	if m.Revision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Revision))
 	}
+	if m.TakenUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TakenUnixNanos))
+	}
+	if m.BeganUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4371,6 +4387,44 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUnixNanos", wireType)
+			}
+			m.TakenUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganUnixNanos", wireType)
+			}
+			m.BeganUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11442,6 +11496,44 @@ func (m *RestoreSource) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Revision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenUnixNanos", wireType)
+			}
+			m.TakenUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BeganUnixNanos", wireType)
+			}
+			m.BeganUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BeganUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

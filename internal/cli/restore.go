@@ -65,7 +65,10 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 			layout.Policies, layout.Nearness = nil, nil
 		}
 		req := layout.Proto()
-		req.Nodes = *nodes
+		req.Nodes, req.Restore.BeganUnixNanos = *nodes, time.Now().UnixNano()
+		if !source.Instant.IsZero() {
+			req.Restore.TakenUnixNanos = source.Instant.UnixNano()
+		}
 		if _, err := sendInit(cmd, flags.cluster, req, flags.maxWait); err != nil {
 			return fmt.Errorf("%w\nRepeat restore, and do not run init. If the nodes' regions are not the backup's, add --no-placement", err)
 		}

@@ -134,7 +134,7 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		}
 		layout := bootstrap.LayoutFromProto(req)
 		if layout.Source.Backup != "" {
-			layout.Source.Began = l.process.cfg.Clock.Now().Wall
+			layout.Source.Began = bootstrap.RestoreTime(req.GetRestore(), l.process.cfg.Clock.Now().Wall)
 		}
 		if plan, err = bootstrap.NewPlan(cluster, nodes, layout); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())

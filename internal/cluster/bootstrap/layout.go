@@ -35,9 +35,18 @@ type Source struct {
 	Backup string
 	// Revision is where the logs begin, so that every write has a higher one.
 	Revision int64
-	// Began is when the restore did, by the clock of the node that plans it. A backup has no
-	// request IDs, so the ranges refuse earlier ones, whose writes it may hold.
+	// Began is the RestoreTime. A backup has no request IDs, so the ranges refuse earlier ones,
+	// whose writes it may hold.
 	Began clock.Wall `json:",omitzero"`
+}
+
+// RestoreTime is the median of the backup's instant, the command's clock and the planning node's.
+// Whichever one of them is wrong, it lies between the backup and the present.
+func RestoreTime(source *api.RestoreSource, now clock.Wall) clock.Wall {
+	began := cmp.Or(clock.Wall(source.GetBeganUnixNanos()), now)
+	times := []clock.Wall{cmp.Or(clock.Wall(source.GetTakenUnixNanos()), began), began, now}
+	slices.Sort(times)
+	return times[1]
 }
 
 // maxRevision leaves a log more room than it can use.
