@@ -1,7 +1,7 @@
 package store
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -22,8 +22,12 @@ func TestAWriteSurvivesARollbackWithNoWitnessInReach(t *testing.T) {
 	c.boot(forgetful, rolledBack)
 	c.advance(2 * time.Second)
 	var err error
-	if got := c.holderAmong(absent, forgetful).valueOf("balance"); got != "1000" {
-		err = fmt.Errorf("the balance reads %s", got)
+	switch got := c.holderAmong(absent, forgetful).valueOf("balance"); got {
+	case "1000":
+	case "100":
+		err = errors.New("the balance has gone back to 100")
+	default:
+		t.Errorf("the balance reads %s", got)
 	}
 	known.Failure(t, "unseen-rollback", err)
 }

@@ -22,4 +22,7 @@ The test was wrong, and the store is unchanged. Once `status` names the node, th
 must be seen within the same 10 s of the fault. The fault, the load and the limit are the same. It is stricter in three ways: it covers the system
 ranges, a lease that two nodes list in turn can no longer stand in for another, and the node may not acquire any lease in the 10 s that follow.
 
+An independent review, by a model, agreed that the old test was wrong. It found that the new one would miss a lease which was taken back just after it had been
+seen elsewhere, so the test looks for every range a second time.
+
 Twenty runs of the new test on the same build all passed, in 4.9 to 6.2 s. Both series shared ten cores with other clusters.

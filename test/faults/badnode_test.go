@@ -46,20 +46,24 @@ func TestThrottledNodeGivesItsLeasesAway(t *testing.T) {
 	})
 	// A slow node lists no lease whenever its promises have lapsed, so the others are asked. They go on
 	// evening out their shares, so each range must be seen on one of them, though not all at one instant.
-	elsewhere := map[ranges.ID]lab.Lease{}
-	c.within(t, limit-time.Since(began), func(context.Context) error {
-		maps.Copy(elsewhere, must(c.Census(c.ctx, victim))(t).Ranges())
-		if held := c.Ranges + c.Formed().System - len(elsewhere); held > 0 {
-			return fmt.Errorf("%d leases have not left the throttled node", held)
-		}
-		return nil
-	})
+	awaitElsewhere := func(limit time.Duration) {
+		elsewhere := map[ranges.ID]lab.Lease{}
+		c.within(t, limit, func(context.Context) error {
+			maps.Copy(elsewhere, must(c.Census(c.ctx, victim))(t).Ranges())
+			if held := c.Ranges + c.Formed().System - len(elsewhere); held > 0 {
+				return fmt.Errorf("%d leases have not left the throttled node", held)
+			}
+			return nil
+		})
+	}
+	awaitElsewhere(limit - time.Since(began))
 	if took := time.Since(began); took > limit {
 		t.Errorf("that took %v, and the limit is %v", round(took), limit)
 	}
 	t.Logf("its leases had left, and status said why, after %v", round(time.Since(began)))
 	acquisitions := func() int { return c.metric(t, "lease_acquisitions_total", c.Nodes[victim-1]) }
 	before := acquisitions()
+	awaitElsewhere(time.Second) // It may have taken one back since that was seen.
 	for range 20 {
 		if c.hold(t, 500*time.Millisecond); c.leasesOn(t, victim) > 0 || acquisitions() > before {
 			t.Fatal("leases have come back to the throttled node")

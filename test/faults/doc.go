@@ -1,7 +1,7 @@
 // Package faults holds the store to its promises from outside, on nine real node
 // processes. It takes minutes, and so is behind a build tag:
 //
-//	go test -tags faults -v -timeout 30m ./test/faults
+//	go test -tags faults -v -timeout 70m ./test/faults
 //
 // It logs each figure, and keeps the nodes' logs and data if a test fails. Its
 // flags, such as -ranges, follow the package's name.

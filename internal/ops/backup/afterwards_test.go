@@ -1,7 +1,7 @@
 package backup_test
 
 import (
-	"fmt"
+	"errors"
 	"testing"
 	"time"
 
@@ -53,8 +53,12 @@ func TestARestoredClusterRefusesAnIDThatWasDatedAhead(t *testing.T) {
 	fresh := startNodes(t, "east", "")
 	fresh.expect(0, "restored", "restore", dir)
 	var twice error
-	if resp := addFive(t, fresh, ahead); resp.Error == nil && resp.Result.Results[0].Number != 5 {
-		twice = fmt.Errorf("the repeat gave the sum %d", resp.Result.Results[0].Number)
+	switch resp := addFive(t, fresh, ahead); {
+	case resp.Error.GetCode() == api.Code_CODE_ID_TOO_OLD:
+	case resp.Error == nil && resp.Result.Results[0].Number == 10:
+		twice = errors.New("the repeat applied again")
+	default:
+		t.Errorf("the repeat got %v", resp)
 	}
 	known.Failure(t, "retry-across-restore", twice)
 }

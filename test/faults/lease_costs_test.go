@@ -1,0 +1,41 @@
+//go:build faults
+
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
+)
+
+func TestHiccupsOfHalfASecondCostABusyNodeNoLease(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 5, 30)
+	defer c.lightLoad(t)()
+	c.hold(t, 2*time.Second)
+	before := c.leaseChanges(t)
+	must(drill.Hiccup(c.ctx, c.Lab, lab.Isolate, 6*time.Second, rand.New(rand.NewPCG(1, 0))))(t)
+	var err error
+	if lost := c.leaseChanges(t).lost() - before.lost(); lost > 0 {
+		err = fmt.Errorf("%d leases were lost", lost)
+	}
+	known.Failure(t, "hiccups-move-leases", err)
+}
+
+func TestANodeThatRestartsBesideTwoPausedOnesCompletesAMajorityInTime(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 5, 3)
+	before := must(c.Census(c.ctx))(t)
+	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Pause, Nodes: []lab.NodeID{1, 4}}))
+	c.killNodes(t, 2)
+	c.hold(t, 2*time.Second)
+	c.startNodes(t, 2)
+	recovery := must(c.AwaitRecovery(c.ctx, before, time.Now()))(t)
+	known.Failure(t, "restart-beside-silent-peers", drill.Failure{Recovery: lab.Recovery{System: recovery.System}}.Err())
+	check(t, drill.Failure{Recovery: lab.Recovery{User: recovery.User}}.Err())
+}
