@@ -91,3 +91,12 @@ func TestTheExampleThatMovesAMerchantMovesItsArchive(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnbracedNameIsRefusedWhereverItStands(t *testing.T) {
+	serveKeys(t, 0)
+	for _, rest := range []string{
+		"entry-no|--then|put {m}/$entry-no x", "seq|--then|put {m}/$seq_a x", "seq|--then|add {m}/$seq 1", "seq|--then|delete {m}/$seq",
+	} {
+		runSteps(t, step{args: "txn|--then|add {m}/seq 1 as " + rest, code: exitUsage, err: "use single quotes"})
+	}
+}

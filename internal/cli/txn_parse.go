@@ -207,6 +207,11 @@ func (p *clause) next() word {
 		return word{}
 	}
 	w := p.words[0]
+	for _, op := range p.earlier {
+		if op.name != "" && slices.ContainsFunc(w.dollars, func(rest string) bool { return strings.HasPrefix(rest, op.name) }) {
+			p.failf("write ${%s} for the add's sum, or use single quotes if $%[1]s is plain text", op.name)
+		}
+	}
 	text := w.text
 	for _, h := range slices.Backward(w.holes) {
 		text = text[:h.offset] + "${" + h.name + "}" + text[h.offset:]
@@ -225,11 +230,6 @@ func (p *clause) literal() string {
 
 func (p *clause) spliced(splice func(op, offset, width int) client.Splice) (string, []client.Splice) {
 	w := p.next()
-	for _, name := range w.dollars {
-		if p.find(name) >= 0 {
-			p.failf("write ${%s} for the add's sum, or use single quotes if $%[1]s is plain text", name)
-		}
-	}
 	var splices []client.Splice
 	for _, h := range w.holes {
 		op := p.find(h.name)

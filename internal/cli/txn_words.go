@@ -15,7 +15,7 @@ type word struct {
 	text   string
 	quoted bool
 	holes  []hole
-	// dollars has each NAME that was written as $NAME, where ${NAME} would be a hole.
+	// dollars has what follows each $ that opens no hole, and so may be a NAME without its braces.
 	dollars []string
 }
 
@@ -26,8 +26,6 @@ type hole struct {
 }
 
 var placeholder = regexp.MustCompile(`\$\{([^{}:]*)(?::0*([0-9]{1,2}))?\}`)
-
-var unbraced = regexp.MustCompile(`\$(\w+)`)
 
 // splitWords cuts a line into words, without its comments.
 func splitWords(line string) ([]word, error) {
@@ -58,9 +56,7 @@ func expand(written textfile.Word) (word, error) {
 		if _, rest, found := strings.Cut(raw, "${"); found {
 			return w, fmt.Errorf("%s is not ${NAME} or ${NAME:WIDTH}, such as ${seq:20}: use single quotes if it is plain text", blob("${"+rest))
 		}
-		for _, match := range unbraced.FindAllStringSubmatch(raw, -1) {
-			w.dollars = append(w.dollars, match[1])
-		}
+		w.dollars = append(w.dollars, strings.Split(raw, "$")[1:]...)
 		literal, err := textfile.Word{Raw: raw, Quote: written.Quote}.Text()
 		if err != nil {
 			return w, err
