@@ -30,16 +30,7 @@ type memory struct {
 	// requests is guarded by the controller's lock. unread changes only under it.
 	requests int64
 	unread   atomic.Int64
-	// smallCalls and largeCalls are what Arrivals hold.
-	smallCalls, largeCalls atomic.Int64
-}
-
-// arrivals returns the pool for an Arrival of the given size, and its limit. Neither is below Reserve's.
-func (m *memory) arrivals(size int64) (pool *atomic.Int64, limit int64) {
-	if size >= CallOverhead+largeRequest {
-		return &m.largeCalls, m.half / 2
-	}
-	return &m.smallCalls, m.half
+	arrivals arrivals
 }
 
 // takes reports whether there is room for a request, of which its queue already has held
