@@ -2,10 +2,12 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -109,7 +111,8 @@ func TestOnlyThoseWhoInsistAreNotTurnedAway(t *testing.T) {
 	}
 	m.endpoint.TurnAway()
 	must(t, early.SetReadDeadline(time.Now().Add(rpc.HandshakeTimeout/2)))
-	if _, err := io.ReadAll(early); err != nil || taken(connect()) {
+	// Closing a connection whose bytes have not all been read resets it.
+	if _, err := io.ReadAll(early); err != nil && !errors.Is(err, syscall.ECONNRESET) || taken(connect()) {
 		t.Errorf("a client still has a connection: %v", err)
 	}
 	conn, err := rpc.Dial(m.addr, nil)

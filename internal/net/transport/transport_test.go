@@ -269,12 +269,12 @@ func TestNothingPassesBetweenTwoHistories(t *testing.T) {
 		{"an old callee", rules.Party{History: original, Saw: sawOriginal}, rules.Party{History: fork}, false, true},
 		{"a copied cluster", rules.Party{History: fork, Saw: sawFork}, rules.Party{History: original, Saw: sawOriginal}, false, false},
 	} {
+		c.caller.Voting, c.callee.Voting = true, true
 		for name, try := range map[string]func(*member) error{
 			"a call": func(a *member) error { return a.sendSnapshot(2, []byte("x")) },
 			"frames": func(a *member) error { _, err := a.connect(destination{2, frameLane}); return err },
 		} {
 			a, b := pair(t)
-			c.caller.Voting, c.callee.Voting = true, true
 			a.party.Store(&c.caller)
 			b.party.Store(&c.callee)
 			err := a.Heed(try(a))
