@@ -13,12 +13,14 @@ import (
 )
 
 func TestPoolDropsOnlyWhatIsDownAndUnaskedFor(t *testing.T) {
+	// A name would be looked up by the real resolver, which cannot serve a second bubble.
+	const upAddr, wantedAddr, leftAddr, newAddr = "127.0.0.1:1", "127.0.0.1:2", "127.0.0.1:3", "127.0.0.1:4"
 	synctest.Test(t, func(t *testing.T) {
 		listener, server := bufconn.Listen(1<<16), NewServer(nil)
 		go func() { _ = server.Serve(listener) }()
 		defer server.Stop()
 		pool := NewPool(nil, grpc.WithContextDialer(func(ctx context.Context, addr string) (net.Conn, error) {
-			if addr != "up:1" {
+			if addr != upAddr {
 				return nil, net.ErrClosed
 			}
 			return listener.DialContext(ctx)
@@ -33,17 +35,17 @@ func TestPoolDropsOnlyWhatIsDownAndUnaskedFor(t *testing.T) {
 			return conn
 		}
 
-		up, wanted, left := ask("up:1"), ask("wanted:1"), ask("left:1")
+		up, wanted, left := ask(upAddr), ask(wantedAddr), ask(leftAddr)
 		time.Sleep(abandonedAfter)
-		ask("wanted:1")
+		ask(wantedAddr)
 		time.Sleep(time.Second)
-		ask("new:1")
+		ask(newAddr)
 		for conn, closed := range map[*grpc.ClientConn]bool{up: false, wanted: false, left: true} {
 			if state := conn.GetState(); (state == connectivity.Shutdown) != closed {
 				t.Errorf("%s is %v", conn.Target(), state)
 			}
 		}
-		if ask("left:1") == left {
+		if ask(leftAddr) == left {
 			t.Error("a node that returned got its closed connection")
 		}
 	})
