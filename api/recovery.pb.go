@@ -865,7 +865,7 @@ type RebuiltRange struct {
 	Range *Range `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// Unset for a range that starts empty.
 	Source *RangeCopy `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
-	// The highest term and revision of any copy.
+	// Where the range begins: above every term and revision that its keys can have had.
 	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Revision      int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields

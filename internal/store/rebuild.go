@@ -14,14 +14,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
-// A rebuilt range leaps past all that the lost replicas can have used. Its term makes it
-// the newest copy in any later recovery. Its revisions and lease sequences repeat none
-// that a client has seen, so a condition on a lost write's revision never holds by chance.
-const (
-	termLeap     = 1 << 16
-	sequenceLeap = 1 << 20
-	revisionLeap = 1 << 32
-)
+// sequenceLeap passes the leases that the lost replicas can have given out.
+const sequenceLeap = 1 << 20
 
 var errCopyChanged = errors.New("the copy has changed since it was chosen")
 
@@ -56,10 +50,10 @@ type Rebuilding struct {
 	Desc *ranges.Descriptor
 	// Source is as Inventory described it, or nil if the range starts empty.
 	Source *api.RangeCopy
-	// Term and Revision are the highest that any copy has.
+	// Term and Revision are where the range begins. They must be above all that its keys can have had.
 	Term     uint64
 	Revision int64
-	// Seed, if set, writes over the copy. It must give the same result when repeated.
+	// Seed, if set, writes over the copy. It must be safe to repeat.
 	Seed func(*state.Writer)
 }
 
@@ -166,9 +160,10 @@ func (s *Store) pinCopy(ctx context.Context, b *Rebuilding, to ranges.ReplicaID)
 
 // restart returns the state in which the range starts, given that of its source.
 func (b *Rebuilding) restart(st replica.State) replica.State {
-	st.Desc, st.Applied = b.Desc, replica.Position{Index: st.Applied.Index + 1, Term: b.Term + termLeap}
-	st.Head, st.Born, st.Revision, st.Format1 = st.Applied, replica.Position{}, b.Revision+revisionLeap, false
-	st.Lease = lease.Lease{Sequence: st.Lease.Sequence + sequenceLeap, Released: true}
+	st.Desc, st.Applied = b.Desc, replica.Position{Index: st.Applied.Index + 1, Term: b.Term}
+	st.Head, st.Born, st.Revision, st.Format1 = st.Applied, replica.Position{}, b.Revision, false
+	// Only the term is also above an earlier recovery that the source has missed.
+	st.Lease = lease.Lease{Sequence: max(st.Lease.Sequence+sequenceLeap, lease.Sequence(b.Term)), Released: true}
 	st.Unmeasured = true // It may have only a part of its source's keys.
 	return st
 }

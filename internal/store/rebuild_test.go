@@ -276,7 +276,7 @@ func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 		desc := ranges.FromProto(held.Range)
 		desc.Generation, desc.NextReplica = 100, 101
 		desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
-		all = append(all, Rebuilding{Desc: desc, Source: held, Term: held.Last.Term, Revision: held.Revision})
+		all = append(all, Rebuilding{Desc: desc, Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32})
 	}
 	if len(all) != 2 || survivor.replicas[theRange+1] != nil {
 		t.Fatalf("the inventory has %d copies, and the store %d replicas", len(all), len(survivor.replicas))

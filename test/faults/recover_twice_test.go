@@ -4,12 +4,10 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
@@ -17,21 +15,19 @@ import (
 func TestASecondRecoveryReusesNoRevision(t *testing.T) {
 	t.Parallel()
 	c := newEstate(t, 5, 3)
-	recoverAndWrite := func(lost ...lab.NodeID) int64 {
+	recoverAndWrite := func(lost ...lab.NodeID) client.Result {
 		c.within(t, time.Minute, func(context.Context) error {
 			_, err := c.runCLI("recover", "--confirm", "--lost", c.lostIDs(t, lost...))
 			return err
 		})
-		return must(c.connect(t).Do(c.ctx, batchOf(client.Put("balance", nil))))(t).Revision
+		return must(c.connect(t).Do(c.ctx, batchOf(client.Put("balance", nil))))(t)
 	}
 	c.killAll(t, 1, 2, 3)
 	c.hold(t, 2*time.Second)
 	first := recoverAndWrite(1, 2, 3)
 	c.killAll(t, 4, 5)
 	c.startAll(t, 3)
-	var reused error
-	if second := recoverAndWrite(1, 2, 4, 5); second <= first {
-		reused = fmt.Errorf("the first write after each recovery had the revisions %d and %d", first, second)
+	if second := recoverAndWrite(1, 2, 4, 5); second.Revision <= first.Revision || second.LeaseSequence <= first.LeaseSequence {
+		t.Errorf("the first write after each recovery gave %+v and %+v", first, second)
 	}
-	known.Failure(t, "revisions-after-recovery", reused)
 }

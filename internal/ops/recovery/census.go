@@ -56,6 +56,8 @@ type Census struct {
 	Hosts []*Host
 	// Silences says why nothing of this cluster answered at an address.
 	Silences map[string]string
+	// Taken is by this machine's clock, and follows the last answer.
+	Taken time.Time
 }
 
 // host returns the one that runs as the given node, or nil.
@@ -102,6 +104,7 @@ func TakeCensus(ctx context.Context, opts Options) (*Census, error) {
 			addrs = append(addrs, node.Addr)
 		}
 	}
+	c.Taken = time.Now()
 	slices.SortStableFunc(c.Hosts, func(a, b *Host) int { return cmp.Compare(a.Node(), b.Node()) })
 	// A node can be reached under several names.
 	c.Hosts = slices.CompactFunc(c.Hosts, func(a, b *Host) bool { return a.Node() != 0 && a.Node() == b.Node() })

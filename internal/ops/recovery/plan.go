@@ -13,12 +13,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 )
 
-// The lost nodes may have gone further than any survivor saw. A rebuilt range leaps past
-// all that they can have used, so that caches take its descriptor for the latest, and so
-// that it shows each of their replicas to be removed.
 const (
-	generationLeap = 1 << 20
-	replicaLeap    = 1 << 12
+	// replicaLeap passes the IDs that the lost nodes may have given out, so that a rebuilt
+	// range shows each of their replicas to be removed.
+	replicaLeap = 1 << 12
 	// madeUpIDs is where the IDs begin that a recovery gives to keys whose range it does
 	// not know. The cluster's counter never gets there, and JSON holds them exactly.
 	madeUpIDs = 1 << 48
@@ -45,10 +43,10 @@ type Plan struct {
 	starting int
 	// latest has each range's last descriptor on any disk that is in use.
 	latest map[ranges.ID]*api.Range
-	// The rest are the highest that any copy has.
-	lastRange        ranges.ID
-	generation, term uint64
-	revision         int64
+	// lastRange and generation are the highest that any copy has.
+	lastRange  ranges.ID
+	generation uint64
+	outset     outset
 }
 
 // Rebuild is one range that would start afresh.
@@ -74,7 +72,7 @@ type Rebuild struct {
 
 // NewPlan decides from a census alone.
 func NewPlan(c *Census, opts Options) (*Plan, error) {
-	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}}
+	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
 	for _, id := range opts.Lost {
 		if _, known := c.View.Node(id); !known {
 			return nil, fmt.Errorf("no surviving node has heard of a node %d: run the command without --lost to see which are silent", id)
@@ -92,8 +90,8 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 			if id := ranges.ID(held.GetRange().GetId()); id < madeUpIDs {
 				p.lastRange = max(p.lastRange, id)
 			}
-			p.generation, p.term = max(p.generation, held.GetRange().GetGeneration()), max(p.term, held.GetLast().GetTerm())
-			p.revision = max(p.revision, held.GetRevision())
+			p.generation = max(p.generation, held.GetRange().GetGeneration())
+			p.outset.pass(held, c.Taken)
 		}
 	}
 	named := map[ranges.NodeID]bool{}
@@ -200,12 +198,13 @@ func (p *Plan) lose(s *stretch, createEmpty bool) {
 // describe fills in all that depends on the range's final span.
 func (p *Plan) describe(r *Rebuild) {
 	desc := r.Desc
-	desc.Generation = p.generation + generationLeap
+	desc.Generation = p.outset.generation
 	for _, c := range r.Copies {
 		desc.NextReplica = max(desc.NextReplica, ranges.ReplicaID(c.GetRange().GetNextReplicaId()))
 	}
 	desc.NextReplica += replicaLeap
-	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", desc.Generation, desc.Space, desc.Span.Start))
+	// The time is left out, so that the range gets the ID that an earlier plan showed.
+	sum := sha256.Sum256(fmt.Appendf(nil, "%d %d %s", p.generation, desc.Space, desc.Span.Start))
 	desc.ID = madeUpIDs + ranges.ID(binary.BigEndian.Uint64(sum[:])%madeUpIDs)
 
 	var voters []*Host

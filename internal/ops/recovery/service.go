@@ -268,7 +268,7 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 	}, lastRange, desc.Generation)
 	b.Seed = func(w *state.Writer) {
 		for _, kv := range records {
-			w.Put(desc.Space, kv.Key, kv.Value, b.Revision+1)
+			w.Put(desc.Space, kv.Key, kv.Value, b.Revision)
 		}
 	}
 	return b, err

@@ -1,0 +1,48 @@
+package recovery
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// The lost nodes may have gone further than any survivor saw, by up to these leaps.
+const (
+	generationLeap = 1 << 20
+	termLeap       = 1 << 16
+	revisionLeap   = 1 << 32
+)
+
+// outset is where the counters of a rebuilt range begin: past all that the lost nodes can have used.
+//
+// Those may have been through a recovery that no survivor knows of, and leapt just as far. Only
+// the time tells the two recoveries apart, so no counter begins below it.
+type outset struct {
+	// generation makes caches take the new descriptor for the latest.
+	generation uint64
+	// term makes the range the newest copy in any later recovery.
+	term uint64
+	// revision keeps a condition on a lost write's revision from holding by chance.
+	revision int64
+}
+
+// outsetAt returns the outset of a range that has no copy.
+func outsetAt(now time.Time) outset {
+	micros := max(now.UnixMicro(), 1)
+	return outset{generation: max(uint64(micros/1000), generationLeap), term: uint64(micros), revision: micros}
+}
+
+// pass raises o above all that the copy's range can have reached by now.
+func (o *outset) pass(held *api.RangeCopy, now time.Time) {
+	o.generation = max(o.generation, held.GetRange().GetGeneration()+generationLeap)
+	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
+
+	// No range uses up a revision every microsecond. A leap would take it past the time, and so
+	// past the start of the next restore. It is kept for a copy whose age the clocks cannot tell.
+	switch heard := time.UnixMilli(held.GetHeardUnixMilli()); {
+	case held.GetHeardUnixMilli() != 0 && heard.Before(now):
+		o.revision = max(o.revision, held.GetRevision()+now.Sub(heard).Microseconds())
+	case held.GetRevision() >= now.UnixMicro():
+		o.revision = max(o.revision, held.GetRevision()+revisionLeap)
+	}
+}

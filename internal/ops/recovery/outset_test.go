@@ -1,0 +1,57 @@
+package recovery
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+var noon = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
+
+// recoverAt plans from one survivor of five, which last heard from a holder at the given time.
+func recoverAt(t *testing.T, now time.Time, revision int64, heard time.Time) outset {
+	t.Helper()
+	census := censusOf([]uint32{1}, []held{{node: 1, id: 9, generation: 3, term: 7, edit: func(c *api.RangeCopy) {
+		c.Revision, c.HeardUnixMilli = revision, max(heard.UnixMilli(), 0)
+	}}})
+	census.Taken = now
+	plan, err := NewPlan(census, Options{})
+	if err != nil || len(plan.Ranges) != 1 || plan.Ranges[0].Desc.Generation != plan.outset.generation {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
+	return plan.outset
+}
+
+// The first recovery's range then takes 100,000 writes, an election and a move in each second.
+func TestARecoveryPassesAnEarlierOneThatItsDiskMissed(t *testing.T) {
+	for name, revision := range map[string]int64{
+		"a cluster made by init":         500,
+		"one that was just restored":     noon.Add(-time.Second).UnixMicro(),
+		"one that is ahead of the clock": noon.Add(time.Hour).UnixMicro(),
+	} {
+		first, second := recoverAt(t, noon.Add(time.Minute), revision, noon), recoverAt(t, noon.Add(2*time.Minute), revision, noon)
+		if second.revision <= first.revision+60*100_000 || second.term <= first.term+60 || second.generation <= first.generation+60*4 {
+			t.Errorf("%s: the first begins at %+v, and the second at %+v", name, first, second)
+		}
+	}
+}
+
+// A restore begins at the time in microseconds, so it passes a recovery that does not gain on that.
+func TestARecoveryTakesNoRevisionPastTheClock(t *testing.T) {
+	restored, now := noon.Add(-time.Second).UnixMicro(), noon.Add(time.Minute)
+	for name, heard := range map[string]time.Time{"a copy that had a holder": noon, "one that never had": {}} {
+		if got := recoverAt(t, now, restored, heard).revision; got != now.UnixMicro() {
+			t.Errorf("%s: it begins at %d, at the time %d", name, got, now.UnixMicro())
+		}
+	}
+}
+
+func TestARecoveryLeapsIfItsClockIsBehind(t *testing.T) {
+	reached := noon.Add(-time.Minute).UnixMicro()
+	for _, now := range []time.Time{noon.Add(-time.Hour), time.Unix(0, 0)} {
+		if got := recoverAt(t, now, reached, noon); got.revision < reached+revisionLeap || got.term < 7+termLeap || got.generation < 3+generationLeap {
+			t.Errorf("at %v it begins at %+v", now, got)
+		}
+	}
+}
