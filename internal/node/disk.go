@@ -48,6 +48,9 @@ func (w *diskWatch) tend(ctx context.Context) {
 			return w.dir.Pulse(w.store.Synced())
 		})
 	})
+	pulsing.Go(func() {
+		system.Repeat(ctx, w.log, "saving how far the log has reached", datadir.SaveReachEvery, func(context.Context) error { return w.dir.SaveReach() })
+	})
 	system.Repeat(ctx, w.log, "tending the data directory", tendEvery, func(context.Context) error {
 		if err := w.recordProof(); err != nil {
 			return err

@@ -5,11 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -187,11 +189,24 @@ func (s scene) replace(with image) error {
 	return err
 }
 
+// namingNoFile returns an identity without its record of the file that it was written to.
+func namingNoFile(identity []byte) []byte {
+	_, body, _ := bytes.Cut(identity, []byte("\n"))
+	rest := regexp.MustCompile(`,\s*"file": \{[^}]*\}`).ReplaceAll(body, nil)
+	if len(rest) == len(body) {
+		return identity
+	}
+	return fmt.Appendf(nil, "leasekeeper 2 %08x\n%s", crc32.ChecksumIEEE(rest), rest)
+}
+
 // rollBack stands in for a block device's snapshot: a file that has not changed is not touched.
 // A snapshot would bring back the old pulse file itself. Its content in the new file would show a
-// copy, so the pulse is left empty, as after a loss of power.
+// copy, so the pulse is left empty, as after a loss of power, and the identities name no file.
 func (s scene) rollBack(prefix string) (err error) {
 	s.old["pulse"] = nil
+	for _, name := range []string{"identity", "identity.spare"} {
+		s.old[name] = namingNoFile(s.old[name])
+	}
 	for name := range s.now {
 		if _, existed := s.old[name]; !existed && strings.HasPrefix(name, prefix) {
 			err = errors.Join(err, os.Remove(filepath.Join(s.dir, name)))

@@ -15,13 +15,22 @@ import (
 // content or all of data. Calls for one path must not overlap, since they share
 // the temporary file path+".tmp".
 func WriteFile(fs vfs.FS, path string, data []byte) error {
+	return WriteFileFrom(fs, path, func(string) ([]byte, error) { return data, nil })
+}
+
+// WriteFileFrom is WriteFile for content that depends on the file that is to hold it.
+func WriteFileFrom(fs vfs.FS, path string, content func(temporary string) ([]byte, error)) error {
 	temporary := path + ".tmp"
 	f, err := fs.Create(temporary, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	// Not Write, which vfs allows to scribble on data.
-	if _, err = f.WriteAt(data, 0); err == nil {
+	data, err := content(temporary)
+	if err == nil {
+		// Not Write, which vfs allows to scribble on data.
+		_, err = f.WriteAt(data, 0)
+	}
+	if err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {

@@ -72,7 +72,6 @@ func (d *Dir) SetAsidePath() string { return d.join(setAsideName) }
 func (d *Dir) Retire(successor string) error {
 	err := d.change(func(id *Identity) error {
 		id.Directory, id.Node, id.Replaces, id.Old, id.History = successor, 0, id.Node, "", nil
-		d.reached = 0
 		return d.remark(id)
 	})
 	if err != nil {

@@ -1,11 +1,8 @@
 package datadir
 
 import (
-	"errors"
 	"path/filepath"
 	"testing"
-
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // runAndRestore copies a stopped node's directory, lets the node run, and then puts back what differs.
@@ -39,9 +36,25 @@ func TestACopyFromAfterAPowerCutIsNoticed(t *testing.T) {
 	opts := options(filepath.Join(root, "node"))
 	visit(t, opts, assign)
 	shell(t, root, ": > node/pulse")
-	var err error
 	if !runAndRestore(t, root, opts).Copied {
-		err = errors.New("the older files pass for the original")
+		t.Error("the older files pass for the original")
 	}
-	known.Failure(t, "blank-pulse", err)
+}
+
+func TestSuchACopyIsNoticedWhenItIsWrittenInPlace(t *testing.T) {
+	for name, restore := range map[string]string{
+		"whole":                 "cp backup/pulse backup/identity* node",
+		"with the spare in use": "cp backup/pulse backup/identity.spare node; rm node/identity",
+	} {
+		root := t.TempDir()
+		opts := options(filepath.Join(root, "node"))
+		if visit(t, opts, assign).Mark.Born == 0 {
+			t.Skip("this file system keeps no birth times")
+		}
+		shell(t, root, ": > node/pulse; cp -Rp node backup")
+		visit(t, opts)
+		if shell(t, root, restore); !visit(t, opts).Copied {
+			t.Errorf("%s: the older files pass for the original", name)
+		}
+	}
 }

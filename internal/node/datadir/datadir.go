@@ -90,7 +90,7 @@ func (d *Dir) create() error {
 	if err != nil || slices.Contains(names, string(identityFile)) || slices.Contains(names, string(spareFile)) {
 		return err
 	}
-	harmless := []string{"lost+found", lockName, markName, pulseName, string(identityFile), string(spareFile)}
+	harmless := []string{"lost+found", lockName, markName, pulseName, reachName, string(identityFile), string(spareFile)}
 	slices.Sort(names)
 	for _, name := range names {
 		if !slices.Contains(harmless, strings.TrimSuffix(name, ".tmp")) {
@@ -116,7 +116,10 @@ func (d *Dir) start(opts Options) error {
 	}
 	id.Copied = id.Copied || !original
 	if id.Node != 0 {
-		d.reached = d.readPulse().Reached
+		d.reached = d.readReach()
+		if err := d.keepReach(); err != nil {
+			return err
+		}
 	}
 	id.Process = nextProcess(id.Process, opts.Now)
 	if opts.Moved {
@@ -167,7 +170,7 @@ func (d *Dir) Check() error {
 func (d *Dir) Assign(cluster string, node ranges.NodeID) error {
 	return d.change(func(id *Identity) error {
 		id.Cluster, id.Node = cluster, node
-		return errors.Join(disk.MakeDir(d.fs, d.LogPath()), disk.MakeDir(d.fs, d.StatePath()))
+		return errors.Join(d.resetReach(), disk.MakeDir(d.fs, d.LogPath()), disk.MakeDir(d.fs, d.StatePath()))
 	})
 }
 

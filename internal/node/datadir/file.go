@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"hash/crc32"
 
@@ -31,10 +32,16 @@ const (
 	header = "leasekeeper %d %08x\n"
 )
 
+var errOtherFormat = errors.New("run the version that wrote it")
+
 // Write replaces the file, atomically and durably. Calls for one file must not
 // overlap.
 func (d *Dir) Write(file File, data []byte) error {
-	return disk.WriteFile(d.fs, d.join(string(file)), append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...))
+	return disk.WriteFile(d.fs, d.join(string(file)), withHeader(data))
+}
+
+func withHeader(data []byte) []byte {
+	return append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...)
 }
 
 // Read returns what Write saved, or an error that wraps fs.ErrNotExist.
@@ -47,7 +54,7 @@ func (d *Dir) Read(file File) ([]byte, error) {
 	var version, sum uint32
 	fields, _ := fmt.Sscanf(string(first), header, &version, &sum)
 	if fields > 0 && (version < oldestFormat || version > format) {
-		return nil, fmt.Errorf("its %s file has format %d, and this version reads formats %d to %d: run the version that wrote it", file, version, oldestFormat, format)
+		return nil, fmt.Errorf("its %s file has format %d, and this version reads formats %d to %d: %w", file, version, oldestFormat, format, errOtherFormat)
 	}
 	if fields < 2 || sum != crc32.ChecksumIEEE(data) {
 		return nil, fmt.Errorf("its %s file is damaged or not a node's: start on an empty directory to join as a new node", file)

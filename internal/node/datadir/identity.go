@@ -1,11 +1,13 @@
 package datadir
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
@@ -32,33 +34,61 @@ type Identity struct {
 	Old string `json:"old,omitempty"`
 }
 
+// savedIdentity is the content of an identity file.
+type savedIdentity struct {
+	Identity
+	// File is the one that it was written to. It is zero in format 1.
+	File fileID `json:"file,omitzero"`
+}
+
+// readIdentity sets Copied if the content is in another file than it was written to.
 func (d *Dir) readIdentity() (Identity, error) {
+	id, err := d.readIdentityFrom(identityFile)
+	if err == nil {
+		return id, nil
+	}
+	// Only the absence of both may pass for a new directory.
+	id, spareErr := d.readIdentityFrom(spareFile)
+	switch {
+	case spareErr == nil && (!errors.Is(err, errOtherFormat) || d.identityNames(id.Process)):
+		return id, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return id, fmt.Errorf("it has no %s file, and no spare: %w", identityFile, spareErr)
+	}
+	return id, err
+}
+
+// identityNames reports whether the identity file has the given process, whatever its header
+// says. That tells a damaged format number from a later version, whose start made a new process.
+func (d *Dir) identityNames(process ranges.ProcessID) bool {
+	content, _ := disk.ReadFile(d.fs, d.join(string(identityFile)))
+	_, data, _ := bytes.Cut(content, []byte("\n"))
 	var id Identity
-	data, err := d.Read(identityFile)
+	return json.Unmarshal(data, &id) == nil && id.Process == process
+}
+
+func (d *Dir) readIdentityFrom(name File) (Identity, error) {
+	data, err := d.Read(name)
 	if err != nil {
-		// Only the absence of both may pass for a new directory.
-		if spare, spareErr := d.Read(spareFile); spareErr == nil {
-			data, err = spare, nil
-		} else if errors.Is(err, fs.ErrNotExist) {
-			err = fmt.Errorf("it has no %s file, and no spare: %w", identityFile, spareErr)
-		}
+		return Identity{}, err
 	}
-	if err != nil {
-		return id, err
+	var saved savedIdentity
+	if err := json.Unmarshal(data, &saved); err != nil {
+		return Identity{}, fmt.Errorf("%s: %w", name, err)
 	}
-	if err := json.Unmarshal(data, &id); err != nil {
-		return id, fmt.Errorf("%s: %w", identityFile, err)
-	}
-	return id, nil
+	file, err := d.stat(string(name))
+	saved.Copied = saved.Copied || !saved.File.allows(file)
+	return saved.Identity, err
 }
 
 func (d *Dir) writeIdentity(id Identity) error {
-	data, err := json.MarshalIndent(id, "", "  ")
-	if err != nil {
-		return err
+	content := func(temporary string) ([]byte, error) {
+		file, statErr := d.stat(d.fs.PathBase(temporary))
+		data, err := json.MarshalIndent(savedIdentity{id, file.id()}, "", "  ")
+		return withHeader(append(data, '\n')), errors.Join(statErr, err)
 	}
 	for _, file := range []File{spareFile, identityFile} {
-		if err := d.Write(file, append(data, '\n')); err != nil {
+		if err := disk.WriteFileFrom(d.fs, d.join(string(file)), content); err != nil {
 			return err
 		}
 	}

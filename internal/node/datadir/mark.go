@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
-// Two files show that a directory was put back from a copy. Both rest on times that
+// Three files show that a directory was put back from a copy. All rest on times that
 // only the kernel sets, and that a remount keeps.
 //
 // The mark file is written once, and the identity records which file it is. A copy
@@ -20,6 +20,9 @@ import (
 // node keeps making a new pulse file, which says which file it is, and differs from the
 // last in content and size. A restore cannot pass it over, and puts its content in
 // another file than the one that it names.
+//
+// A loss of power can empty the pulse, and a copy from then has an empty one. But each start
+// makes a new identity file, which is synced, and says which file it is too.
 //
 // A file system that keeps no birth times is judged by change times instead. A change
 // of owner or mode moves those too, so there it looks like a copy.
@@ -41,6 +44,19 @@ type mark struct {
 type inode struct {
 	number                  uint64
 	born, changed, modified int64
+}
+
+// fileID is how a file's content names that file.
+type fileID struct {
+	Inode uint64 `json:"inode"`
+	Born  int64  `json:"born"`
+}
+
+func (i inode) id() fileID { return fileID{i.number, i.born} }
+
+// allows reports false if f names another file than the given one.
+func (f fileID) allows(file inode) bool {
+	return f == fileID{} || f.Inode == file.number && (f.Born == 0 || f.Born == file.born)
 }
 
 func (d *Dir) stat(name string) (inode, error) {
@@ -67,7 +83,7 @@ func (d *Dir) readMark(byBirth bool) (_ mark, pulsed bool, _ error) {
 	if byBirth && file.born != 0 {
 		m, backdated = mark{Inode: file.number, Born: file.born, DirBorn: dir.born, Modified: file.modified}, time.Duration(pulse.born-pulse.modified)
 	}
-	return m, backdated <= pulseSlack && d.readPulse().writtenTo(pulse), errors.Join(fileErr, pulseErr, dirErr)
+	return m, backdated <= pulseSlack && d.readPulse(pulseName).File.allows(pulse), errors.Join(fileErr, pulseErr, dirErr)
 }
 
 // carries reports whether the directory is the one that want was taken from.

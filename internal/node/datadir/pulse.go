@@ -28,8 +28,7 @@ const (
 // pulse is the content of the pulse file: which file it was written to, and a position that
 // the log had reached by then.
 type pulse struct {
-	Inode   uint64
-	Born    int64
+	File    fileID
 	Reached ranges.LogPosition
 }
 
@@ -38,28 +37,15 @@ func (p pulse) encode() []byte {
 	return binary.LittleEndian.AppendUint32(body, crc32.ChecksumIEEE(body))
 }
 
-// readPulse returns zero unless the content is whole. It is never synced, so a loss of
-// power may leave any part of it, and that must count for nothing.
-func (d *Dir) readPulse() (p pulse) {
-	data, _ := disk.ReadFile(d.fs, d.join(pulseName))
+// readPulse returns zero unless the content is whole. A loss of power may leave any part of
+// what was not synced, and that must count for nothing.
+func (d *Dir) readPulse(name string) (p pulse) {
+	data, _ := disk.ReadFile(d.fs, d.join(name))
 	n, err := binary.Decode(data, binary.LittleEndian, &p)
 	if err != nil || len(data) < n+crc32.Size || binary.LittleEndian.Uint32(data[n:]) != crc32.ChecksumIEEE(data[:n]) {
 		return pulse{}
 	}
 	return p
-}
-
-// writtenTo reports false if p was written to another file than the given one.
-func (p pulse) writtenTo(file inode) bool {
-	return p == pulse{} || p.Inode == file.number && (p.Born == 0 || p.Born == file.born)
-}
-
-// Reached returns a position that the node's log is known to have reached. A log that
-// ends before it has been put back without the rest of the directory.
-func (d *Dir) Reached() ranges.LogPosition {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.reached
 }
 
 // Pulse shows that the directory is newer than any copy made before now, and that its log
@@ -95,7 +81,7 @@ func (d *Dir) renewPulse() error {
 func (d *Dir) fillPulse(f vfs.File, name string, padding int) error {
 	file, err := d.stat(name)
 	if err == nil {
-		_, err = f.WriteAt(append(pulse{file.number, file.born, d.reached}.encode(), make([]byte, padding)...), 0)
+		_, err = f.WriteAt(append(pulse{file.id(), d.reached}.encode(), make([]byte, padding)...), 0)
 	}
 	return errors.Join(err, f.Close())
 }

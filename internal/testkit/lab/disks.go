@@ -43,13 +43,14 @@ func (l *Lab) RestoreDisk(ctx context.Context, id NodeID) error {
 }
 
 // RollBackDisk is RestoreDisk for the log and the state alone. Like a rollback of
-// the block device, it leaves no sign in the directory: the pulse, which knows how far
-// the log got, is emptied as a loss of power may leave it.
+// the block device, it leaves no sign in the directory: the two files that know how far
+// the log got are emptied.
 func (l *Lab) RollBackDisk(ctx context.Context, id NodeID) error {
 	if err := l.restore(ctx, id, "log", "state"); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(nodeDir(l.dir, id), "pulse"), nil, 0o600)
+	dir := nodeDir(l.dir, id)
+	return errors.Join(os.WriteFile(filepath.Join(dir, "pulse"), nil, 0o600), os.WriteFile(filepath.Join(dir, "reach"), nil, 0o600))
 }
 
 func (l *Lab) restore(ctx context.Context, id NodeID, names ...string) error {
