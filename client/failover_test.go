@@ -267,16 +267,21 @@ func TestResultsDoNotEndTheBackoffOfRequestsThatAreAlwaysRefused(t *testing.T) {
 
 func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T) {
 	c, kv := start(t)
-	c.nodes[1].set(false, refuse(api.Code_CODE_OVERLOADED))
-	const requests = 10_000
-	var unknown atomic.Int64
-	wave := func() int {
-		c.nodes[1].requests()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
+	// The node is spared once it has refused 2,048 repeats, and is sent at most 4,096 in a burst.
+	const early, repeats, requests = 1000, 3072, 10_000
+	var refused, unknown atomic.Int64
+	provoked := make(chan struct{})
+	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+		refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
+		if refused.Add(1) == early+repeats {
+			close(provoked)
+		}
+	})
+	wave := func(n int, last func()) {
+		ctx, cancel := context.WithCancel(t.Context())
 		var wg sync.WaitGroup
-		wg.Add(requests)
-		for range requests {
+		wg.Add(n)
+		for range n {
 			kv.Start(ctx, increment, func(_ client.Result, err error) {
 				if errors.Is(err, client.ErrOutcomeUnknown) {
 					unknown.Add(1)
@@ -284,11 +289,20 @@ func TestNodeThatRefusesEverythingIsSparedNewRequestsUntilItAnswers(t *testing.T
 				wg.Done()
 			})
 		}
+		last()
+		cancel()
 		wg.Wait()
-		return len(c.nodes[1].requests())
 	}
-	wave()
-	if sent := wave(); sent > requests/2 {
+	wave(early, func() {
+		select {
+		case <-provoked:
+		case <-time.After(time.Minute):
+			t.Errorf("%d requests made only %d attempts", early, refused.Load())
+		}
+	})
+	before := refused.Load()
+	wave(requests, func() { time.Sleep(time.Second) })
+	if sent := refused.Load() - before; sent > requests/2 {
 		t.Errorf("it was sent %d of %d new requests", sent, requests)
 	}
 	c.nodes[1].set(false, nil)
