@@ -142,6 +142,11 @@ func (m *RestoreSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdsBeforeUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdsBeforeUnixNanos))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BeganUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BeganUnixNanos))
 		i--
@@ -3015,6 +3020,9 @@ func (m *RestoreSource) SizeVT() (n int) {
 	if m.BeganUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BeganUnixNanos))
 	}
+	if m.IdsBeforeUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdsBeforeUnixNanos))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4425,6 +4433,25 @@ func (m *RestoreSource) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BeganUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsBeforeUnixNanos", wireType)
+			}
+			m.IdsBeforeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdsBeforeUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11534,6 +11561,25 @@ func (m *RestoreSource) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BeganUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsBeforeUnixNanos", wireType)
+			}
+			m.IdsBeforeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdsBeforeUnixNanos |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

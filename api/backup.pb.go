@@ -854,9 +854,11 @@ func (x *ExportRequest) GetRangeId() uint64 {
 type ExportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The next part of one Zstandard stream.
-	Data          []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data []byte `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	// Every request ID whose write is in the export is from before this time, or the backup's instant.
+	IdsBeforeUnixNanos int64 `protobuf:"varint,2,opt,name=ids_before_unix_nanos,json=idsBeforeUnixNanos,proto3" json:"ids_before_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ExportResponse) Reset() {
@@ -894,6 +896,13 @@ func (x *ExportResponse) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *ExportResponse) GetIdsBeforeUnixNanos() int64 {
+	if x != nil {
+		return x.IdsBeforeUnixNanos
+	}
+	return 0
 }
 
 // Each message but the last only shows that the node is still reading.
@@ -1221,9 +1230,10 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x0fReleaseResponse\"F\n" +
 	"\rExportRequest\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x19\n" +
-	"\brange_id\x18\x03 \x01(\x04R\arangeIdJ\x04\b\x01\x10\x02\"$\n" +
+	"\brange_id\x18\x03 \x01(\x04R\arangeIdJ\x04\b\x01\x10\x02\"W\n" +
 	"\x0eExportResponse\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"V\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\x121\n" +
+	"\x15ids_before_unix_nanos\x18\x02 \x01(\x03R\x12idsBeforeUnixNanos\"V\n" +
 	"\x10ChecksumResponse\x12\x12\n" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\rR\bchecksum\x12\x12\n" +

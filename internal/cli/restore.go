@@ -65,7 +65,7 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 			layout.Policies, layout.Nearness = nil, nil
 		}
 		req := layout.Proto()
-		req.Nodes, req.Restore.BeganUnixNanos = *nodes, time.Now().UnixNano()
+		req.Nodes, req.Restore.BeganUnixNanos, req.Restore.IdsBeforeUnixNanos = *nodes, time.Now().UnixNano(), source.IDsBefore
 		if !source.Instant.IsZero() {
 			req.Restore.TakenUnixNanos = source.Instant.UnixNano()
 		}

@@ -17,7 +17,7 @@ would then refuse ordinary IDs for a year. With the median, any one wrong clock 
 
 ## Cost
 
-One machine that is ahead for both the backup and the restore now outvotes the node. An ID that was itself dated ahead can still apply twice, which the README lists.
+One machine that is ahead for both the backup and the restore now outvotes the node.
 
 ## Test
 

@@ -13,14 +13,27 @@ A backup has no request IDs, so the restored range took the ID for a new one.
 
 ## Fix
 
-A range already has a mark, before which it answers `ID_TOO_OLD`. Restored ranges now start with it at the time of the restore, by the
-clock of the node that makes the plan. No format of the backup changed, so released backups gain too.
+A range already has a mark, before which it answers `ID_TOO_OLD`. Restored ranges start with it at [the time of the restore](restore-trusts-one-clock.md).
+That needed no change of format, so released backups gain too.
 
-An ID may be up to ten minutes ahead of the cluster's time. A mark that far ahead would refuse every honest ID for ten minutes after a
-restore, so it was not used. An ID that was dated later than the restore, against the rule that it bears the cluster's time, is not covered.
+It left one case: an ID may be up to ten minutes ahead of the cluster's time, and so later than the restore. Now the node that exports a range also reads
+its newest request IDs from the same pin, and the manifest has the latest date among them. The mark is no earlier than that. It passes on to the next backup too.
 
-If that node's clock is ahead, writes are refused once and sent again with a later ID until the mark is reached. That was not measured.
+## On the way
 
-## Test
+Putting every mark ten minutes ahead was rejected, since it would refuse all honest IDs after every restore. The engine already has a bound on its IDs in memory, but after a restart
+that is up to two minutes ahead, with the same effect. The date is not in the export itself, since replicas forget IDs at different moments and their checksums must match.
 
-`TestARestoredClusterRefusesRequestIDsFromBeforeIt` in `internal/ops/backup`.
+## What is left
+
+A backup that 6117f8f wrote has no such date. An ID from before it and a new one of the same date then look alike, so nothing but refusing both could close that.
+
+## Cost
+
+A backup reads about two minutes of each range's request IDs, on one replica. That was not measured. If it does hold an ID from ahead, all ranges refuse earlier IDs until that date.
+This version's Go client then takes one more round trip, and 6117f8f's fails its writes until then.
+
+## Tests
+
+`TestARestoredClusterRefusesRequestIDsFromBeforeIt` and `TestARestoredClusterRefusesAnIDThatWasDatedAhead` in `internal/ops/backup`, and
+`TestARestoreRefusesIDsUpToTheBackupsLatest` in `internal/cluster/bootstrap`.

@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
@@ -42,10 +43,16 @@ type Source struct {
 
 // RestoreTime is the median of the backup's instant, the command's clock and the planning node's.
 // Whichever one of them is wrong, it lies between the backup and the present.
+//
+// It is later if the backup holds writes whose IDs were dated further ahead. A date that no
+// range would have accepted by now is from a wrong clock, and would hold up honest IDs for as long.
 func RestoreTime(source *api.RestoreSource, now clock.Wall) clock.Wall {
 	began := cmp.Or(clock.Wall(source.GetBeganUnixNanos()), now)
 	times := []clock.Wall{cmp.Or(clock.Wall(source.GetTakenUnixNanos()), began), began, now}
 	slices.Sort(times)
+	if ids := clock.Wall(source.GetIdsBeforeUnixNanos()); ids <= times[1].Add(2*batch.IDLifetime) {
+		return max(times[1], ids)
+	}
 	return times[1]
 }
 

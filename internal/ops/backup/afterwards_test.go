@@ -1,14 +1,12 @@
 package backup_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // addFive sends a write whose request ID is the same for the same time.
@@ -52,13 +50,16 @@ func TestARestoredClusterRefusesAnIDThatWasDatedAhead(t *testing.T) {
 
 	fresh := startNodes(t, "east", "")
 	fresh.expect(0, "restored", "restore", dir)
-	var twice error
-	switch resp := addFive(t, fresh, ahead); {
-	case resp.Error.GetCode() == api.Code_CODE_ID_TOO_OLD:
-	case resp.Error == nil && resp.Result.Results[0].Number == 10:
-		twice = errors.New("the repeat applied again")
-	default:
+	if resp := addFive(t, fresh, ahead); resp.Error.GetCode() != api.Code_CODE_ID_TOO_OLD {
 		t.Errorf("the repeat got %v", resp)
 	}
-	known.Failure(t, "retry-across-restore", twice)
+	// A client is told from when to date its IDs, and the next backup keeps the refusal.
+	fresh.expect(0, "", "put", "other", "1")
+	fresh.expect(0, "2 keys", "backup", dir+"/again")
+	third := startNodes(t, "east", "")
+	third.expect(0, "restored", "restore", dir+"/again")
+	if resp := addFive(t, third, ahead); resp.Error.GetCode() != api.Code_CODE_ID_TOO_OLD {
+		t.Errorf("after a second restore, the repeat got %v", resp)
+	}
+	third.expect(0, "5", "get", "balance")
 }

@@ -137,15 +137,19 @@ func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, 
 		return Piece{}, status.Errorf(codes.DataLoss, "it sent %v", piece.span())
 	}
 	piece.File, piece.Offset = to.number, to.end
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.idsBefore = max(in.idsBefore, r.idsBefore)
 	return piece, nil
 }
 
 // exportReader runs its timer only while it waits for the node.
 type exportReader struct {
-	stream  api.Backup_ExportClient
-	silence *time.Timer
-	timeout time.Duration
-	rest    []byte
+	stream    api.Backup_ExportClient
+	silence   *time.Timer
+	timeout   time.Duration
+	rest      []byte
+	idsBefore int64
 }
 
 func (r *exportReader) Read(p []byte) (int, error) {
@@ -156,7 +160,7 @@ func (r *exportReader) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.rest = resp.Data
+		r.rest, r.idsBefore = resp.Data, resp.IdsBeforeUnixNanos
 	}
 	n := copy(p, r.rest)
 	r.rest = r.rest[n:]

@@ -81,6 +81,8 @@ type instant struct {
 	settled bool
 	// pinnedAt is when a node last reported a new pin.
 	pinnedAt time.Time
+	// idsBefore is the latest that any range's export has given, in Unix nanoseconds.
+	idsBefore int64
 }
 
 // everywhere calls every source at once, and returns as soon as one fails.

@@ -55,9 +55,12 @@ type Manifest struct {
 	Began   time.Time `json:"began"`
 	// Instant is by the clock of the machine that ran the command. It is zero in format
 	// 1, whose ranges were each copied at a different moment.
-	Instant  time.Time          `json:"instant,omitzero"`
-	Policies []placement.Policy `json:"policies"`
-	Nearness placement.Nearness `json:"round_trips"`
+	Instant time.Time `json:"instant,omitzero"`
+	// IDsBefore, in Unix nanoseconds, is later than any request ID that was dated ahead of the
+	// instant, and whose write the backup may hold. Format 1 does not have it.
+	IDsBefore int64              `json:"ids_before,omitempty"`
+	Policies  []placement.Policy `json:"policies"`
+	Nearness  placement.Nearness `json:"round_trips"`
 	// PlacementCached means that the placement range was down, so Policies and Nearness
 	// are one node's last copy.
 	PlacementCached bool `json:"placement_cached,omitempty"`

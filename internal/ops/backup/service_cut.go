@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
@@ -130,14 +131,18 @@ func (s *Service) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Re
 
 // Export compresses a pinned range, at the session's pace.
 func (s *Service) Export(req *api.ExportRequest, stream api.Backup_ExportServer) error {
-	return s.readPin(stream.Context(), req, func(write func(io.Writer) error) error {
-		return compress(exportWriter{stream}, write)
+	return s.readPin(stream.Context(), req, func(pin *store.Pin, write func(io.Writer) error) error {
+		idsBefore, err := pin.IDsBefore()
+		if err != nil {
+			return err
+		}
+		return compress(exportWriter{stream, idsBefore}, write)
 	})
 }
 
 // Checksum lets the command check another node's export against this node's pin.
 func (s *Service) Checksum(req *api.ExportRequest, stream api.Backup_ChecksumServer) error {
-	return s.readPin(stream.Context(), req, func(write func(io.Writer) error) error {
+	return s.readPin(stream.Context(), req, func(_ *store.Pin, write func(io.Writer) error) error {
 		w := &checksumWriter{stream: stream}
 		if err := write(w); err != nil {
 			return err
@@ -147,7 +152,7 @@ func (s *Service) Checksum(req *api.ExportRequest, stream api.Backup_ChecksumSer
 }
 
 // readPin gives send a function that writes the range's export at the session's pace.
-func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func(write func(io.Writer) error) error) error {
+func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func(pin *store.Pin, write func(io.Writer) error) error) error {
 	found, err := s.session(ctx, req.Epoch)
 	if err != nil {
 		return err
@@ -160,7 +165,7 @@ func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func
 		return status.Errorf(codes.ResourceExhausted, "the node is at its limit of %d exports", maxExports)
 	}
 	defer s.exports.Release(1)
-	err = send(func(to io.Writer) error {
+	err = send(pin, func(to io.Writer) error {
 		_, err := pin.WriteTo(pacedWriter{ctx, found.pace, s.node.Store.Admission().NewPacer().Writer(ctx, to)})
 		return err
 	})
@@ -187,11 +192,14 @@ func (w *checksumWriter) Write(data []byte) (int, error) {
 	return len(data), w.stream.Send(&api.ChecksumResponse{})
 }
 
-type exportWriter struct{ stream api.Backup_ExportServer }
+type exportWriter struct {
+	stream    api.Backup_ExportServer
+	idsBefore clock.Wall
+}
 
 // Write need not copy data, since Send has encoded it when it returns.
 func (w exportWriter) Write(data []byte) (int, error) {
-	if err := w.stream.Send(&api.ExportResponse{Data: data}); err != nil {
+	if err := w.stream.Send(&api.ExportResponse{Data: data, IdsBeforeUnixNanos: int64(w.idsBefore)}); err != nil {
 		return 0, err
 	}
 	return len(data), nil

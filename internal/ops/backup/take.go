@@ -101,6 +101,7 @@ func (c *coordinator) copyInstant(ctx context.Context, m *Manifest, files []*dat
 	}
 	m.Instant, m.Missing = in.at, in.missing
 	m.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress))
+	m.IDsBefore = in.idsBefore
 	return err
 }
 

@@ -9,13 +9,16 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
@@ -37,6 +40,8 @@ type Export struct {
 	exports  *exports
 	desc     *ranges.Descriptor
 	revision int64
+	lease    lease.Period
+	mark     clock.Wall
 	// losses tells of any bad block that is taken out from under the view.
 	losses *lossList
 }
@@ -50,7 +55,7 @@ type exports struct {
 // Export pins the range's keys, which the engine must have exactly as of at. It does not
 // touch the disk.
 func (e *Engine) Export(at *replica.State) *Export {
-	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, losses: e.watchLosses()}
+	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, losses: e.watchLosses()}
 	e.exports.mu.Lock()
 	defer e.exports.mu.Unlock()
 	if e.exports.views == nil {
@@ -93,6 +98,32 @@ func (x *Export) open() (*cursor, error) {
 	}
 	it, err := view.NewIter(&iterOptions)
 	return &cursor{it: it}, err
+}
+
+// IDsBefore returns a time that is later than each request ID that was dated ahead of the pin.
+// It is no part of the export, since replicas forget IDs at different moments.
+func (x *Export) IDsBefore() (clock.Wall, error) {
+	c, err := x.open()
+	if err != nil {
+		return 0, err
+	}
+	var buckets []bucket
+	err = c.eachBucket(firstBucket(x.lease.Expires.Add(-x.lease.Length)), func(b bucket) {
+		// A later ID was left by a wrong clock, and a repeat is refused as being in the future.
+		if x.lease.Expires == 0 || b <= firstBucket(max(x.lease.Expires, x.mark).Add(batch.IDLifetime)) {
+			buckets = append(buckets, b)
+		}
+	})
+	before := x.mark
+	for _, b := range buckets {
+		ids := b.extent(x.desc.Space, x.desc.Span)
+		err = cmp.Or(err, c.each(ids, func(key, _ []byte) error {
+			_, unixMilli := idOfKey(key)
+			before = max(before, clock.Wall((unixMilli+1)*int64(time.Millisecond)))
+			return nil
+		}), x.losses.intact(ids))
+	}
+	return before, cmp.Or(err, c.close())
 }
 
 // WriteTo writes what ReadExport reads. Like a pin, it has no iterator open while it waits.

@@ -34,14 +34,19 @@ func (h *horizon) load(c *cursor) error {
 
 // find returns the slot and time of an ID's key. One too short to be that has any.
 func (h *horizon) find(key []byte) (slot *atomic.Int64, unixMilli int64) {
+	id, unixMilli := idOfKey(key)
+	return &h.slots[xxhash.Sum64(id)%uint64(len(h.slots))], unixMilli
+}
+
+// idOfKey returns the end of a request ID's key, and its time. For any other key both are zero.
+func idOfKey(key []byte) (id []byte, unixMilli int64) {
 	const tail = 4 + batch.NonceBytes
 	b, ok := bucketOfKey(key)
 	if !ok || len(key) < tail {
-		return &h.slots[0], 0
+		return nil, 0
 	}
-	key = key[len(key)-tail:]
-	unixMilli = int64(b)<<bucketBits | int64(binary.BigEndian.Uint32(key)&(1<<bucketBits-1))
-	return &h.slots[xxhash.Sum64(key)%uint64(len(h.slots))], unixMilli
+	id = key[len(key)-tail:]
+	return id, int64(b)<<bucketBits | int64(binary.BigEndian.Uint32(id)&(1<<bucketBits-1))
 }
 
 func (h *horizon) note(key []byte) {
