@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -72,6 +73,9 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 		return err
 	}
 	defer conn.Close()
+	if err := c.checkAllIn(ctx, conn.Cluster()); err != nil {
+		return err
+	}
 	switch err := use(conn); {
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		return exitError{fmt.Errorf("%w\nThe write may have happened: read the key before you repeat it", err), exitUnknown}
@@ -80,6 +84,32 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 	default:
 		return err
 	}
+}
+
+// checkAllIn fails if any address answers for another cluster than the one that a client has
+// reached, which was only the first to answer.
+func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
+	if len(c.addrs.list) == 1 {
+		return nil
+	}
+	security, err := certs.CallerDialing(c.certs, certs.Client)
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(security)
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(ctx, betterNodeWait)
+	defer cancel()
+	var probes errgroup.Group
+	for _, addr := range c.addrs.list {
+		probes.Go(func() error {
+			if named := probe(ctx, pool, addr, "").cluster; named != "" && named != reached {
+				return fmt.Errorf("%s is in cluster %s, and another address in %s: correct --addr", addr, named, reached)
+			}
+			return nil
+		})
+	}
+	return probes.Wait()
 }
 
 // withAdmin calls use with a node's admin service. The errors of its unary calls

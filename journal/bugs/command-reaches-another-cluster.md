@@ -16,9 +16,12 @@ The answer to a health check names the cluster. A command's first admin call hea
 answer, and fails if they disagree. Its later calls keep to that cluster. So an address that is silent, and does not refuse, adds that
 second to a command. That was not measured.
 
-The commands on keys still choose as the client does: the first address to answer decides. A certificate authority for each cluster
-prevents that, and so does `Options.Cluster` in a program.
+That left the commands on keys, which choose as the client does. With two real clusters, `put` wrote to whichever answered first. They now dial as
+before, and then ask every address for its cluster before they send anything. Asking first was considered, but with no node in reach it would have waited out the timeout twice.
+A silent address adds the same second to them.
 
-## Test
+An address that is silent for that second, or whose node is still starting, cannot object. `Options.Cluster` pins a program to one cluster.
 
-`TestACommandKeepsToOneCluster` in `internal/cli`.
+## Tests
+
+`TestACommandKeepsToOneCluster` in `internal/cli`, and `TestAPutRefusesTheAddressesOfTwoClusters` in `test/faults`.

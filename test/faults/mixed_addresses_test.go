@@ -3,18 +3,15 @@
 package faults
 
 import (
-	"errors"
+	"strings"
 	"testing"
-
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestAPutRefusesTheAddressesOfTwoClusters(t *testing.T) {
 	t.Parallel()
 	ours, theirs := newClusterOf(t, 5, 3), newClusterOf(t, 5, 3)
-	var guessed error
-	if _, err := ours.runCLI("put", "balance", "1000", "--addr", ours.Addrs()[0]+","+theirs.Addrs()[0]); err == nil {
-		guessed = errors.New("it wrote to one of them")
+	_, err := ours.runCLI("put", "balance", "1000", "--addr", ours.Addrs()[0]+","+theirs.Addrs()[0])
+	if err == nil || !strings.Contains(err.Error(), "correct --addr") {
+		t.Errorf("got %v, want a refusal of the addresses", err)
 	}
-	known.Failure(t, "mixed-addresses", guessed)
 }

@@ -60,11 +60,14 @@ func LoadCaller(dir string, need Role) (*Keyring, error) {
 
 // AdminDialing returns the Dialing of dir's admin. With no dir it returns nil,
 // which means plain text.
-func AdminDialing(dir string) (func() *tls.Config, error) {
+func AdminDialing(dir string) (func() *tls.Config, error) { return CallerDialing(dir, Admin) }
+
+// CallerDialing is AdminDialing for the identity that LoadCaller chooses.
+func CallerDialing(dir string, need Role) (func() *tls.Config, error) {
 	if dir == "" {
 		return nil, nil
 	}
-	k, err := LoadCaller(dir, Admin)
+	k, err := LoadCaller(dir, need)
 	if err != nil {
 		return nil, err
 	}
