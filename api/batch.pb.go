@@ -727,7 +727,11 @@ type Scan struct {
 	MaxBytes uint32 `protobuf:"varint,5,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	KeysOnly bool   `protobuf:"varint,6,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
 	// Go on past the limits to count every key of the span in this range.
-	Count         bool `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
+	Count bool `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
+	// Filter and sort before max_keys applies. Such a scan ignores max_bytes, and
+	// returns all that it selects from its range or undoes the batch. Alone in its
+	// batch it may return 60 MiB, counting 128 bytes more for each key.
+	Selection     *Selection `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -811,6 +815,102 @@ func (x *Scan) GetCount() bool {
 	return false
 }
 
+func (x *Scan) GetSelection() *Selection {
+	if x != nil {
+		return x.Selection
+	}
+	return nil
+}
+
+// Selection chooses among a Scan's keys, as etcd's Range does. It does not lower
+// the count.
+type Selection struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Inclusive bounds. A maximum of 0 means none.
+	MinModRevision    int64 `protobuf:"varint,1,opt,name=min_mod_revision,json=minModRevision,proto3" json:"min_mod_revision,omitempty"`
+	MaxModRevision    int64 `protobuf:"varint,2,opt,name=max_mod_revision,json=maxModRevision,proto3" json:"max_mod_revision,omitempty"`
+	MinCreateRevision int64 `protobuf:"varint,3,opt,name=min_create_revision,json=minCreateRevision,proto3" json:"min_create_revision,omitempty"`
+	MaxCreateRevision int64 `protobuf:"varint,4,opt,name=max_create_revision,json=maxCreateRevision,proto3" json:"max_create_revision,omitempty"`
+	// Any target but TARGET_INTEGER. Without one, keys stay in the scan's order.
+	SortBy *Target `protobuf:"varint,5,opt,name=sort_by,json=sortBy,proto3,enum=leasekeeper.v1.Target,oneof" json:"sort_by,omitempty"`
+	// Reverses the order of sort_by.
+	Descending    bool `protobuf:"varint,6,opt,name=descending,proto3" json:"descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Selection) Reset() {
+	*x = Selection{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Selection) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Selection) ProtoMessage() {}
+
+func (x *Selection) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Selection.ProtoReflect.Descriptor instead.
+func (*Selection) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Selection) GetMinModRevision() int64 {
+	if x != nil {
+		return x.MinModRevision
+	}
+	return 0
+}
+
+func (x *Selection) GetMaxModRevision() int64 {
+	if x != nil {
+		return x.MaxModRevision
+	}
+	return 0
+}
+
+func (x *Selection) GetMinCreateRevision() int64 {
+	if x != nil {
+		return x.MinCreateRevision
+	}
+	return 0
+}
+
+func (x *Selection) GetMaxCreateRevision() int64 {
+	if x != nil {
+		return x.MaxCreateRevision
+	}
+	return 0
+}
+
+func (x *Selection) GetSortBy() Target {
+	if x != nil && x.SortBy != nil {
+		return *x.SortBy
+	}
+	return Target_TARGET_VERSION
+}
+
+func (x *Selection) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
 type Put struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -826,7 +926,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +938,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +951,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Put) GetKey() []byte {
@@ -906,7 +1006,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1018,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1031,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -963,7 +1063,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -975,7 +1075,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -988,7 +1088,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -1035,7 +1135,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1147,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1160,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Add) GetKey() []byte {
@@ -1130,7 +1230,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1242,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1255,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -1193,7 +1293,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1305,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1318,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -1262,7 +1362,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1374,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1387,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -1340,7 +1440,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1452,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1465,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1447,7 +1547,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x127\n" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
-	"keySplices\"\xb3\x01\n" +
+	"keySplices\"\xec\x01\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
@@ -1455,7 +1555,19 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\bmax_keys\x18\x04 \x01(\rR\amaxKeys\x12\x1b\n" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tkeys_only\x18\x06 \x01(\bR\bkeysOnly\x12\x14\n" +
-	"\x05count\x18\a \x01(\bR\x05count\"\xeb\x01\n" +
+	"\x05count\x18\a \x01(\bR\x05count\x127\n" +
+	"\tselection\x18\b \x01(\v2\x19.leasekeeper.v1.SelectionR\tselection\"\xa1\x02\n" +
+	"\tSelection\x12(\n" +
+	"\x10min_mod_revision\x18\x01 \x01(\x03R\x0eminModRevision\x12(\n" +
+	"\x10max_mod_revision\x18\x02 \x01(\x03R\x0emaxModRevision\x12.\n" +
+	"\x13min_create_revision\x18\x03 \x01(\x03R\x11minCreateRevision\x12.\n" +
+	"\x13max_create_revision\x18\x04 \x01(\x03R\x11maxCreateRevision\x124\n" +
+	"\asort_by\x18\x05 \x01(\x0e2\x16.leasekeeper.v1.TargetH\x00R\x06sortBy\x88\x01\x01\x12\x1e\n" +
+	"\n" +
+	"descending\x18\x06 \x01(\bR\n" +
+	"descendingB\n" +
+	"\n" +
+	"\b_sort_by\"\xeb\x01\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x127\n" +
@@ -1529,7 +1641,7 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),         // 0: leasekeeper.v1.Target
 	(Comparison)(0),     // 1: leasekeeper.v1.Comparison
@@ -1541,14 +1653,15 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*Import)(nil),      // 7: leasekeeper.v1.Import
 	(*Get)(nil),         // 8: leasekeeper.v1.Get
 	(*Scan)(nil),        // 9: leasekeeper.v1.Scan
-	(*Put)(nil),         // 10: leasekeeper.v1.Put
-	(*Delete)(nil),      // 11: leasekeeper.v1.Delete
-	(*DeleteRange)(nil), // 12: leasekeeper.v1.DeleteRange
-	(*Add)(nil),         // 13: leasekeeper.v1.Add
-	(*Splice)(nil),      // 14: leasekeeper.v1.Splice
-	(*BatchResult)(nil), // 15: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),    // 16: leasekeeper.v1.OpResult
-	(*KeyValue)(nil),    // 17: leasekeeper.v1.KeyValue
+	(*Selection)(nil),   // 10: leasekeeper.v1.Selection
+	(*Put)(nil),         // 11: leasekeeper.v1.Put
+	(*Delete)(nil),      // 12: leasekeeper.v1.Delete
+	(*DeleteRange)(nil), // 13: leasekeeper.v1.DeleteRange
+	(*Add)(nil),         // 14: leasekeeper.v1.Add
+	(*Splice)(nil),      // 15: leasekeeper.v1.Splice
+	(*BatchResult)(nil), // 16: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),    // 17: leasekeeper.v1.OpResult
+	(*KeyValue)(nil),    // 18: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -1558,26 +1671,28 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
 	8,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
 	9,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	10, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	11, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	12, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	13, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	11, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	12, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	13, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	14, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
 	2,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
 	7,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
 	5,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
 	6,  // 14: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	17, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	14, // 16: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	14, // 17: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	14, // 18: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	16, // 19: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	17, // 20: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	15, // 21: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	18, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	15, // 16: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	10, // 17: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	0,  // 18: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	15, // 19: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	15, // 20: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	17, // 21: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	18, // 22: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	16, // 23: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -1596,14 +1711,15 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_Import)(nil),
 		(*Op_PutMany)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[11].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[8].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -46,7 +46,7 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 		// Whatever the last step's code says, the call as a whole may have had an effect.
 		return nil, unknownOutcome(fmt.Sprintf("the delete stopped after at least %d keys: %s", d.done.Number, status.Convert(err).Message()))
 	}
-	slices.SortFunc(d.done.Kvs, sortTargets[pb.RangeRequest_KEY])
+	slices.SortFunc(d.done.Kvs, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
 	return deleteResponse(&d.done, s.header(d.revision)), nil
 }
 

@@ -25,8 +25,6 @@ var (
 		prefix+"a transaction must stay in one key group, and a compare with no upper bound leaves it")
 	errTooManyOps = status.Errorf(codes.InvalidArgument,
 		prefix+"the transaction has more than the limit of %d operations, counting those nested in it", batch.MaxOps)
-	errChanged = status.Error(codes.Unavailable,
-		prefix+"keys changed while a result of several pages was being read: retry, or ask for less than 4 MB")
 	errTooMuch = status.Errorf(codes.InvalidArgument,
 		prefix+"the result would pass the limit of %d bytes: narrow the span, or set a limit", maxGatherBytes)
 )

@@ -3,6 +3,7 @@ package etcdkv
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -12,11 +13,12 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 const (
 	// maxGatherBytes keeps a response within rpc.MaxMessage.
-	maxGatherBytes = 60 << 20
+	maxGatherBytes = batch.MaxSelectedBytes
 	// A count needs every range of its span, and each may be a long round trip
 	// away. So this many are asked at once, for 16 MiB between them.
 	rangesAtOnce = 128
@@ -24,6 +26,8 @@ const (
 	// A glance of up to smallGlance, as for a count, needs no room of its own.
 	smallGlance = 256
 )
+
+var errChanged = errors.New("keys changed while a range was being read in pages")
 
 // page is a scan that counts, with its answer.
 type page struct {
@@ -166,13 +170,47 @@ func (g *gatherer) readInTurn(ctx context.Context, rest []keys.Span) (err error)
 	return nil
 }
 
-// take adds one range's keys as they were when its first page was read. We keep no
-// old values, but a key whose revision is no later is the same as it was then, and
-// finding as many keys of that time as were counted proves that none is missing.
+// take adds one range's keys as they were at one instant. It prefers pages, since one
+// long answer holds up all the others on its way from the holder.
 func (g *gatherer) take(ctx context.Context, first page) error {
+	before := *g.chosen
+	if !first.whole() {
+		before.kept = slices.Clone(before.kept)
+	}
+	if err := g.takePages(ctx, first); !errors.Is(err, errChanged) {
+		return err
+	}
+	*g.chosen = before
+	return g.takeAtOnce(ctx, first.counted())
+}
+
+// takeAtOnce reads span with one scan for each range, of which a split may have made several.
+func (g *gatherer) takeAtOnce(ctx context.Context, span keys.Span) error {
+	for rest := []keys.Span{span}; len(rest) > 0; {
+		got, err := g.runOne(ctx, scanOp(g.chosen.scanAtOnce(rest[0])))
+		if err != nil {
+			return err
+		}
+		if err := g.count(got); err != nil {
+			return err
+		}
+		rest = g.chosen.rest(rest[0], got.CountResume)
+	}
+	return nil
+}
+
+// count adds the first answer of a range.
+func (g *gatherer) count(first answer) error {
 	g.chosen.count += first.Number
 	g.revision = max(g.revision, first.revision)
-	if err := g.keep(first.Kvs); err != nil || first.whole() || g.chosen.needs() == 0 {
+	return g.keep(first.Kvs)
+}
+
+// takePages adds one range's keys as they were when its first page was read. We keep no
+// old values, but a key whose revision is no later is the same as it was then, and
+// finding as many keys of that time as were counted proves that none is missing.
+func (g *gatherer) takePages(ctx context.Context, first page) error {
+	if err := g.count(first.answer); err != nil || first.whole() || g.chosen.needs() == 0 {
 		return err
 	}
 	span := first.counted()

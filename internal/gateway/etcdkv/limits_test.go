@@ -73,8 +73,9 @@ func TestKeysPastTheLimitMayBeRewritten(t *testing.T) {
 func TestARewrittenKeyIsNeverShownBesideOlderOnes(t *testing.T) {
 	for _, order := range []pb.RangeRequest_SortOrder{pb.RangeRequest_ASCEND, pb.RangeRequest_DESCEND} {
 		c, s := newFake(make([]byte, batch.MaxValueBytes), "a", "b", "c", "d", "e", "f", "g")
-		c.before = func(int) api.Code { c.rewrite("d"); return 0 }
-		if resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd, Limit: 4, SortOrder: order}); !errors.Is(err, errChanged) {
+		c.before = func(int) api.Code { c.rewrite("a"); c.rewrite("d"); c.rewrite("g"); return 0 }
+		resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd, Limit: 4, SortOrder: order})
+		if len(resp.GetKvs()) != 4 || resp.Kvs[0].Version != resp.Kvs[3].Version || resp.Header.Revision != c.revision {
 			t.Errorf("%v gave %s and %v", order, names(resp), err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
@@ -42,7 +43,7 @@ func (s *service) latest(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	}
 	first := page{op.GetScan(), got}
 	if first.scan == nil || first.whole() && len(got.CountResume) == 0 {
-		return rangeResponse(r, got.OpResult, s.header(got.revision)), nil
+		return rangeResponse(r, got.OpResult, s.header(got.revision), false), nil
 	}
 	g := gatherer{service: s, chosen: newSelection(r), memory: s.controller.NewClient(nil)}
 	defer g.memory.Close()
@@ -78,7 +79,7 @@ func (s *service) RangeStream(r *pb.RangeRequest, stream pb.KV_RangeStreamServer
 		size := 0
 		n := slices.IndexFunc(rest.Kvs, func(kv *mvccpb.KeyValue) bool {
 			full := size >= chunkBytes
-			size += len(kv.Key) + len(kv.Value) + listingBytes
+			size += len(kv.Key) + len(kv.Value) + batch.ListingBytes
 			return full
 		})
 		if n < 0 {

@@ -31,6 +31,17 @@ func rangeOp(r *pb.RangeRequest) *api.Op {
 	return scanOp(chosen.scan(chosen.span()))
 }
 
+// txnRangeOp leaves filtering and sorting to the holder, since a transaction has only one answer of 4 MB.
+func txnRangeOp(r *pb.RangeRequest) *api.Op {
+	chosen := newSelection(r)
+	if len(r.RangeEnd) == 0 || !chosen.discards() {
+		return rangeOp(r)
+	}
+	scan := chosen.scanAtOnce(chosen.span())
+	scan.KeysOnly = r.KeysOnly
+	return scanOp(scan)
+}
+
 func putOp(r *pb.PutRequest) (*api.Op, error) {
 	if r.Lease != 0 {
 		return nil, errKeyLease
@@ -87,7 +98,7 @@ func branchOps(requests []*pb.RequestOp) ([]*api.Op, error) {
 			if revision := r.RequestRange.Revision; revision > 0 || revision < -1 {
 				return nil, errOldRevision
 			}
-			ops[i] = rangeOp(r.RequestRange)
+			ops[i] = txnRangeOp(r.RequestRange)
 		case *pb.RequestOp_RequestPut:
 			ops[i], err = putOp(r.RequestPut)
 		case *pb.RequestOp_RequestDeleteRange:

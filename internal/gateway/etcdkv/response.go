@@ -17,9 +17,10 @@ func keyValues(kvs []*api.KeyValue) []*mvccpb.KeyValue {
 	return list
 }
 
-// rangeResponse takes the result of rangeOp, which must have all that r needs.
-func rangeResponse(r *pb.RangeRequest, result *api.OpResult, header *pb.ResponseHeader) *pb.RangeResponse {
+// rangeResponse takes the result of rangeOp, or in a transaction of txnRangeOp, which must have all that r needs.
+func rangeResponse(r *pb.RangeRequest, result *api.OpResult, header *pb.ResponseHeader, inTxn bool) *pb.RangeResponse {
 	chosen := newSelection(r)
+	chosen.sorted = inTxn && chosen.discards()
 	chosen.count = max(result.Number, int64(len(result.Kvs))) // a Get does not count
 	chosen.add(result.Kvs)
 	return chosen.response(header)
@@ -70,7 +71,7 @@ func (t *txnReader) txn(r *pb.TxnRequest, result *api.BatchResult) *pb.TxnRespon
 		op, got := new(pb.ResponseOp), result.Results[i]
 		switch r := request.Request.(type) {
 		case *pb.RequestOp_RequestRange:
-			op.Response = &pb.ResponseOp_ResponseRange{ResponseRange: rangeResponse(r.RequestRange, got, t.header)}
+			op.Response = &pb.ResponseOp_ResponseRange{ResponseRange: rangeResponse(r.RequestRange, got, t.header, true)}
 		case *pb.RequestOp_RequestPut:
 			t.change()
 			op.Response = &pb.ResponseOp_ResponsePut{ResponsePut: putResponse(got, t.header)}

@@ -1,16 +1,14 @@
 package etcdkv
 
 import (
-	"bytes"
-	"cmp"
 	"math"
-	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // all stands for no limit on a number of keys.
@@ -20,16 +18,27 @@ const all = math.MaxInt32
 type selection struct {
 	*pb.RangeRequest
 	limit int
+	// choice has its filters, and its order unless that is by key.
+	choice *api.Selection
 
 	// count is of the whole span. etcd's filters do not lower it.
 	count int64
 	kept  []*api.KeyValue
 	// size is what kept will take in a response.
 	size int
+	// sorted means that the holder has put kept in order, perhaps by values that it did not send.
+	sorted bool
 }
 
 func newSelection(r *pb.RangeRequest) *selection {
 	s := &selection{RangeRequest: r, limit: all}
+	s.choice = &api.Selection{
+		MinModRevision: r.MinModRevision, MaxModRevision: r.MaxModRevision,
+		MinCreateRevision: r.MinCreateRevision, MaxCreateRevision: r.MaxCreateRevision,
+	}
+	if !s.byKey() {
+		s.choice.SortBy, s.choice.Descending = new(sortTargets[r.SortTarget]), r.SortOrder == pb.RangeRequest_DESCEND
+	}
 	if r.Limit > 0 {
 		s.limit = int(min(r.Limit, all))
 	}
@@ -40,11 +49,6 @@ func (s *selection) span() keys.Span { return spanOf(s.Key, s.RangeEnd) }
 
 func (s *selection) filters() bool {
 	return s.MinModRevision != 0 || s.MaxModRevision != 0 || s.MinCreateRevision != 0 || s.MaxCreateRevision != 0
-}
-
-func (s *selection) passes(kv *api.KeyValue) bool {
-	within := func(revision, least, most int64) bool { return revision >= least && (most == 0 || revision <= most) }
-	return within(kv.ModRevision, s.MinModRevision, s.MaxModRevision) && within(kv.CreateRevision, s.MinCreateRevision, s.MaxCreateRevision)
 }
 
 // ascending reports whether the response is in the order of a forward scan.
@@ -79,6 +83,22 @@ func (s *selection) scan(span keys.Span) *api.Scan {
 	}
 }
 
+// discards reports whether a plain scan would bring keys that are not in the response.
+func (s *selection) discards() bool { return s.needs() == all && (s.filters() || !s.byKey()) }
+
+// scanAtOnce is scan, but has the holder choose the keys, and answer with all of them.
+func (s *selection) scanAtOnce(span keys.Span) *api.Scan {
+	scan := s.scan(span)
+	scan.Selection = &api.Selection{}
+	if s.discards() {
+		scan.Selection = s.choice
+		if s.limit < all {
+			scan.MaxKeys = uint32(s.limit) + 1
+		}
+	}
+	return scan
+}
+
 // rest returns what is left of span after a scan that stopped at resume, or nothing without a resume key.
 func (s *selection) rest(span keys.Span, resume []byte) []keys.Span {
 	if s.backward() && len(resume) > 0 {
@@ -95,7 +115,7 @@ func (s *selection) add(kvs []*api.KeyValue) {
 		}
 		if !s.filters() {
 			s.keep(kv)
-		} else if s.passes(kv) {
+		} else if batch.Passes(s.choice, kv) {
 			s.keep(detach(kv))
 		}
 	}
@@ -108,10 +128,7 @@ func (s *selection) keep(kv *api.KeyValue) {
 // detach copies a key, which would otherwise keep its whole page in memory.
 func detach(kv *api.KeyValue) *api.KeyValue { return proto.CloneOf(kv) }
 
-// listingBytes covers the memory that a key takes besides its encoding.
-const listingBytes = 128
-
-func listedSize(kv *api.KeyValue) int { return kv.SizeVT() + listingBytes }
+func listedSize(kv *api.KeyValue) int { return kv.SizeVT() + batch.ListingBytes }
 
 // shed drops the keys that can no longer be in the response.
 func (s *selection) shed() {
@@ -126,21 +143,17 @@ func (s *selection) shed() {
 	}
 }
 
-var sortTargets = map[pb.RangeRequest_SortTarget]func(a, b *api.KeyValue) int{
-	pb.RangeRequest_KEY:     func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) },
-	pb.RangeRequest_VALUE:   func(a, b *api.KeyValue) int { return bytes.Compare(a.Value, b.Value) },
-	pb.RangeRequest_VERSION: func(a, b *api.KeyValue) int { return cmp.Compare(a.Version, b.Version) },
-	pb.RangeRequest_CREATE:  func(a, b *api.KeyValue) int { return cmp.Compare(a.CreateRevision, b.CreateRevision) },
-	pb.RangeRequest_MOD:     func(a, b *api.KeyValue) int { return cmp.Compare(a.ModRevision, b.ModRevision) },
+var sortTargets = map[pb.RangeRequest_SortTarget]api.Target{
+	pb.RangeRequest_VALUE:   api.Target_TARGET_VALUE,
+	pb.RangeRequest_VERSION: api.Target_TARGET_VERSION,
+	pb.RangeRequest_CREATE:  api.Target_TARGET_CREATE_REVISION,
+	pb.RangeRequest_MOD:     api.Target_TARGET_MOD_REVISION,
 }
 
-// sort is unstable in just the way that etcd's is, so ties fall alike.
+// sort has nothing to do for an order by key, in which the span was read.
 func (s *selection) sort() {
-	order := sortTargets[s.SortTarget]
-	if s.SortOrder == pb.RangeRequest_DESCEND {
-		slices.SortFunc(s.kept, func(a, b *api.KeyValue) int { return order(b, a) })
-	} else if !s.ascending() {
-		slices.SortFunc(s.kept, order)
+	if !s.sorted {
+		batch.Sort(s.choice, s.kept)
 	}
 }
 

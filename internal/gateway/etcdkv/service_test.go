@@ -2,7 +2,6 @@ package etcdkv
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -162,13 +161,14 @@ func TestPagesOfOneRangeShowOneInstant(t *testing.T) {
 	value := make([]byte, batch.MaxValueBytes) // three to a page
 	for name, test := range map[string]struct {
 		meanwhile func(*fakeCluster)
-		want      error
+		want      string
 	}{
-		"a new key is left out":     {func(c *fakeCluster) { c.put("dd", nil) }, nil},
-		"a key already read is old": {func(c *fakeCluster) { delete(c.records, "a") }, nil},
-		"a split changes nothing":   {func(c *fakeCluster) { c.edges = []string{"e"} }, nil},
-		"a key to come is written":  {func(c *fakeCluster) { c.put("e", nil) }, errChanged},
-		"a key to come is replaced": {func(c *fakeCluster) { delete(c.records, "d"); c.put("f", nil) }, errChanged},
+		"a new key is left out":     {func(c *fakeCluster) { c.put("dd", nil) }, "abcde of 5"},
+		"a key already read is old": {func(c *fakeCluster) { delete(c.records, "a") }, "abcde of 5"},
+		"a split changes nothing":   {func(c *fakeCluster) { c.edges = []string{"e"} }, "abcde of 5"},
+		"a key to come is written":  {func(c *fakeCluster) { delete(c.records, "a"); c.put("e", nil) }, "bcde of 4"},
+		"a key to come is replaced": {func(c *fakeCluster) { delete(c.records, "d"); c.put("f", nil) }, "abcef of 5"},
+		"and its range splits":      {func(c *fakeCluster) { delete(c.records, "d"); c.edges = []string{"b", "e"} }, "abce of 4"},
 	} {
 		c, s := newFake(value, "a", "b", "c", "d", "e")
 		c.before = func(request int) api.Code {
@@ -178,7 +178,7 @@ func TestPagesOfOneRangeShowOneInstant(t *testing.T) {
 			return 0
 		}
 		resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd})
-		if !errors.Is(err, test.want) || err == nil && names(resp) != "abcde of 5" {
+		if err != nil || names(resp) != test.want {
 			t.Errorf("%s: got %s and %v, want %v", name, names(resp), err, test.want)
 		}
 	}

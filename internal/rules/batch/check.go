@@ -171,6 +171,9 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		return c.key(add.Key, nil, nil)
 	case op.GetScan() != nil:
 		scan := op.GetScan()
+		if err := checkSelection(c.rules.selection(scan)); err != nil {
+			return err
+		}
 		return c.span(scan.Start, scan.End, scan.Reverse)
 	case op.GetDelete() != nil:
 		c.shape.Writes = true

@@ -41,6 +41,9 @@ const (
 	// MaxResultBytes bounds the keys and values returned, with their framing. It
 	// leaves room for the rest of a response within gRPC's default of 4 MiB.
 	MaxResultBytes = 4<<20 - 64<<10
+	// MaxSelectedBytes takes its place for a lone Scan with a selection, which is how
+	// more than that is read at one instant. It leaves room within a message of 64 MiB.
+	MaxSelectedBytes = 60 << 20
 	// MaxDeleteKeys bounds the keys that one batch's DeleteRanges remove.
 	MaxDeleteKeys = 10_000
 	// MaxExaminedKeys and MaxExaminedBytes bound what a batch reads, since every

@@ -40,6 +40,14 @@ func (r Rules) field(f fielded) (position, count int) {
 	return int(f.GetField()), max(1, int(f.GetFields()))
 }
 
+// selection returns what scan selects, or nil.
+func (r Rules) selection(scan *api.Scan) *api.Selection {
+	if r == Format1 {
+		return nil
+	}
+	return scan.Selection
+}
+
 // raiseTo returns the lowest result that add can have.
 func (r Rules) raiseTo(add *api.Add) int64 {
 	if r == Format1 || add.RaiseTo == nil {

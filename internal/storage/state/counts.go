@@ -45,7 +45,7 @@ func loneCount(b *api.Batch) *api.Scan {
 	if len(b.Conditions) > 0 || len(b.ThenOps) != 1 || len(b.ElseOps) > 0 {
 		return nil
 	}
-	if scan := b.ThenOps[0].GetScan(); scan.GetCount() && !scan.Reverse {
+	if scan := b.ThenOps[0].GetScan(); scan.GetCount() && !scan.Reverse && scan.Selection == nil {
 		return scan
 	}
 	return nil
