@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
 )
@@ -22,5 +21,5 @@ func TestLeasesReturnToAFarRegion(t *testing.T) {
 	c.startNodes(t, west...)
 	ctx, cancel := context.WithTimeout(c.ctx, drill.HomeLimit)
 	defer cancel()
-	known.Failure(t, "far-region", c.AwaitHome(ctx, c.Ranges))
+	check(t, c.AwaitHome(ctx, c.Ranges))
 }

@@ -17,9 +17,11 @@ const (
 	// elect others. It outlasts a hiccup of 500 ms, with a beat on either side.
 	Silence = 750 * time.Millisecond
 
-	// slowRoundTrip is twice the longest that regions may be apart. A slower peer
-	// gets no new leases, and its clock cannot be judged.
+	// A peer that is slower than slowRoundTrip gets no new leases, and its clock is not judged,
+	// since its frames are probably in a queue. After farAfter of that it is taken to be far
+	// away instead, and only UsableTrip is too slow.
 	slowRoundTrip = 300 * time.Millisecond
+	farAfter      = 10 * time.Second
 	// staleEcho is the oldest echo that still counts. Frames that all arrive
 	// seconds late keep coming in order, and prove nothing about the present.
 	staleEcho = Silence + slowRoundTrip
@@ -65,6 +67,8 @@ type Peer struct {
 	unhurriedAt clock.Mono
 	// usableAt is when a round trip last took less than UsableTrip.
 	usableAt clock.Mono
+	// From slowFrom to slowAt, no minProbation has passed without a round trip of slowRoundTrip or more.
+	slowFrom, slowAt clock.Mono
 	// wallAhead is the peer's wall clock less our monotonic one, so that a step of
 	// our own wall clock does not move it. It is zero until measured.
 	wallAhead time.Duration
@@ -125,7 +129,13 @@ func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
 		if p.RoundTrip < UsableTrip {
 			p.usableAt = at
 		}
-		if p.RoundTrip < slowRoundTrip {
+		if p.RoundTrip >= slowRoundTrip {
+			if since(p.slowAt, at) > minProbation {
+				p.slowFrom = at
+			}
+			p.slowAt = at
+		}
+		if !p.slow() {
 			p.wallAhead = time.Duration(h.Sent.Wall) + p.RoundTrip/2 - time.Duration(at)
 		}
 	}
@@ -134,6 +144,14 @@ func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
 		p.unhurriedAt = arrived
 	}
 	return true
+}
+
+// slow reports whether the latest round trip is too long for the peer to be given leases.
+func (p *Peer) slow() bool {
+	if p.slowAt.Sub(p.slowFrom) >= farAfter {
+		return p.RoundTrip >= UsableTrip
+	}
+	return p.RoundTrip >= slowRoundTrip
 }
 
 // noteRestart makes a peer that keeps crashing wait longer each time. It would otherwise win its
@@ -229,7 +247,7 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 		// More patience is no sign of life.
 	case was < Healthy:
 		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
-	case p.RoundTrip >= slowRoundTrip:
+	case p.slow():
 		p.condition, p.steadyFrom = Healthy, max(p.steadyFrom, now.Add(minProbation))
 	case now < max(p.steadyFrom, p.startedAt.Add(p.crashProbation)) || p.Latest.Flags&Willing == 0:
 		p.condition = Healthy
