@@ -50,7 +50,7 @@ func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Ref
 	}
 	c.memory.requests += t.size
 	f.held += t.size
-	c.queues.add(t, now)
+	c.queues.add(t, t.class, now)
 	return nil
 }
 

@@ -82,8 +82,9 @@ type queues struct {
 	writeFirst, longWriteFirst bool
 }
 
-func (q *queues) add(t *Ticket, now clock.Mono) {
-	cl, f := t.client, t.flow()
+// add queues t with its client's requests of class k.
+func (q *queues) add(t *Ticket, k class, now clock.Mono) {
+	cl, f := t.client, &t.client.flows[k]
 	if t.since = now; f.first == nil {
 		f.first, f.since = t, now
 	} else {
@@ -96,7 +97,7 @@ func (q *queues) add(t *Ticket, now clock.Mono) {
 		cl.listed, q.clients = true, append(q.clients, cl)
 	}
 	if !f.inRing && q.ready(f) {
-		q.rings[t.class].push(f)
+		q.rings[k].push(f)
 	}
 }
 
@@ -113,7 +114,7 @@ func (q *queues) ready(f *flow) bool {
 	switch {
 	case t == nil:
 		return false
-	case t.class == system:
+	case f == &t.client.flows[system]:
 		return true
 	case t.class.long() && t.client.longRunning >= q.longSlots:
 		return false

@@ -151,12 +151,17 @@ func (t *Ticket) Park() {
 }
 
 // Requeue has the job run again in its turn.
-func (t *Ticket) Requeue() { t.requeue(t.class) }
+func (t *Ticket) Requeue() { t.requeue(t.class, t.class) }
 
 // Lengthen is Requeue for a request that was stopped with ErrLong.
-func (t *Ticket) Lengthen() { t.requeue(t.class.lengthened()) }
+func (t *Ticket) Lengthen() { t.requeue(t.class.lengthened(), t.class.lengthened()) }
 
-func (t *Ticket) requeue(k class) {
+// PassOn is Requeue for a request that has had its turn here, and is only to be sent to another
+// node. It will wait in that node's queues, so it does not wait in these again.
+func (t *Ticket) PassOn() { t.requeue(t.class, system) }
+
+// requeue makes the ticket one of class k, which waits with those of class turn.
+func (t *Ticket) requeue(k, turn class) {
 	c, job := t.client.controller, t.job
 	now := c.now()
 	c.mu.Lock()
@@ -166,7 +171,7 @@ func (t *Ticket) requeue(k class) {
 		t.flow().held -= t.size
 		t.class = k
 		t.flow().held += t.size
-		c.queues.add(t, now)
+		c.queues.add(t, turn, now)
 		c.dispatch()
 	}
 	c.mu.Unlock()

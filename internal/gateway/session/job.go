@@ -57,7 +57,7 @@ func (j *job) served(resp *api.Response) {
 	if elsewhere && j.req.Forward && j.session.cfg.Forward != nil {
 		// This may be the store's loop, which must not wait for the router.
 		j.redirect = resp.Error
-		j.ticket.Requeue()
+		j.ticket.PassOn()
 		return
 	}
 	j.answer(resp)
