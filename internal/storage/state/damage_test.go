@@ -610,18 +610,3 @@ func TestRewrittenValueCostsOnlyItsKey(t *testing.T) {
 		s.expectLost(s.crashed(), 3)
 	}
 }
-
-// An entry of format 1 is evaluated by each replica, so one that cannot read must not stop the rest.
-func TestOldEntryOverABadBlockCostsOnlyItsRange(t *testing.T) {
-	s := newShop(t, vfs.NewCrashableMem())
-	s.spoil(3)
-	for _, i := range []int{3, 3, 6} {
-		data, err := request(nil, put(shopKey(i), s.values[i]), put(merchant(10*i)+"/new", "")).MarshalVT()
-		must(t, errors.Join(err, s.w.Replay(data, s.states[i]), s.w.Commit()))
-		s.awaitMended()
-	}
-	s.expectLost(s.node, 3)
-	if !s.lost(merchant(39)) || s.dump(dataPrefix)[string(dataKey(nil, api.Space_SPACE_USER, []byte(merchant(60)+"/new")))] == "" {
-		t.Errorf("range 4 should be lost as a whole, and range 7 written: %v", s.Losses())
-	}
-}

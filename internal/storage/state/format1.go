@@ -1,12 +1,10 @@
 package state
 
 import (
-	"cmp"
 	"fmt"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
@@ -19,22 +17,11 @@ import (
 // Replay runs the request in the entry at.Applied of its range, unless its ID shows that it
 // has already run. An error is the disk's, and Commit reports it too.
 func (w *Writer) Replay(request []byte, at *replica.State) error {
-	if w.err != nil || w.fail(w.excuseDamage(at.Desc, w.replay(request, at))) {
+	if w.err != nil || w.fail(w.replay(request, at)) {
 		w.closeCursor() // No Commit follows, and Pebble panics if it is closed with one open.
 		return fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
 	}
 	return nil
-}
-
-// excuseDamage follows a replay that ended in err. One that has read damaged keys may have
-// left any key of its range wrong. So the whole range counts as lost, and the others go on.
-func (w *Writer) excuseDamage(desc *ranges.Descriptor, err error) error {
-	x := dataExtent(extent{}, desc.Space, desc.Span)
-	if err = cmp.Or(err, w.engine.intact(x)); !IsDamage(err) {
-		return err
-	}
-	_ = w.view.close() // It would report the same damage again.
-	return w.engine.losses.ensure(x)
 }
 
 func (w *Writer) replay(request []byte, at *replica.State) error {
@@ -53,6 +40,14 @@ func (w *Writer) replay(request []byte, at *replica.State) error {
 		}
 		return nil
 	}
+	if err = w.runFormat1(req, shape, at); !IsDamage(err) {
+		return err
+	}
+	_ = w.view.close() // It would report the same damage again.
+	return w.engine.loseEffects(req, shape, at.Desc)
+}
+
+func (w *Writer) runFormat1(req *api.Request, shape batch.Shape, at *replica.State) error {
 	if err := w.look(); err != nil {
 		return err
 	}
@@ -69,8 +64,9 @@ func (w *Writer) replay(request []byte, at *replica.State) error {
 		}
 	}
 	w.view.space = req.Space
+	view := checkedView{&w.view, w.engine}
 	evaluator, resp := batch.Evaluator{Rules: batch.Format1}, api.Response{Revision: int64(at.Applied.Index)}
-	if err := evaluator.Run(req.Batch, &w.view, at.Desc.Span, resp.Revision, &resp); err != nil {
+	if err := evaluator.Run(req.Batch, view, at.Desc.Span, resp.Revision, &resp); err != nil {
 		return err
 	}
 	for key, record := range evaluator.Writes() {
@@ -80,7 +76,7 @@ func (w *Writer) replay(request []byte, at *replica.State) error {
 		return nil
 	}
 	w.engine.noteID(id)
-	_, err = resp.MarshalToSizedBufferVT(w.changes.set(id, resp.SizeVT()))
+	_, err := resp.MarshalToSizedBufferVT(w.changes.set(id, resp.SizeVT()))
 	return err
 }
 
