@@ -76,6 +76,9 @@ class Ledger {
   #nodes;
   #best = 0;
   #options;
+  // A function for each open call, which ends it.
+  #open = new Set();
+  #closed = false;
 
   // List the nearest nodes first. hedgeMs should be above the time of a usual call.
   constructor(addresses, { credentials = grpc.credentials.createInsecure(), hedgeMs = 250, timeoutMs = 15000 } = {}) {
@@ -93,32 +96,38 @@ class Ledger {
   // call makes any call of ledger.proto. Give a long one, such as PostAll, a longer hedgeMs.
   async call(method, given, options = {}) {
     const request = requests[method](method, given);
+    if (this.#closed) throw new LedgerError('outcome-unknown', { details: 'the client is closed' });
     const { hedgeMs, timeoutMs } = { ...this.#options, ...options };
     const deadline = Date.now() + timeoutMs;
     return new Promise((resolve, reject) => {
       const copies = new Map();
-      let next = this.#best, failures = 0, done = false, lastError, timer;
+      let next = this.#best, failures = 0, dropped = 0, done = false, lastError, timer;
       const finish = (settle, value) => {
         done = true;
+        this.#open.delete(giveUp);
         clearTimeout(timer);
         clearTimeout(expiry);
         copies.forEach((copy) => copy.cancel());
         settle(value);
       };
-      const expiry = setTimeout(() => finish(reject, new LedgerError('outcome-unknown', lastError)), timeoutMs);
+      const giveUp = () => finish(reject, new LedgerError('outcome-unknown', lastError));
+      const expiry = setTimeout(giveUp, timeoutMs);
+      this.#open.add(giveUp);
       const sendIn = (ms) => {
         clearTimeout(timer);
         timer = setTimeout(send, ms);
       };
       const send = () => {
         const index = next++ % this.#nodes.length;
-        sendIn(hedgeMs);
+        // If every node has been too slow, so will the next copies be, unless they get longer.
+        sendIn(hedgeMs * 2 ** Math.floor(dropped / this.#nodes.length));
         if (copies.has(index)) return;
         if (copies.size === maxCopies) {
           // The oldest gives way, or three silent nodes would hide all the others.
           const [[oldest, copy]] = copies;
           copies.delete(oldest);
           copy.cancel();
+          dropped++;
         }
         const copy = this.#nodes[index][method](request, { deadline }, (error, response) => {
           if (done || copies.get(index) !== copy) return;
@@ -139,7 +148,12 @@ class Ledger {
     });
   }
 
-  close() { this.#nodes.forEach((node) => node.close()); }
+  // close ends the open calls with 'outcome-unknown'.
+  close() {
+    this.#closed = true;
+    this.#open.forEach((giveUp) => giveUp());
+    this.#nodes.forEach((node) => node.close());
+  }
 }
 
 module.exports = { Ledger, LedgerError };
