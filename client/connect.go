@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/net/meter"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
@@ -61,12 +62,20 @@ func (c *connector) open(ctx context.Context, addr, cluster string) (router.Stre
 			return stream, err
 		}
 	}
-	conn, err := rpc.Dial(addr, c.security, c.options...)
+	m := new(meter.Meter)
+	metered := []grpc.DialOption{grpc.WithTransportCredentials(m.Below(c.security.Credentials()))}
+	conn, err := rpc.Dial(addr, c.security, append(metered, c.options...)...)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { _ = conn.Close() }) // It fails only if repeated.
-	return api.NewKVClient(conn).Stream(rpc.ForCluster(ctx, cluster))
+	stream, err := api.NewKVClient(conn).Stream(rpc.ForCluster(ctx, cluster))
+	return meteredStream{stream, m}, err
+}
+
+type meteredStream struct {
+	router.Stream
+	router.Meter
 }
 
 // close leaves the streams, which end with the router.

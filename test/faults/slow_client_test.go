@@ -14,7 +14,6 @@ import (
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const linkSegment = 8 << 10
@@ -64,10 +63,5 @@ func TestLargeValuesCrossASlowClientLink(t *testing.T) {
 		t.Error("the value has changed")
 	}
 	putErr := c.connectSlowly(t, link).Put(t.Context(), key, value)
-	for _, err := range []error{getErr, putErr} {
-		if err != nil && !retryable(err) {
-			t.Errorf("a request failed, and not as one to try again: %v", err)
-		}
-	}
-	known.Failure(t, "slow-client-link", errors.Join(getErr, putErr))
+	check(t, errors.Join(getErr, putErr))
 }

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/meter"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
@@ -36,8 +37,18 @@ type Dialer struct {
 	spares map[string]*spare // nil once closed
 }
 
+// link is a connection that this end has dialled.
+type link struct {
+	*framed.Conn
+	meter *meter.Meter
+}
+
+func (l *link) stream() *Stream {
+	return &Stream{Meter: l.meter, in: receiver{conn: l.Conn, keep: clientBuffer}}
+}
+
 type spare struct {
-	conn   *framed.Conn
+	conn   *link
 	expiry *time.Timer
 }
 
@@ -59,7 +70,7 @@ func (d *Dialer) Locate(ctx context.Context, addr, cluster string, req *api.Loca
 		}
 	}
 	stop := context.AfterFunc(ctx, conn.Close)
-	body, err := begin(ctx, &receiver{conn: conn}, callHead(kindLocate, cluster), req)
+	body, err := begin(ctx, &receiver{conn: conn.Conn}, callHead(kindLocate, cluster), req)
 	page := &api.LocateResponse{}
 	if err == nil {
 		err = page.UnmarshalVT(body)
@@ -78,7 +89,7 @@ func (d *Dialer) Open(ctx context.Context, addr, cluster string) (*Stream, error
 	if conn := d.take(addr, nil); conn != nil {
 		// It has just answered a lookup, so requests need not wait a round trip to see that it works.
 		context.AfterFunc(ctx, conn.Close)
-		return &Stream{in: receiver{conn: conn, keep: clientBuffer}}, conn.Send(head)
+		return conn.stream(), conn.Send(head)
 	}
 	conn, err := d.dial(ctx, addr)
 	if err != nil {
@@ -87,7 +98,7 @@ func (d *Dialer) Open(ctx context.Context, addr, cluster string) (*Stream, error
 	context.AfterFunc(ctx, conn.Close)
 	// Nothing is sent before the node's first frame. Otherwise a write to an address that only
 	// hangs up would have to count as one that may have happened.
-	s := &Stream{in: receiver{conn: conn, keep: clientBuffer}}
+	s := conn.stream()
 	body, err := begin(ctx, &s.in, head, &api.Requests{})
 	if err == nil {
 		s.first, err = decodeResponses(body)
@@ -125,7 +136,7 @@ func turnedAway(ctx context.Context, err error) error {
 	return fmt.Errorf("%w: %w", ErrTurnedAway, err)
 }
 
-func (d *Dialer) dial(ctx context.Context, addr string) (*framed.Conn, error) {
+func (d *Dialer) dial(ctx context.Context, addr string) (*link, error) {
 	raw, err := d.connect(ctx, addr)
 	if err != nil {
 		return nil, err
@@ -137,15 +148,15 @@ func (d *Dialer) dial(ctx context.Context, addr string) (*framed.Conn, error) {
 	if d.security != nil {
 		config = d.security()
 	}
-	conn, err := framed.Client(ctx, raw, config, addr)
-	if err != nil {
+	conn := &link{meter: new(meter.Meter)}
+	if conn.Conn, err = framed.Client(ctx, conn.meter.Wrap(raw), config, addr); err != nil {
 		return nil, turnedAway(ctx, err)
 	}
 	return conn, nil
 }
 
 // keep makes conn the spare for addr, unless there is one.
-func (d *Dialer) keep(addr string, conn *framed.Conn) {
+func (d *Dialer) keep(addr string, conn *link) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.spares == nil || d.spares[addr] != nil {
@@ -162,7 +173,7 @@ func (d *Dialer) keep(addr string, conn *framed.Conn) {
 }
 
 // take returns the spare connection to addr, or nil. If only is set, no other spare will do.
-func (d *Dialer) take(addr string, only *spare) *framed.Conn {
+func (d *Dialer) take(addr string, only *spare) *link {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	s := d.spares[addr]
@@ -187,6 +198,7 @@ func (d *Dialer) Close() {
 
 // Stream is the client's end of KV.Stream. One goroutine may send while another receives.
 type Stream struct {
+	*meter.Meter
 	in    receiver
 	first *api.Responses
 }

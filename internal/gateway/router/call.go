@@ -34,7 +34,7 @@ type call struct {
 	// wake or for a lookup.
 	current *attempt
 	wake    clock.Mono
-	// left are the other attempts with no answer yet, at most one for each node.
+	// left are the other attempts with no answer yet, oldest first, and at most two for each node.
 	left []*attempt
 	// unknown means that an attempt which is in neither may have had its effect.
 	unknown bool
@@ -84,12 +84,19 @@ type attempt struct {
 // route returns the entry for c's key, which may be a gap.
 func (c *call) route() routes.Entry { return c.dir.Find(c.shape.Key, c.shape.Before) }
 
-// leftAt returns the attempt that was left at dest, or nil.
+// leftAt returns the latest attempt that was left at dest, or nil.
 func (c *call) leftAt(dest *destination) *attempt {
-	if i := slices.IndexFunc(c.left, func(a *attempt) bool { return a.dest == dest }); i >= 0 {
-		return c.left[i]
+	for _, a := range slices.Backward(c.left) {
+		if a.dest == dest {
+			return a
+		}
 	}
 	return nil
+}
+
+// waited returns how long a has had no answer, since a slow frame last moved on its connection.
+func (a *attempt) waited(now clock.Mono) time.Duration {
+	return now.Sub(max(a.at, a.dest.transit.moved))
 }
 
 // settle forgets an attempt whose fate is known, or no longer of interest.

@@ -12,7 +12,7 @@ import (
 // DefaultTimeout bounds a request whose context has no deadline.
 const DefaultTimeout = 15 * time.Second
 
-// Stream is the client's end of KV.Stream.
+// Stream is the client's end of KV.Stream. Unless it is also a Meter, a slow frame counts as silence.
 type Stream interface {
 	Send(*api.Requests) error
 	Recv() (*api.Responses, error)

@@ -25,6 +25,7 @@ type destination struct {
 
 	liveness
 	connection  connection
+	transit     transit
 	demand      demand
 	gateway     bool // it is among gateways.all
 	member      bool // it was in the last list of the whole cluster
@@ -80,9 +81,12 @@ func (r *Router) probe(dest *destination, now clock.Mono) {
 
 // tend is a sweep's work for one destination.
 func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
-	dest.checkSilence(now, paused)
+	if dest.owed != 0 {
+		dest.transit.check(dest.owed, now)
+	}
+	dest.checkSilence(dest.transit.moved, now, paused)
 	if dest.open && dest.owed != 0 && !r.onNode() {
-		dest.connection.checkSilence(dest.owed, now)
+		dest.connection.checkSilence(max(dest.owed, dest.transit.moved), now)
 	}
 	dest.dropAwake()
 	if dest.suspect {

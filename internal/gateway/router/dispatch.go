@@ -94,7 +94,7 @@ func (r *Router) dispatchHop(c *call, now clock.Mono) {
 // mayTry reports whether sending c to dest would be more than a needless repeat.
 func (c *call) mayTry(dest *destination, now clock.Mono) bool {
 	a := c.leftAt(dest)
-	return a == nil || now.Sub(a.at) > c.patience
+	return a == nil || a.waited(now) > c.patience
 }
 
 // detour returns the replica to go through when the holder cannot be asked
@@ -153,7 +153,8 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 	if c.id == nil && c.shape.Writes {
 		c.id = r.newID()
 	}
-	if old := c.leftAt(dest); old != nil {
+	// The first attempt at a node stays, or a request that outlasts the patience could never be answered.
+	if old := c.leftAt(dest); old != nil && slices.ContainsFunc(c.left, func(a *attempt) bool { return a.dest == dest && a != old }) {
 		old.abandon()
 	}
 	a := &c.first

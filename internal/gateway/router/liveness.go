@@ -42,14 +42,14 @@ func (l *liveness) hear(now clock.Mono) {
 	}
 }
 
-// checkSilence is told whether this process has itself just been paused.
-func (l *liveness) checkSilence(now clock.Mono, paused bool) {
+// checkSilence is told when a slow frame last moved, and whether this process has itself just been paused.
+func (l *liveness) checkSilence(moved, now clock.Mono, paused bool) {
 	switch {
 	case l.owed == 0:
 	case paused:
 		// Its frames may be waiting in our socket.
 		l.owed = max(l.owed, now.Add(ownPause-silence))
-	case now.Sub(l.owed) > silence:
+	case now.Sub(max(l.owed, moved)) > silence:
 		l.lose(now)
 	}
 }

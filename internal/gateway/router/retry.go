@@ -129,7 +129,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case now.Sub(a.at) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
+	case a.waited(now) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
 		c.patience *= 2
 		c.leave("no answer yet")
 	default:

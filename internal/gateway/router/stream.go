@@ -61,6 +61,7 @@ func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *
 	defer r.unlock()
 	now := monotonic()
 	dest.stamper.breakOff()
+	dest.transit = transit{}
 	if errors.Is(err, errIdle) {
 		// Whatever has been queued since then is still unsent.
 		if dest.open = false; len(dest.queue) > 0 || dest.probe {
@@ -93,6 +94,11 @@ func (r *Router) carry(ctx context.Context, hangUp context.CancelCauseFunc, dest
 	if err != nil {
 		hangUp(err)
 		return context.Cause(ctx)
+	}
+	if meter, ok := stream.(Meter); ok {
+		r.mu.Lock()
+		dest.transit.meter = meter
+		r.mu.Unlock()
 	}
 	var receiving sync.WaitGroup
 	receiving.Go(func() { hangUp(r.receive(dest, stream)) })
@@ -128,7 +134,12 @@ func (r *Router) transmit(ctx context.Context, dest *destination, stream Stream)
 		}
 		requests, probe, sample := r.drain(dest)
 		for len(requests) > 0 || probe {
-			n := frameLength(requests)
+			n, size := frameLength(requests)
+			if size >= longFrame {
+				r.mu.Lock()
+				dest.transit.sending(size, monotonic())
+				r.mu.Unlock()
+			}
 			if stream.Send(&api.Requests{Requests: requests[:n], SampleClock: sample}) != nil {
 				return
 			}
@@ -204,16 +215,16 @@ func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sampl
 	return requests, probe, probe && remote && dest.stamper.ask(now)
 }
 
-// frameLength returns how many of requests go in the next frame.
-func frameLength(requests []*api.Request) int {
-	size := 0
+// frameLength returns how many of requests go in the next frame, and their size.
+func frameLength(requests []*api.Request) (n, size int) {
 	for i, req := range requests {
-		size += req.SizeVT()
-		if size > frameBytes && i > 0 {
-			return i
+		next := size + req.SizeVT()
+		if next > frameBytes && i > 0 {
+			return i, size
 		}
+		size = next
 	}
-	return len(requests)
+	return len(requests), size
 }
 
 func (r *Router) receive(dest *destination, stream Stream) error {
@@ -231,6 +242,7 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 	defer r.unlock()
 	now := monotonic()
 	dest.stamper.hear(frame.Clock)
+	dest.transit.hear()
 	if dest.connection.hear(now) {
 		r.gateways.noteConnected(dest)
 	}

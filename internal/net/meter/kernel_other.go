@@ -1,0 +1,7 @@
+//go:build !linux
+
+package meter
+
+import "net"
+
+func acknowledgements(net.Conn) func() int64 { return nil }
