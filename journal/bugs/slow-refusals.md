@@ -5,7 +5,7 @@ failed in repeats. **It is still open.**
 
 ## How it shows
 
-In 13 runs the 99th percentile of refusals was 390 ms to 1.14 s, against a limit of 1 s, and one run failed.
+In 16 runs the 99th percentile of refusals was 370 ms to 1.67 s, against a limit of 1 s, and two runs failed.
 
 ## Cause
 
@@ -16,7 +16,7 @@ There the forwarding node is a new client, and so gets the long wait that is mea
 ## What was tried
 
 A forwarded request also queued a second time at the first node, only to be handed to the router, and could be refused there because of that node's own backlog.
-It no longer does (`TestAWriteForAnotherHolderWaitsForOneTurnHere`). That was the first guess at the whole cause, and it was wrong: 24 later runs, on a busier
+It no longer does (`TestAWriteForAnotherHolderWaitsForOneTurnHere`). That was the first guess at the whole cause, and it was wrong: 26 later runs, on a busier
 machine, gave 290 ms to 1.31 s, and two failed. No gain could be measured.
 
 A holder could deny the long wait to every client while it is refusing any. That would let one client's flood shorten the patience for all others, so it was not built.
