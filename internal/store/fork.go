@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +22,9 @@ const (
 	// conflictsName is the directory, beside the log's, of the histories that lost a conflict.
 	conflictsName = "conflicts"
 	historySuffix = ".history"
+	// disowned is the generation of the remnant of a replica that has given way. Its keys must
+	// not pass for later than the winner's, whatever changes it had seen.
+	disowned = 0
 )
 
 // forks deals with a range that has two histories. That takes a voter whose disk went back
@@ -36,9 +38,7 @@ type forks struct {
 	// to have run on an old disk. Any write up to there may have been acknowledged, though
 	// its commit is not known here, so none may be overwritten without being kept.
 	doubted map[ranges.ID]replica.Position
-	// lost has, for each replica that has given way, the term of its last entry.
-	lost map[ranges.ID]uint64
-	// leaving has the replicas that are about to.
+	// leaving has the replicas that are about to give way.
 	leaving []*localReplica
 	// kept counts the files, for any goroutine.
 	kept atomic.Int64
@@ -107,7 +107,7 @@ func (r *localReplica) checkSuccession(seen, held lease.Lease) {
 // replicas of its keys. It has those that have lost give way.
 func (in *incoming) checkForks() (err error) {
 	s, desc, at, born := in.store, in.State.Desc, in.State.Applied, in.State.Born
-	lostTerm, lost := s.forks.lost[desc.ID]
+	undoesSplits := in.undoesSplits()
 	for _, e := range s.index.current.overlapping(desc) {
 		r, applied, doubt := e.replica, e.replica.state.Applied, s.forks.doubted[e.desc.ID]
 		var loses bool
@@ -116,9 +116,8 @@ func (in *incoming) checkForks() (err error) {
 			// A snapshot does not show whether it follows from a doubted log.
 			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
 		case desc.Span.Covers(e.desc.Span):
-			// Ranges never merge, so one inside the winner's span was split off in the history that lost.
-			loses = lost && at.Term > lostTerm
-		case born.Term != 0 && e.desc.Generation < desc.Generation && cmp.Or(cmp.Compare(applied.Term, born.Term), cmp.Compare(applied.Index, born.Index)) >= 0:
+			loses = undoesSplits
+		case born.Term != 0 && e.desc.Generation < desc.Generation && !applied.Before(born):
 			// It would pass for a parent that is merely behind. The parent's election settles which history wins.
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
@@ -128,6 +127,23 @@ func (in *incoming) checkForks() (err error) {
 		}
 	}
 	return err
+}
+
+// undoesSplits reports whether the range has given way here, and the ranges inside the snapshot's
+// span were split off in the history that lost. Ranges never merge, so a snapshot that
+// is not from before such a split, and yet has its keys, is of the other history.
+func (in *incoming) undoesSplits() bool {
+	s, desc, at := in.store, in.State.Desc, in.State.Applied
+	lost := slices.IndexFunc(s.leftovers.remnants, func(m state.Remnant) bool {
+		return m.State.Desc.ID == desc.ID && m.State.Desc.Generation == disowned
+	})
+	if lost < 0 {
+		return false
+	}
+	return !at.Before(s.leftovers.remnants[lost].State.Applied) || slices.ContainsFunc(s.index.current.overlapping(desc), func(e entry) bool {
+		born := e.replica.state.Born
+		return desc.Span.Covers(e.desc.Span) && born.Term != 0 && !at.Before(born)
+	})
 }
 
 // giveWay starts in a later turn, since the caller may be in the middle of applying entries.
@@ -162,18 +178,13 @@ func (r *localReplica) disown(term uint64) {
 	s, desc := r.store, r.state.Desc
 	r.group.Disown(term)
 	s.host.WhenSynced(func() {
-		// Its keys must not pass for later than the winner's, whatever changes it had seen.
 		left := r.state
 		left.Desc = new(*desc)
-		left.Desc.Generation = 0
+		left.Desc.Generation = disowned
 		s.keepRemnant(left)
 		s.edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.leftovers.logs[r.group.Key()] = 0
 		s.snapshots.installs = slices.DeleteFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return d == desc })
-		if s.forks.lost == nil {
-			s.forks.lost = map[ranges.ID]uint64{}
-		}
-		s.forks.lost[desc.ID] = r.state.Applied.Term
 		delete(s.forks.doubted, desc.ID)
 	})
 }

@@ -20,6 +20,11 @@ type Position struct {
 	Index, Term uint64
 }
 
+// Before reports whether p is earlier than other in any one log. Terms never fall along a log.
+func (p Position) Before(other Position) bool {
+	return p.Term < other.Term || p.Term == other.Term && p.Index < other.Index
+}
+
 // Origin is where a new cluster's logs begin.
 var Origin = Position{Index: 1, Term: 1}
 

@@ -75,8 +75,8 @@ type Group struct {
 	gone ranges.ReplicaID
 	// withdrawn means that a rival has had our backing since our last pre-vote began.
 	withdrawn bool
-	// committed is the furthest that a leader's ping has said the range has committed.
-	committed uint64
+	// committed is the furthest that a leader's ping has said the range has committed, with that leader's term.
+	committed replica.Position
 
 	// The rest describe what has been stepped since the group was last processed.
 	queued bool
@@ -153,13 +153,21 @@ func (g *Group) Standing() Standing { return g.standing }
 func (g *Group) Leading() bool { return g.standing.Leader == g.key.Replica }
 
 // Outdated reports whether the log is known to lack a committed entry, so that no
-// campaign of this replica's can win.
-func (g *Group) Outdated() bool { return g.committed > g.storage.log.Last() }
+// campaign of this replica's can win. A log that ends in a later term than that of the leader
+// who said so can be shorter only if the range has two histories, and then it is the one that wins.
+func (g *Group) Outdated() bool {
+	last := g.storage.log.Last()
+	if g.committed.Index <= last {
+		return false
+	}
+	term, _ := g.storage.log.Term(last)
+	return term <= g.committed.Term
+}
 
 // Receive steps a peer's message.
 func (g *Group) Receive(m *Message) error {
-	if m.Kind == Ping {
-		g.committed = max(g.committed, m.index)
+	if m.Kind == Ping && m.index > g.committed.Index {
+		g.committed = replica.Position{Index: m.index, Term: m.Term}
 	}
 	switch {
 	case m.Kind == Resign:
