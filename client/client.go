@@ -92,7 +92,8 @@ type Result struct {
 	Ops []*OpResult
 	// Revision is the key group's, after a batch that writes.
 	Revision int64
-	// Who answered, for which range, and under which lease.
+	// Who answered, for which range, and under which lease. A recovery puts the sequence
+	// of each range that it rebuilds at least 2^20 above every earlier one in the cluster.
 	Node          uint32
 	Range         uint64
 	LeaseSequence uint64

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ const (
 	copyBytes = 24 << 10
 	// copyWrites is how many of those are in flight, which is a whole page of entries.
 	copyWrites = 192
-	// moveKeys is the most entries that are read and then deleted at a time.
+	// moveKeys is the most entries that are read and then deleted at a time, which one batch allows.
 	moveKeys = 10_000
 	// deletesPerBatch keeps a batch of usual IDs under that size too.
 	deletesPerBatch = 200
@@ -44,6 +45,8 @@ type move struct {
 	first, last int64
 	// sweeping means that posts began it, and are probably going on.
 	sweeping bool
+	// asOf covers every range that the pass relies on, or else the pass must begin again.
+	asOf checkpoint
 }
 
 // inFlight returns how many writes to keep in flight, of the most that are allowed. A sweep
@@ -89,6 +92,18 @@ func (l *Ledger) oldestLive(ctx context.Context, m Merchant) (head, int64, error
 
 // archive is Archive, which gives way to posts if it is sweeping.
 func (l *Ledger) archive(ctx context.Context, m Merchant, keep int64, sweeping bool) (int64, error) {
+	for {
+		if last, err := l.archiveOnce(ctx, m, keep, sweeping); !errors.Is(err, errRecovered) {
+			return last, err
+		}
+	}
+}
+
+func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweeping bool) (int64, error) {
+	asOf, err := l.checkedSince(ctx, m, client.Result{})
+	if err != nil {
+		return 0, err
+	}
 	h, oldest, err := l.oldestLive(ctx, m)
 	if err != nil {
 		return 0, err
@@ -103,7 +118,7 @@ func (l *Ledger) archive(ctx context.Context, m Merchant, keep int64, sweeping b
 		}
 		spared = 0
 	}
-	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping}
+	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping, asOf: asOf}
 	if err := v.ids(ctx, spared); err != nil {
 		return 0, err
 	}
@@ -150,17 +165,23 @@ func (v move) ids(ctx context.Context, spared int64) error {
 // in neither place therefore finds purged above the round that it knew of.
 func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	k := v.m.keys()
-	if err := v.copyAll(ctx, k, liveIDs, archiveIDs, records); err != nil {
+	copies, err := v.copyAll(ctx, k, liveIDs, archiveIDs, records)
+	if err != nil {
 		return err
 	}
-	round, err := v.nextRound(ctx, k)
-	if errors.Is(err, client.ErrNotInteger) {
-		return v.m.damaged("%q does not hold the ledger's numbers", k.head())
-	} else if err != nil {
+	revision, err := v.touch(ctx)
+	if err != nil {
+		return err
+	}
+	round, err := v.nextRound(ctx, k, revision)
+	if err != nil {
 		return err
 	}
 	v.rounds.set(v.m, round)
 	time.Sleep(v.pause)
+	if err := v.stillHave(ctx, copies); err != nil {
+		return err
+	}
 
 	limit, err := v.inFlight(ctx, purgeWrites)
 	if err != nil {
@@ -169,10 +190,11 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	purges, ctx := errgroup.WithContext(ctx)
 	purges.SetLimit(limit)
 	for chunk := range slices.Chunk(records, deletesPerBatch) {
-		purges.Go(func() error {
-			_, err := v.kv.Do(ctx, purgeBatch(k, round, chunk))
-			return err
-		})
+		ops := []client.Op{k.head().field(purgedField).Raise(round)}
+		for _, kv := range chunk {
+			ops = append(ops, client.Delete(string(kv.Key)))
+		}
+		purges.Go(func() error { return v.purge(ctx, revision, ops...) })
 	}
 	return purges.Wait()
 }
@@ -180,25 +202,72 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 // nextRound numbers a round by a new revision of the key group. A restore or a recovery
 // takes the head back, but takes revisions forward. So a later round is still above any
 // that a poster remembers from the lost history, which a mere count would not be.
-func (v move) nextRound(ctx context.Context, k keys) (int64, error) {
+func (v move) nextRound(ctx context.Context, k keys, revision int64) (int64, error) {
 	copied := k.head().field(copiedField)
-	touched, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{copied.Add(0)}})
-	if err != nil {
-		return 0, err
-	}
-	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{copied.Add(1), copied.Raise(touched.Revision)}})
+	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{copied.Add(1), copied.Raise(revision)}})
 	if err != nil {
 		return 0, err
 	}
 	return result.Ops[1].Number, nil
 }
 
-func purgeBatch(k keys, round int64, records []*client.KeyValue) client.Batch {
-	b := client.Batch{Then: []client.Op{k.head().field(purgedField).Raise(round)}}
-	for _, kv := range records {
-		b.Then = append(b.Then, client.Delete(string(kv.Key)))
+// touchHead gives the head a new revision, and changes none of its numbers.
+func (k keys) touchHead() client.Op { return k.head().field(copiedField).Add(0) }
+
+// touch returns a new revision of the key group, in the history that the pass has read.
+func (v move) touch(ctx context.Context) (int64, error) {
+	k := v.m.keys()
+	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead()}})
+	switch {
+	case errors.Is(err, client.ErrNotInteger):
+		return 0, v.m.damaged("%q does not hold the ledger's numbers", k.head())
+	case err != nil:
+		return 0, err
 	}
-	return b
+	return result.Revision, v.insist(ctx, result)
+}
+
+// insist returns errRecovered, once the merchant has been checked, if the range that gave
+// a result has been rebuilt since the pass began.
+func (v move) insist(ctx context.Context, result client.Result) error {
+	if v.asOf.covers(result) {
+		return nil
+	}
+	_, err := v.checkedSince(ctx, v.m, result)
+	return cmp.Or(err, errRecovered)
+}
+
+// stillHave asks each range that took copies whether it has been rebuilt, and may have lost them.
+func (v move) stillHave(ctx context.Context, copies copyKeys) error {
+	asks, ctx := errgroup.WithContext(ctx)
+	asks.SetLimit(purgeWrites)
+	for _, key := range copies {
+		asks.Go(func() error {
+			result, err := v.get(ctx, key)
+			if err != nil {
+				return err
+			}
+			return v.insist(ctx, result)
+		})
+	}
+	return asks.Wait()
+}
+
+// purge runs ops unless the group has been rebuilt since it had the given revision, or checked
+// since the pass began. One that is retried across a recovery could delete the only copies left.
+func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) error {
+	k := v.m.keys()
+	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead(), client.Nested(client.Batch{
+		If: []client.Condition{
+			client.ModRevision(k.of(headKey), client.Less, revision+recoveryLeap),
+			client.Integer(k.of(checkedKey), client.Less, int64(v.asOf)+1),
+		},
+		Then: ops,
+	})}})
+	if err == nil && !result.Ops[1].Batch.Succeeded {
+		return errRecovered
+	}
+	return err
 }
 
 // entries moves the entries up to last, oldest first, so that those left in the
@@ -210,23 +279,41 @@ func (v move) entries(ctx context.Context) error {
 		if err != nil || len(page.KeyValues) == 0 {
 			return err
 		}
-		if err := v.copyAll(ctx, k, liveEntries, archiveEntries, page.KeyValues); err != nil {
+		copies, err := v.copyAll(ctx, k, liveEntries, archiveEntries, page.KeyValues)
+		if err != nil {
+			return err
+		}
+		revision, err := v.touch(ctx)
+		if err == nil {
+			err = v.stillHave(ctx, copies)
+		}
+		if err != nil {
 			return err
 		}
 		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"
-		if _, err := v.kv.DeleteRange(ctx, client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start}); err != nil {
+		if err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start})); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// copyKeys has one key for each range that took some copies.
+type copyKeys map[uint64]string
+
 // copyAll writes each value, unchanged, under the same name in another place. Values
 // never change, so a copy that arrives late or twice does no harm.
-func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*client.KeyValue) error {
+func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*client.KeyValue) (copyKeys, error) {
 	limit, err := v.inFlight(ctx, copyWrites)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	var mu sync.Mutex
+	copies := copyKeys{}
+	note := func(inRange uint64, key []byte) {
+		mu.Lock()
+		defer mu.Unlock()
+		copies[inRange] = string(key)
 	}
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(limit)
@@ -236,18 +323,20 @@ func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*clien
 			pairs = append(pairs, &client.Pair{Key: []byte(k.of(to) + k.nameIn(from, kvs[0].Key)), Value: kvs[0].Value})
 			size += len(kvs[0].Key) + len(kvs[0].Value)
 		}
-		writes.Go(func() error { return v.putAll(ctx, pairs) })
+		writes.Go(func() error { return v.putAll(ctx, pairs, note) })
 	}
-	return writes.Wait()
+	err = writes.Wait()
+	return copies, err
 }
 
-// putAll takes one write for each range that has some of the keys.
-func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair) error {
+// putAll takes one write for each range that has some of the keys, and shows note the first.
+func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair, note func(inRange uint64, key []byte)) error {
 	for len(pairs) > 0 {
 		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.PutMany(pairs)}})
 		if err != nil {
 			return err
 		}
+		note(result.Range, pairs[0].Key)
 		pairs = pairs[result.Ops[0].Number:]
 	}
 	return nil
@@ -256,22 +345,22 @@ func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair) error {
 // maxRounds is far more merchants than are large enough to archive.
 const maxRounds = 1 << 18
 
-// rounds remembers, for each merchant with an archive, a round that has been copied.
-// One that is stale or forgotten costs a post at most one more attempt.
-type rounds struct {
+// remembered has a number for each merchant with an archive. One that is stale or
+// forgotten costs a post at most one more attempt.
+type remembered struct {
 	mu sync.RWMutex
 	of map[Merchant]int64
 }
 
-func (c *rounds) get(m Merchant) int64 {
+func (c *remembered) get(m Merchant) int64 {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	return c.of[m]
 }
 
 // set takes the latest word, which is lower than an earlier one after a restore.
-func (c *rounds) set(m Merchant, round int64) {
-	if c.get(m) == round {
+func (c *remembered) set(m Merchant, number int64) {
+	if c.get(m) == number {
 		return
 	}
 	c.mu.Lock()
@@ -279,5 +368,5 @@ func (c *rounds) set(m Merchant, round int64) {
 	if c.of == nil || len(c.of) >= maxRounds {
 		c.of = map[Merchant]int64{}
 	}
-	c.of[m] = round
+	c.of[m] = number
 }

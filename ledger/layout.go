@@ -21,6 +21,8 @@ const (
 
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
+	// checkedKey exists once the group has been checked against its archive after a recovery.
+	checkedKey = "}/checked"
 
 	// Format 1 kept the latest entry's number and the archive's mark in keys of
 	// their own. Format 2 has no seq, and leaves the fence in the other.

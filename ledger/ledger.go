@@ -19,13 +19,18 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"tallybrook.example/leasekeeper/client"
 )
 
 // Ledger is safe for concurrent use, and any number may share a cluster.
 type Ledger struct {
-	kv     client.Requester
-	rounds rounds
+	kv client.Requester
+	// rounds has a round that has been copied, and checked a checkpoint.
+	rounds, checked remembered
+	// checks are those that follow a recovery, by merchant.
+	checks singleflight.Group
 	sweeps sweeps
 	// pause is purgePause, except in tests.
 	pause time.Duration
@@ -103,7 +108,21 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	if err := m.checkID(id); err != nil {
 		return Entry{}, err
 	}
-	record, err := l.idRecord(ctx, m, id)
+	h, live, err := l.readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)))
+	var kv *client.KeyValue
+	switch {
+	case err != nil:
+	case len(live[0].Kvs) > 0:
+		kv = live[0].Kvs[0]
+	case h.purged == 0:
+		err = ErrNotFound // No ID has left the group.
+	default:
+		kv, err = l.archivedRecord(ctx, m, id)
+	}
+	if err != nil {
+		return Entry{}, err
+	}
+	record, err := m.parseIDRecord(id, kv.Value)
 	if err != nil {
 		return Entry{}, err
 	}
@@ -126,7 +145,7 @@ func (l *Ledger) entry(ctx context.Context, m Merchant, seq int64) (storedEntry,
 	return m.parseEntry(kv)
 }
 
-// idRecord returns the first answer for id, or ErrNotFound.
+// idRecord returns the first answer for id as it is stored, or ErrNotFound.
 func (l *Ledger) idRecord(ctx context.Context, m Merchant, id string) (idRecord, error) {
 	k := m.keys()
 	kv, err := l.liveOrArchived(ctx, k.id(liveIDs, id), k.id(archiveIDs, id))

@@ -49,10 +49,10 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 		// A batch cannot see the archive. So we look there first, and the batch checks
 		// that no ID has left the group which was copied too late for that look.
 		if a.copied = l.rounds.get(m); a.copied > 0 {
-			kv, err := l.kv.Get(ctx, a.id(archiveIDs, p.ID))
+			kv, err := l.archivedRecord(ctx, m, p.ID)
 			if err == nil {
 				return m.repeat(p.ID, a.content, kv)
-			} else if !errors.Is(err, client.ErrNotFound) {
+			} else if !errors.Is(err, ErrNotFound) {
 				return Receipt{}, err
 			}
 		}

@@ -146,8 +146,8 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 	looks, ctx := errgroup.WithContext(ctx)
 	for _, p := range posts {
 		looks.Go(func() error {
-			kv, err := l.kv.Get(ctx, p.id(archiveIDs, p.ID))
-			if errors.Is(err, client.ErrNotFound) {
+			kv, err := l.archivedRecord(ctx, m, p.ID)
+			if errors.Is(err, ErrNotFound) {
 				return nil
 			} else if err != nil {
 				return err

@@ -71,9 +71,10 @@ func (l *Ledger) statement(ctx context.Context, m Merchant) (Statement, error) {
 // liveOrArchived, the live keys come first.
 func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
-		page, err := l.pageFrom(ctx, m, liveEntries, first, last)
+		page, next, err := l.pageFrom(ctx, m, liveEntries, first, last)
 		if err == nil && len(page) == 0 {
-			page, err = l.pageFrom(ctx, m, archiveEntries, first, last)
+			// From the next live entry on, the archive may have those that a recovery has lost.
+			page, _, err = l.pageFrom(ctx, m, archiveEntries, first, next-1)
 		}
 		if err != nil {
 			return err
@@ -91,23 +92,24 @@ func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit 
 	return nil
 }
 
-// pageFrom returns an unbroken run of entries that starts with first, or none.
-func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, last int64) ([]storedEntry, error) {
-	span := m.keys().entries(place, first, min(last, first+pageKeys-1))
-	page, err := l.kv.Scan(ctx, span, client.ScanOptions{MaxKeys: pageKeys})
+// pageFrom returns an unbroken run of entries that starts with first, or none. The place
+// has no other entry from first up to next.
+func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, last int64) (_ []storedEntry, next int64, _ error) {
+	last = min(last, first+pageKeys-1)
+	page, err := l.kv.Scan(ctx, m.keys().entries(place, first, last), client.ScanOptions{MaxKeys: pageKeys})
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	entries := make([]storedEntry, 0, len(page.KeyValues))
 	for i, kv := range page.KeyValues {
 		e, err := m.parseEntry(kv)
-		if err != nil {
-			return nil, err
-		}
-		if e.Seq != first+int64(i) {
-			break
+		if err != nil || e.Seq != first+int64(i) {
+			return entries, e.Seq, err
 		}
 		entries = append(entries, e)
 	}
-	return entries, nil
+	if len(entries) > 0 {
+		last = entries[len(entries)-1].Seq
+	}
+	return entries, last + 1, nil
 }

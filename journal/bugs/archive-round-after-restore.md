@@ -25,8 +25,7 @@ CPU of posting. It failed once with this fix, at 0.504, beside other tests on it
 busy machine it gave 0.32 to 0.43 before, and 0.43 to 0.46 after. One write is unlikely to explain that, but noise was
 not proved.
 
-One case was neither tested nor
-changed: a single `Archive` that copies before a restore and purges after it.
+A single `Archive` that copies before a recovery and purges after it [was fixed later](recovery-parts-a-ledger-from-its-archive.md).
 
 ## The test
 `TestARoundFromBeforeARestoreLetsNoPostApplyTwice` failed before the fix, with one lost round and with three. It stands

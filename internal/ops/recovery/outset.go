@@ -9,8 +9,9 @@ import (
 // The lost nodes may have gone further than any survivor saw, by up to these leaps.
 const (
 	generationLeap = 1 << 20
-	termLeap       = 1 << 16
-	revisionLeap   = 1 << 32
+	// The term also starts the lease sequence, where clients are promised a leap of 2^20.
+	termLeap     = 1 << 21
+	revisionLeap = 1 << 32
 )
 
 // outset is where the counters of a rebuilt range begin: past all that the lost nodes can have used.

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// A recovery takes each range that it rebuilds back to a moment of its own. A merchant's key
+// group and its archive can then disagree: the archive may lack IDs that have left the group,
+// or have receipts for entries that the group has lost. So after a recovery nothing is
+// concluded from the archive until the merchant has been checked.
+
+// recoveryLeap is less than a recovery adds to a range's revisions, and less than it puts the
+// range's lease sequence above every earlier one in the cluster.
+const recoveryLeap = 1 << 20
+
+// errRecovered ends a pass of archiving whose reads or copies a recovery may have undone.
+var errRecovered = errors.New("a recovery has come between")
+
+// checkpoint is the lease sequence as of which a merchant has been checked, or 0.
+type checkpoint int64
+
+// covers reports whether the range that gave a result has not been rebuilt since.
+func (c checkpoint) covers(result client.Result) bool {
+	return int64(result.LeaseSequence) < int64(c)+recoveryLeap
+}
+
+func (l *Ledger) get(ctx context.Context, key string) (client.Result, error) {
+	return l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
+}
+
+// archivedRecord returns the archive's record of an ID, or ErrNotFound.
+func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*client.KeyValue, error) {
+	for {
+		before := checkpoint(l.checked.get(m))
+		result, err := l.get(ctx, m.keys().id(archiveIDs, id))
+		if err != nil {
+			return nil, err
+		}
+		// A missing record rests on the archive alone, and one that is there on the group too.
+		found := result.Ops[0].Kvs
+		if len(found) > 0 || !before.covers(result) {
+			if now, err := l.checkedSince(ctx, m, result); err != nil {
+				return nil, err
+			} else if now != before {
+				continue // The check may have come after the read.
+			}
+		}
+		if len(found) == 0 {
+			return nil, ErrNotFound
+		}
+		return found[0], nil
+	}
+}
+
+// checkedSince returns a checkpoint that covers m's group and the range that gave seen.
+// It waits for a check if need be, which goes on even if ctx ends.
+func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Result) (checkpoint, error) {
+	for {
+		group, err := l.get(ctx, m.keys().of(checkedKey))
+		if err != nil {
+			return 0, err
+		}
+		var stored int64
+		if _, err := m.parseNumbers(group.Ops[0], &stored); err != nil {
+			return 0, err
+		}
+		if c := checkpoint(stored); c.covers(group) && c.covers(seen) {
+			l.checked.set(m, stored)
+			return c, nil
+		}
+		select {
+		case outcome := <-l.checks.DoChan(m.String(), func() (any, error) {
+			return nil, l.check(context.WithoutCancel(ctx), m, checkpoint(max(group.LeaseSequence, seen.LeaseSequence)))
+		}):
+			if outcome.Err != nil {
+				return 0, outcome.Err
+			}
+		case <-ctx.Done():
+			return 0, fmt.Errorf("%w: the ledger of %v is being checked after a recovery: %w", client.ErrUnavailable, m, ctx.Err())
+		}
+	}
+}
+
+// check removes what the archive has of a history that the group has lost, and records the
+// checkpoint if all adds up. An archive that has itself lost IDs cannot be put right: a
+// repeat of one of them looks exactly like a new post.
+func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
+	if err := l.dropLostRecords(ctx, m); err != nil {
+		return err
+	}
+	key := m.keys().of(checkedKey)
+	_, err := l.Reconcile(ctx, m)
+	if damage, is := errors.AsType[*DamageError](err); is {
+		return m.damaged("after a recovery, %s. A repeat could apply twice. To take posts all the same, set %s to %d", damage.Problem, key, c)
+	} else if err != nil {
+		return err
+	}
+	_, err = l.kv.Do(ctx, client.Batch{
+		If:   []client.Condition{client.Integer(key, client.Less, int64(c))},
+		Then: []client.Op{client.Put(key, strconv.AppendInt(nil, int64(c), 10))},
+	})
+	return err
+}
+
+// dropLostRecords need not look at the entries that have left the group. None leaves between
+// a recovery and its check, so those are of the history that has survived.
+func (l *Ledger) dropLostRecords(ctx context.Context, m Merchant) error {
+	_, oldest, err := l.oldestLive(ctx, m)
+	if err != nil {
+		return err
+	}
+	k := m.keys()
+	drops, dropping := errgroup.WithContext(ctx)
+	drops.SetLimit(purgeWrites)
+	for kv, err := range l.kv.All(dropping, k.ids(archiveIDs, "", ""), client.ScanOptions{}) {
+		if err != nil {
+			return cmp.Or(drops.Wait(), err)
+		}
+		// One that cannot be read is left for Reconcile to report.
+		if record, err := m.parseIDRecord("", kv.Value); err == nil && (record.refusal != "" || record.seq >= oldest) {
+			drops.Go(func() error { return l.dropIfLost(dropping, m, kv, record) })
+		}
+	}
+	return drops.Wait()
+}
+
+// dropIfLost deletes a record in the archive if the group shows another answer for its ID, or
+// another post or none under its number.
+func (l *Ledger) dropIfLost(ctx context.Context, m Merchant, kv *client.KeyValue, record idRecord) error {
+	k := m.keys()
+	id := k.nameIn(archiveIDs, kv.Key)
+	h, live, err := l.readHead(ctx, m, client.Get(k.id(liveIDs, id)), client.Get(k.entry(liveEntries, record.seq)))
+	if err != nil {
+		return err
+	}
+	lost := record.seq > h.seq
+	if answer := live[0].Kvs; len(answer) > 0 {
+		lost = !bytes.Equal(answer[0].Value, kv.Value)
+	} else if entry := live[1].Kvs; len(entry) > 0 {
+		e, err := m.parseEntry(entry[0])
+		lost = err == nil && e.ID != id
+	}
+	if lost {
+		// Another client may have finished its check, and archived a new record here.
+		key := string(kv.Key)
+		_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)}, Then: []client.Op{client.Delete(key)}})
+	}
+	return err
+}

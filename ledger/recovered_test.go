@@ -1,0 +1,207 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// losable is a range that a recovery can take back to an earlier write.
+type losable struct {
+	store    *oneRange
+	writes   []*api.Request
+	sequence uint64
+}
+
+// twoRanges keeps a merchant's key group in one range, and its archive in another.
+type twoRanges struct {
+	t *testing.T
+	// before sees each request first.
+	before func(*api.Request)
+
+	mu             sync.Mutex
+	group, archive losable
+	recoveries     uint64
+}
+
+func newTwoRanges(t *testing.T) *twoRanges {
+	return &twoRanges{t: t, before: func(*api.Request) {}, group: losable{store: newOneRange(t)}, archive: losable{store: newOneRange(t)}}
+}
+
+func (c *twoRanges) ledger() *Ledger { return hasty(client.Through(c.do)) }
+
+func (c *twoRanges) do(_ context.Context, req *api.Request) (*api.Response, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.before(req)
+	req.Id = &api.RequestID{UnixMilli: time.Now().UnixMilli(), Nonce: []byte(rand.Text())[:batch.NonceBytes]}
+	shape, err := batch.Check(req)
+	if err != nil {
+		return nil, err
+	}
+	to, id := &c.group, uint64(1)
+	if encoded, _ := req.Batch.MarshalVT(); bytes.Contains(encoded, []byte(shop.keys().of("~"))) {
+		to, id = &c.archive, 2
+	}
+	if shape.Writes {
+		to.writes = append(to.writes, req)
+	}
+	resp, err := to.store.run(req)
+	if err == nil {
+		resp.RangeId, resp.LeaseSequence = id, to.sequence
+	}
+	return resp, err
+}
+
+// recover rebuilds r with only its first writes.
+func (c *twoRanges) recover(r *losable, writes int) {
+	c.recoveries++
+	*r = losable{store: newOneRange(c.t), writes: r.writes[:writes:writes], sequence: c.recoveries << 32}
+	for _, req := range r.writes {
+		if _, err := r.store.run(req); err != nil {
+			c.t.Error(err)
+		}
+	}
+	r.store.state.Revision += int64(r.sequence)
+}
+
+func archiveAll(t *testing.T, l *Ledger) {
+	t.Helper()
+	_, err := l.Archive(t.Context(), shop, 1)
+	check(t, err)
+}
+
+func TestPostsThatTheGroupHasLostApplyAgainThoughTheArchiveHasThem(t *testing.T) {
+	for _, survivingRound := range []bool{true, false} {
+		t.Run(fmt.Sprint("a round survives: ", survivingRound), func(t *testing.T) {
+			c := newTwoRanges(t)
+			l := c.ledger()
+			if fill(t, l, 3); survivingRound {
+				archiveAll(t, l)
+			}
+			kept := len(c.group.writes)
+			fill(t, l, 9)
+			archiveAll(t, l)
+			c.recover(&c.group, kept)
+
+			fifth, _ := nth(5)
+			_, err := c.ledger().Lookup(t.Context(), shop, fifth.ID)
+			wantError(t, err, ErrNotFound)
+			fill(t, l, 9)
+			wantEntries(t, l, 9)
+			archiveAll(t, l)
+			wantEntries(t, c.ledger(), 9)
+		})
+	}
+}
+
+func TestANewEntryIsNotTakenForTheLostOneWithItsNumber(t *testing.T) {
+	c := newTwoRanges(t)
+	l := c.ledger()
+	fill(t, l, 3)
+	archiveAll(t, l)
+	_, err := l.Post(t.Context(), shop, Posting{ID: "kept", Amount: 1})
+	check(t, err)
+	kept := len(c.group.writes)
+	for _, id := range []string{"lost", "lost too"} {
+		_, err := l.Post(t.Context(), shop, Posting{ID: id, Amount: 10})
+		check(t, err)
+	}
+	archiveAll(t, l)
+	c.recover(&c.group, kept)
+
+	_, err = l.Post(t.Context(), shop, Posting{ID: "new", Amount: 100})
+	check(t, err)
+	var last Entry
+	for last, err = range l.Entries(t.Context(), shop, 1, 5) {
+		check(t, err)
+	}
+	if last.ID != "new" {
+		t.Errorf("the statement ends with %+v", last)
+	}
+	answers, err := l.PostAll(t.Context(), shop, []Posting{{ID: "lost", Amount: 10}})
+	if want := (Receipt{Seq: 6, Balance: 117}); err != nil || answers[0].Receipt != want {
+		t.Errorf("the repeat got %+v and %v, want %+v", answers, err, want)
+	}
+	_, err = l.Reconcile(t.Context(), shop)
+	check(t, err)
+}
+
+func TestNoPostAppliesTwiceAfterTheArchiveHasLostItsID(t *testing.T) {
+	c := newTwoRanges(t)
+	l := c.ledger()
+	fill(t, l, 3)
+	archiveAll(t, l)
+	kept := len(c.archive.writes)
+	fill(t, l, 9)
+	archiveAll(t, l)
+	c.recover(&c.archive, kept)
+
+	fifth, _ := nth(5)
+	_, one := l.Post(t.Context(), shop, fifth)
+	_, many := c.ledger().PostAll(t.Context(), shop, []Posting{fifth})
+	for _, err := range []error{one, many} {
+		if _, damaged := errors.AsType[*DamageError](err); !damaged {
+			t.Fatalf("the repeat got %v", err)
+		}
+	}
+	if balance, err := l.Balance(t.Context(), shop); balance != 45 {
+		t.Errorf("the balance is %d, with %v", balance, err)
+	}
+
+	// The error ends by saying how to go on.
+	words := strings.Fields(one.Error())
+	check(t, l.kv.Put(t.Context(), words[len(words)-3], []byte(words[len(words)-1])))
+	_, err := l.Post(t.Context(), shop, Posting{ID: "new", Amount: 1})
+	check(t, err)
+}
+
+func TestARecoveryThatLosesNothingChangesNoAnswer(t *testing.T) {
+	c := newTwoRanges(t)
+	l := c.ledger()
+	fill(t, l, 5)
+	archiveAll(t, l)
+	c.recover(&c.archive, len(c.archive.writes))
+	fill(t, l, 9)
+	wantEntries(t, l, 9)
+}
+
+// The recovery comes before each request of an Archive in turn. It takes the archive back to
+// before the copies whose originals are still there, and perhaps the group too.
+func TestAnArchiveThatARecoveryInterruptsDeletesNoOnlyCopy(t *testing.T) {
+	for _, both := range []bool{true, false} {
+		for at := 0; ; at++ {
+			c := newTwoRanges(t)
+			l := c.ledger()
+			fill(t, l, 5)
+			requests, groupKept, archiveKept := 0, len(c.group.writes), 0
+			c.before = func(req *api.Request) {
+				purging := len(req.Batch.ThenOps) == 2 && req.Batch.ThenOps[1].GetBatch() != nil
+				// A purge of the group alone cannot be called back: that is the archive's losing an ID.
+				if requests++; requests == at+1 && (both || !purging) {
+					if c.recover(&c.archive, archiveKept); both {
+						c.recover(&c.group, groupKept)
+					}
+				} else if purging && !both {
+					archiveKept = len(c.archive.writes)
+				}
+			}
+			archiveAll(t, l)
+			if requests <= at {
+				break
+			}
+			c.before = func(*api.Request) {}
+			wantEntries(t, c.ledger(), 5)
+		}
+	}
+}
