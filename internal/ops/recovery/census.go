@@ -16,11 +16,15 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
 
 // maxCalling lets a silent third of 1,000 nodes time out together.
@@ -56,6 +60,10 @@ type Census struct {
 	Hosts []*Host
 	// Silences says why nothing of this cluster answered at an address.
 	Silences map[string]string
+	// Busy has the addresses at which a process took the call, and did not list its copies in time.
+	Busy []string
+	// answered has the address of every host, under each of its names.
+	answered []string
 	// Taken is by this machine's clock, and follows the last answer.
 	Taken time.Time
 }
@@ -115,6 +123,8 @@ type answer struct {
 	host *Host
 	// silence is empty if the host answered.
 	silence string
+	// busy means that a process is there, which may yet answer.
+	busy bool
 }
 
 func askAll(ctx context.Context, opts Options, addrs []string) []answer {
@@ -125,14 +135,10 @@ func askAll(ctx context.Context, opts Options, addrs []string) []answer {
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, opts.Timeout)
 			defer cancel()
-			host := &Host{Addr: addr}
-			node, err := opts.Dial(addr)
-			if err == nil {
-				host.ListCopiesResponse, err = node.ListCopies(ctx, &api.ListCopiesRequest{})
-			}
-			answers[i].host = host
-			if err != nil {
-				answers[i].silence = cmp.Or(status.Convert(err).Message(), err.Error())
+			for answers[i] = ask(ctx, opts, addr); answers[i].busy && system.Pause(ctx, lookEvery); {
+				answers[i] = ask(ctx, opts, addr)
+				// A call that the timeout cuts short at its start shows nothing new.
+				answers[i].busy = answers[i].busy || answers[i].silence != "" && ctx.Err() != nil
 			}
 			return nil
 		})
@@ -141,12 +147,29 @@ func askAll(ctx context.Context, opts Options, addrs []string) []answer {
 	return answers
 }
 
+func ask(ctx context.Context, opts Options, addr string) answer {
+	a := answer{host: &Host{Addr: addr}}
+	var reached peer.Peer
+	node, err := opts.Dial(addr)
+	if err == nil {
+		a.host.ListCopiesResponse, err = node.ListCopies(ctx, &api.ListCopiesRequest{}, grpc.Peer(&reached))
+	}
+	if err != nil {
+		code := status.Code(err)
+		a.silence = cmp.Or(status.Convert(err).Message(), err.Error())
+		a.busy = reached.Addr != nil && (code == codes.Unavailable || code == codes.DeadlineExceeded)
+	}
+	return a
+}
+
 // add takes in one answer. given means that the operator named its address.
 func (c *Census) add(a answer, given bool) error {
 	h := a.host
 	switch {
 	case a.silence != "":
-		c.Silences[h.Addr] = a.silence
+		if c.Silences[h.Addr] = a.silence; a.busy {
+			c.Busy = append(c.Busy, h.Addr)
+		}
 		return nil
 	case h.GetClusterId() == "":
 		c.Silences[h.Addr] = "an empty directory runs there"
@@ -164,6 +187,7 @@ func (c *Census) add(a answer, given bool) error {
 	if h.Node() == 0 {
 		c.Silences[h.Addr] = "its directory has lost what the node acknowledged, and waits for a new ID"
 	}
+	c.answered = append(c.answered, h.Addr)
 	c.Hosts, c.View = append(c.Hosts, h), cmp.Or(c.View, view).Merge(view)
 	return nil
 }

@@ -261,6 +261,9 @@ func (p *Plan) Refusal() error {
 		node := p.Silent[0]
 		return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost",
 			node.ID, p.WhySilent(node))
+	case len(p.Busy) > 0 && len(p.Ranges) > 0:
+		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be, or stop it",
+			p.Busy[0], p.Silences[p.Busy[0]])
 	}
 	if i := slices.IndexFunc(p.Hosts, p.awaitsProof); i >= 0 {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+

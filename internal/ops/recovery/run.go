@@ -33,7 +33,8 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 	for _, h := range plan.Hosts {
 		opts.Addrs = append(slices.Clip(opts.Addrs), h.Addr)
 	}
-	confirmed := plan
+	confirmed, waiting := plan, waiters{}
+	waiting.add(plan)
 	left, deadline := len(plan.Ranges), time.Now().Add(patience)
 	for err := (&round{plan, opts}).run(ctx); err != nil; {
 		if report(err.Error()); !system.Pause(ctx, lookEvery) || time.Now().After(deadline) {
@@ -41,6 +42,12 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 		if plan, err = Look(ctx, opts); err != nil {
 			continue
+		}
+		if err = waiting.allIn(plan); err != nil {
+			continue
+		}
+		if plan.Refusal() == nil && plan.fallsBehind(confirmed) {
+			return errors.New("a copy that the plan was to use has gone, and its keys have been left as they are: look at the new plan, and confirm it")
 		}
 		if plan.Refusal() == nil && plan.harmsMoreThan(confirmed) {
 			return errors.New("more damage has come to light, and those keys have been left as they are: look at the new plan, and confirm it")

@@ -1,0 +1,58 @@
+package recovery
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+)
+
+// waiters has the addresses of the hosts that have waited for an ID during a run. Such a host is
+// known only by its old ID, which is among the lost ones, so no plan misses it while it restarts.
+type waiters map[string]bool
+
+func (w waiters) add(p *Plan) {
+	for _, h := range p.Hosts {
+		if h.Node() == 0 {
+			w[h.Addr] = true
+		}
+	}
+}
+
+// allIn says which of them the plan has not heard from, if it would rebuild anything.
+func (w waiters) allIn(p *Plan) error {
+	w.add(p)
+	for addr := range w {
+		if len(p.Ranges) > 0 && !slices.Contains(p.answered, addr) {
+			return fmt.Errorf("waiting for the node at %s, whose old files may have the newest copies (%s)", addr, p.Silences[addr])
+		}
+	}
+	return nil
+}
+
+// fallsBehind reports whether p would rebuild some keys without writes that an earlier plan's
+// source had. Damage can be a reason for that, which harmsMoreThan judges.
+func (p *Plan) fallsBehind(earlier *Plan) bool {
+	rest := earlier.Ranges
+	for _, r := range p.Ranges {
+		for len(rest) > 0 && precedes(rest[0], r) {
+			rest = rest[1:]
+		}
+		for _, was := range rest {
+			if precedes(r, was) {
+				break
+			}
+			if was.Source != nil && !r.Older && (r.Source == nil || comparePositions(r.Source.GetHead(), was.Source.GetHead()) < 0) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// precedes reports whether all of a's keys come before b's in a plan, which has the system's first.
+func precedes(a, b *Rebuild) bool {
+	if a.Desc.Space != b.Desc.Space {
+		return a.Desc.System()
+	}
+	return len(a.Desc.Span.End) > 0 && bytes.Compare(a.Desc.Span.End, b.Desc.Span.Start) <= 0
+}
