@@ -273,6 +273,13 @@ func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) error
 // entries moves the entries up to last, oldest first, so that those left in the
 // group never have a gap. No post depends on where an entry is.
 func (v move) entries(ctx context.Context) error {
+	if v.last < v.first {
+		return nil
+	}
+	revision, err := v.touch(ctx)
+	if err != nil {
+		return err
+	}
 	k := v.m.keys()
 	for rest := k.entries(liveEntries, 1, v.last); rest.Start < rest.End; {
 		page, err := v.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: moveKeys})
@@ -283,11 +290,7 @@ func (v move) entries(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		revision, err := v.touch(ctx)
-		if err == nil {
-			err = v.stillHave(ctx, copies)
-		}
-		if err != nil {
+		if err := v.stillHave(ctx, copies); err != nil {
 			return err
 		}
 		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"

@@ -39,7 +39,7 @@ A restore starts no check, so a backup that is partial, or is taken between a re
 ## Cost
 
 After a recovery, a merchant with an archive in a rebuilt range takes no posts until it has been read through once. That was not timed for a large one.
-A repeat that is answered from the archive takes one more read. Archiving takes one more read for each range that it copies to, and one more write for each page.
+A repeat that is answered from the archive takes one more read. Archiving takes one more read for each range that it copies to, and one more write for each pass.
 
 ## Tests
 
