@@ -1057,8 +1057,13 @@ type DeleteRange struct {
 	// Exclusive. Empty means the end of the space.
 	End            []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	ReturnPrevious bool   `protobuf:"varint,3,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With return_previous: up to 10,000 keys that the caller has read, and that need
+	// not be returned or kept for a retry unless they have changed. Each is the first
+	// 8 bytes of the SHA-256 of its mod_revision, in 8 bytes, and the key, all big-endian.
+	// They count toward the limit on a result as if they had been returned.
+	Known         []uint64 `protobuf:"fixed64,4,rep,packed,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeleteRange) Reset() {
@@ -1110,6 +1115,13 @@ func (x *DeleteRange) GetReturnPrevious() bool {
 		return x.ReturnPrevious
 	}
 	return false
+}
+
+func (x *DeleteRange) GetKnown() []uint64 {
+	if x != nil {
+		return x.Known
+	}
+	return nil
 }
 
 // Add changes a signed 64-bit integer, stored in decimal. A missing key is 0.
@@ -1355,7 +1367,9 @@ type OpResult struct {
 	Batch *BatchResult `protobuf:"bytes,4,opt,name=batch,proto3" json:"batch,omitempty"`
 	// Set when a Scan that counts has a span that leaves its range: the resume
 	// key for the count. It differs from resume if the Scan also met a limit.
-	CountResume   []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
+	CountResume []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
+	// The positions in DeleteRange.known of keys that were deleted and are not in kvs.
+	Known         []uint32 `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1421,6 +1435,13 @@ func (x *OpResult) GetBatch() *BatchResult {
 func (x *OpResult) GetCountResume() []byte {
 	if x != nil {
 		return x.CountResume
+	}
+	return nil
+}
+
+func (x *OpResult) GetKnown() []uint32 {
+	if x != nil {
+		return x.Known
 	}
 	return nil
 }
@@ -1579,11 +1600,12 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"keep_value\x18\x06 \x01(\bR\tkeepValue\"C\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
-	"\x0freturn_previous\x18\x02 \x01(\bR\x0ereturnPrevious\"^\n" +
+	"\x0freturn_previous\x18\x02 \x01(\bR\x0ereturnPrevious\"t\n" +
 	"\vDeleteRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
-	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\"\xc6\x01\n" +
+	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\x12\x14\n" +
+	"\x05known\x18\x04 \x03(\x06R\x05known\"\xc6\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x15\n" +
@@ -1602,13 +1624,14 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xbc\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xd2\x01\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x121\n" +
 	"\x05batch\x18\x04 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x05batch\x12!\n" +
-	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\"\x98\x01\n" +
+	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\x12\x14\n" +
+	"\x05known\x18\x06 \x03(\rR\x05known\"\x98\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +

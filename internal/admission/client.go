@@ -16,6 +16,8 @@ type Client struct {
 	// unread and gone change only under the controller's lock, which guards the rest.
 	unread atomic.Int64
 	gone   atomic.Bool
+	// gathers means that unread counts in memory.gathered too.
+	gathers atomic.Bool
 
 	flows                [classes]flow
 	waiting, longRunning int

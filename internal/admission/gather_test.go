@@ -9,3 +9,17 @@ func TestARefusalToGatherIsCounted(t *testing.T) {
 		t.Errorf("with no memory free, %d refusals were counted", c.Refusals())
 	}
 }
+
+func TestWhatIsGatheredDoesNotHoldUpTheRequestsThatFinishIt(t *testing.T) {
+	n := newNode(t, minBudget)
+	drain, deaf := n.NewClient(nil), n.NewClient(nil)
+	if !drain.Gather(minBudget/4) || n.NewClient(nil).Gather(1<<20) {
+		t.Fatal("there should be room for the first to gather, and no other")
+	}
+	n.add(n.NewClient(nil), "s", megabyte, 1)
+	n.expect("beside what was gathered", "s")
+	drain.Close()
+	deaf.Hold(minBudget / 4)
+	n.add(n.NewClient(nil), "s", megabyte, 1)
+	n.expect("beside unread responses", "")
+}

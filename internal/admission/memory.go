@@ -30,6 +30,8 @@ type memory struct {
 	// requests is guarded by the controller's lock. unread changes only under it.
 	requests int64
 	unread   atomic.Int64
+	// gathered is the part of unread that is held by calls which have more requests to send.
+	gathered atomic.Int64
 	arrivals arrivals
 }
 
@@ -60,6 +62,10 @@ func (m *memory) crowded() bool { return m.unread.Load() >= m.half }
 
 // roomForLong leaves half of the memory for responses to ordinary requests.
 func (m *memory) roomForLong() bool { return m.unread.Load() < m.half/2 }
+
+// runsLong is roomForLong for a request that waits its turn. What has been gathered is not held
+// against it, since the request may be the very one that would let that memory go.
+func (m *memory) runsLong() bool { return m.unread.Load()-m.gathered.Load() < m.half/2 }
 
 // Crowded reports whether all the memory for responses is in use.
 func (c *Controller) Crowded() bool { return c.memory.crowded() }
@@ -105,10 +111,14 @@ func (cl *Client) charge(bytes int64) {
 	if !cl.gone.Load() {
 		cl.unread.Add(bytes)
 		cl.controller.memory.unread.Add(bytes)
+		if cl.gathers.Load() {
+			cl.controller.memory.gathered.Add(bytes)
+		}
 	}
 }
 
 // Gather is Hold for a result that is still being put together, and may yet be refused.
+// A client that uses it must use Hold for nothing else.
 func (cl *Client) Gather(bytes int) bool {
 	// One such result always has room, however small the budget.
 	alone := cl.unread.Load()+clientUnread > cl.controller.memory.unread.Load()
@@ -116,6 +126,7 @@ func (cl *Client) Gather(bytes int) bool {
 		cl.controller.CountRefusal()
 		return false
 	}
+	cl.gathers.Store(true)
 	cl.Hold(bytes)
 	return true
 }

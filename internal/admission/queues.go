@@ -155,7 +155,7 @@ func (c *Controller) choose() (k class, ok bool) {
 	}
 	// Long requests go first because they have workers of their own. One client can use
 	// only half of those, so that its slowest request never holds up another client's.
-	if q.longRunning < 2*q.longSlots && c.memory.roomForLong() {
+	if q.longRunning < 2*q.longSlots && c.memory.runsLong() {
 		reads := q.has(longRead)
 		writes := q.has(longWrite) && q.long.hasRoom(q.window[longWrite], c.gate.roundAt) && c.backlog.takesLongWrite(q.window[longWrite])
 		if writes && (q.longWriteFirst || !reads) {

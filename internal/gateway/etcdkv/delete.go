@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -23,26 +25,41 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	if err := checkSize(&pb.InternalRaftRequest{DeleteRange: r}); err != nil {
 		return nil, err
 	}
-	d := deletion{service: s, previous: r.PrevKv}
-	if r.PrevKv && len(r.RangeEnd) > 0 {
+	if len(r.RangeEnd) == 0 {
+		got, err := s.runOne(ctx, deleteOp(r))
+		if err != nil {
+			return nil, err
+		}
+		return deleteResponse(got.OpResult, s.header(got.revision)), nil
+	}
+	d, span := deletion{service: s, previous: r.PrevKv}, spanOf(r.Key, r.RangeEnd)
+	if r.PrevKv {
 		// Values that are too large to return must be refused before they are gone.
 		doomed, err := s.latest(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd})
 		if err != nil {
 			return nil, err
 		}
-		memory := s.controller.NewClient(nil)
+		memory, size := s.controller.NewClient(nil), proto.Size(doomed)
 		defer memory.Close()
-		memory.Hold(proto.Size(doomed))
-		if n := len(doomed.Kvs); n > 0 {
-			d.lastSeen = doomed.Kvs[n-1].Key
+		if size <= glanceBytes {
+			memory.Hold(size)
+		} else if !memory.Gather(size) {
+			return nil, rpctypes.ErrGRPCRequestTooManyRequests
+		}
+		if d.seen = doomed.Kvs; len(d.seen) > 0 {
+			d.lastSeen = d.seen[len(d.seen)-1].Key
+		}
+		if size > batch.MaxResultBytes {
+			// It takes several steps anyway. Values that are appended meanwhile would have
+			// to be kept for a retry, which could get the last step refused.
+			span.End = keys.Next(d.lastSeen)
 		}
 	}
-	first, err := s.runOne(ctx, deleteOp(r))
+	rest, err := d.step(ctx, []keys.Span{span})
 	if err != nil {
 		return nil, err
 	}
-	d.add(first)
-	if err := d.finish(ctx, after(spanOf(r.Key, r.RangeEnd), first.Resume)); err != nil {
+	if err := d.finish(ctx, rest); err != nil {
 		// Whatever the last step's code says, the call as a whole may have had an effect.
 		return nil, unknownOutcome(fmt.Sprintf("the delete stopped after at least %d keys: %s", d.done.Number, status.Convert(err).Message()))
 	}
@@ -54,7 +71,8 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 type deletion struct {
 	*service
 	previous bool
-	// lastSeen is the last key that the span had when the call began, if previous is set.
+	// seen is what the span had when the call began, if previous is set, and lastSeen its last key.
+	seen     []*mvccpb.KeyValue
 	lastSeen []byte
 
 	done     api.OpResult
@@ -108,7 +126,7 @@ func (d *deletion) step(ctx context.Context, pieces []keys.Span) (rest []keys.Sp
 	var group errgroup.Group
 	for i, piece := range pieces {
 		group.Go(func() (err error) {
-			steps[i], err = d.runOne(ctx, deleteSpanOp(piece, d.previous))
+			steps[i], err = d.deleteFrom(ctx, piece)
 			return err
 		})
 	}
@@ -118,4 +136,38 @@ func (d *deletion) step(ctx context.Context, pieces []keys.Span) (rest []keys.Sp
 		rest = append(rest, after(pieces[i], step.GetResume())...)
 	}
 	return rest, err
+}
+
+// deleteFrom takes one step in piece. A holder keeps each result for a retry, and refuses a write
+// once it has kept too much, which would lose the values of the steps before. So it is told what
+// was seen, and returns only what has been written since.
+func (d *deletion) deleteFrom(ctx context.Context, piece keys.Span) (answer, error) {
+	from, _ := slices.BinarySearchFunc(d.seen, piece.Start, func(kv *mvccpb.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
+	seen := d.seen[from:]
+	var known []uint64
+	var stop []byte
+	for _, kv := range seen {
+		if !piece.Contains(kv.Key) {
+			break
+		}
+		if len(known) == batch.MaxDeleteKeys {
+			stop, piece.End = kv.Key, kv.Key
+			break
+		}
+		known = append(known, batch.Fingerprint(kv.Key, kv.ModRevision))
+	}
+	op := deleteSpanOp(piece, d.previous)
+	op.GetDeleteRange().Known = known
+	got, err := d.runOne(ctx, op)
+	if err != nil {
+		return answer{}, err
+	}
+	for _, position := range got.Known {
+		kv := seen[position]
+		got.Kvs = append(got.Kvs, &api.KeyValue{Key: kv.Key, Value: kv.Value, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version})
+	}
+	if len(got.Resume) == 0 {
+		got.Resume = stop
+	}
+	return got, nil
 }

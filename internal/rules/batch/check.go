@@ -180,6 +180,9 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		return c.key(op.GetDelete().Key, nil, nil)
 	case op.GetDeleteRange() != nil:
 		c.shape.Writes = true
+		if n := len(op.GetDeleteRange().Known); n > MaxDeleteKeys {
+			return fmt.Errorf("it has %d known keys, and the limit is %d", n, MaxDeleteKeys)
+		}
 		return c.span(op.GetDeleteRange().Start, op.GetDeleteRange().End, false)
 	case op.GetBatch() != nil:
 		return c.batch(op.GetBatch(), depth+1)

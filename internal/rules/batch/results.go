@@ -44,13 +44,34 @@ func (r *results) forOps(n int) []*api.OpResult {
 	return list
 }
 
-// add copies a key and its record into out, unless that would pass MaxResultBytes.
-func (r *results) add(out *api.OpResult, key []byte, rec Record) bool {
-	size := len(key) + len(rec.Value)
+// spend counts a key and value of the given size, unless that would pass MaxResultBytes.
+func (r *results) spend(size int) bool {
 	if r.size+size+framingBytes > MaxResultBytes {
 		return false
 	}
 	r.size += size + framingBytes
+	return true
+}
+
+// addUnknown is add, except that a record which the caller has already is only named.
+func (r *results) addUnknown(out *api.OpResult, key []byte, rec Record, k known) bool {
+	position, found := k.find(key, rec)
+	if !found {
+		return r.add(out, key, rec)
+	}
+	if !r.spend(len(key) + len(rec.Value)) {
+		return false
+	}
+	out.Known = append(out.Known, position)
+	return true
+}
+
+// add copies a key and its record into out, unless that would pass MaxResultBytes.
+func (r *results) add(out *api.OpResult, key []byte, rec Record) bool {
+	size := len(key) + len(rec.Value)
+	if !r.spend(size) {
+		return false
+	}
 	buf := r.bytes.take(size, chunkBytes)
 	n := copy(buf, key)
 	copy(buf[n:], rec.Value)

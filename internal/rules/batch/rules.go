@@ -48,6 +48,14 @@ func (r Rules) selection(scan *api.Scan) *api.Selection {
 	return scan.Selection
 }
 
+// known returns the fingerprints of what del need not return.
+func (r Rules) known(del *api.DeleteRange) []uint64 {
+	if r == Format1 {
+		return nil
+	}
+	return del.Known
+}
+
 // raiseTo returns the lowest result that add can have.
 func (r Rules) raiseTo(add *api.Add) int64 {
 	if r == Format1 || add.RaiseTo == nil {

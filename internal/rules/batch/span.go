@@ -87,6 +87,7 @@ func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
 	}
 	var doomed []victim
 	var limit error
+	known := index(e.Rules.known(del))
 	err := e.data.scan(span, false, func(key []byte, r Record) bool {
 		key = clone(&e.data.scratch, key)
 		switch {
@@ -94,7 +95,7 @@ func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
 			limit = errDeleteKeys
 		case e.data.exhausted():
 			limit = errExamined
-		case del.ReturnPrevious && !e.results.add(out, key, r):
+		case del.ReturnPrevious && !e.results.addUnknown(out, key, r, known):
 			limit = errResultSize
 		default:
 			e.deleted++

@@ -1,0 +1,44 @@
+# A large `DeleteRange` with `prev_kv` deleted values that it never returned
+
+**Found by** an independent test of the clients, by a model.
+
+## How it showed
+
+On a healthy, idle cluster, two queues of 62 MB at one holder were each taken with one call and a deadline of 15 s. The first came back whole.
+The second timed out with 88 of its 124 keys gone, and no value returned.
+
+## Cause
+
+The call deletes in steps of 4 MB, and each step's result is kept for a retry. That draws on the holder's allowance, which the first call had
+spent. Each later step was refused until the allowance had refilled, at 2.2 MB a second, and the deadline then threw away the values of the steps
+before. On a small disk a single step would have outlasted the node's own 15 s.
+
+The call also counted its first read as an unread response, and long requests wait while half of that memory is in use. So a few such calls, or
+one on a small machine, could hold up their own steps. A large `Range` could do the same to its own pages.
+
+## Fix
+
+The node had already read every value, to refuse a result that is too large. Now each step names the keys that it has, by 8 bytes of a hash of the key and
+its revision, in `DeleteRange.known`. The holder answers with their positions, and returns only values that were written since. Such a result is smaller
+than its request, so it draws nothing from the allowance. A delete of several steps ends at the last key that it read, so producers that append add nothing either.
+
+What a call has gathered still decides whether another may gather, but no longer makes long requests wait. A delete that has no room to keep its
+first read is refused before its first step.
+
+Two other designs were dropped on paper. Checking the allowance first cannot work, since the span may have several holders and others spend from it
+meanwhile. Letting later steps overdraw would have left the disk without a bound.
+
+## What remains
+
+Values that are rewritten or inserted in the span during the call still draw on the allowance, and so do all values at a holder of an earlier version. A deadline
+or a lost majority can still end the call part-way. It then says that it may have happened.
+
+## Cost
+
+Each key is hashed twice, which was not measured apart. The tester's two calls now take 0.43 and 0.39 s, in one run, since the values are no longer replicated again.
+Responses can take up to a quarter of the memory budget more before long requests wait.
+
+## Tests
+
+`TestADrainHasOnlyRewrittenValuesKeptForARetry` in `internal/gateway/etcdkv`, whose steps drew 50 MB without the fix, and
+`TestWhatIsGatheredDoesNotHoldUpTheRequestsThatFinishIt` in `internal/admission`.
