@@ -163,6 +163,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
 
+      # A range with replicas on both is one failure from losing its majority.
+      - alert: LeasekeeperSeveralNodesDown
+        expr: count(up{job="leasekeeper"} == 0 or (leasekeeper_ready == 0 unless leasekeeper_draining == 1)) >= 2
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} nodes cannot serve, so one more failure may stop some ranges. Run: leasekeeper status"
+
       # With no node running, LeasekeeperRangesWithoutLease stays silent.
       - alert: LeasekeeperMostNodesNotReady
         expr: (sum(leasekeeper_ready) or vector(0)) < count(up{job="leasekeeper"}) / 2

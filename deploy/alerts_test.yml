@@ -253,6 +253,22 @@ tests:
           - exp_labels: {severity: ticket, instance: a, job: leasekeeper}
             exp_annotations: {summary: "a does not answer."}
 
+  - name: the second node that is down pages, and one that drains does not count
+    interval: 1m
+    input_series:
+      - {series: 'up{job="leasekeeper", instance="a"}', values: '0x9'}
+      - {series: 'up{job="leasekeeper", instance="b"}', values: '1 1 1 1 0 0 0 1 1 1'}
+      - {series: 'leasekeeper_ready{instance="c"}', values: '0x9'}
+      - {series: 'leasekeeper_draining{instance="c"}', values: '1 1 1 1 1 1 1 0 0 0'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LeasekeeperSeveralNodesDown, exp_alerts: []}
+      - eval_time: 6m
+        alertname: LeasekeeperSeveralNodesDown
+        exp_alerts: &two
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 nodes cannot serve, so one more failure may stop some ranges. Run: leasekeeper status"}
+      - {eval_time: 9m, alertname: LeasekeeperSeveralNodesDown, exp_alerts: *two}
+
   - name: one region of three may go, and a cluster that exports nothing pages
     interval: 1m
     input_series:

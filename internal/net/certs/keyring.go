@@ -126,7 +126,9 @@ func (k *Keyring) check(f files) (*loaded, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		l.caExpires = verified[0][len(verified[0])-1].NotAfter
+		// A certificate that is its own authority has no other in its chain.
+		issuers := verified[0][min(1, len(verified[0])-1):]
+		l.caExpires = slices.MinFunc(issuers, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
 	}
 	return l, nil
 }
@@ -204,7 +206,7 @@ func (k *Keyring) Accepts(chains [][]*x509.Certificate) bool {
 	})
 }
 
-// Expires returns when the certificate in use runs out, and when its authority does.
+// Expires returns when the certificate in use runs out, and when the first of the authorities above it does.
 func (k *Keyring) Expires() (own, authority time.Time) {
 	l := k.current.Load()
 	return l.pair.Leaf.NotAfter, l.caExpires
