@@ -107,6 +107,13 @@ func serveStored(t *testing.T, path string) {
 		if log := n.logged(); strings.Contains(log, "old_files=") || strings.Contains(log, "cannot read") {
 			t.Errorf("the node in %s did not open whole", n.cfg.Dir)
 		}
+		for line := range strings.Lines(n.logged()) {
+			// A busy machine can make a node stall or lag for a moment, whatever it has stored.
+			slow := strings.Contains(line, "the disk makes no progress") || strings.Contains(line, "slower than the rest of its region")
+			if strings.Contains(line, "level=ERROR") && !slow {
+				t.Errorf("the node in %s logged %s", n.cfg.Dir, line)
+			}
+		}
 	}
 }
 
