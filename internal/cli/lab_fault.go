@@ -30,7 +30,8 @@ func newLabFaultCommand() *cobra.Command {
 	)
 	cmd.Long = cmd.Short + `. The command returns once the fault is in force.
 A fault other than kill and power-loss lasts until 'lab heal', through restarts,
-and can be set on a dead node.`
+and can be set on a dead node. A node that those two stopped, or that exited on
+full-disk, needs 'lab start'.`
 	return cmd
 }
 
@@ -79,7 +80,7 @@ func newLabHealCommand() *cobra.Command {
 		kind  string
 		nodes labNodes
 	)
-	cmd := labCommand("heal", "End every fault but kill, or only those named", " --kind freeze-machine --node 3",
+	cmd := labCommand("heal", "End every fault but kill and power-loss, or only those named", " --kind freeze-machine --node 3",
 		func(cmd *cobra.Command, l *lab.Lab) error {
 			c, err := l.Cluster()
 			if err != nil {

@@ -84,7 +84,10 @@ func newRoot() *cobra.Command {
 	root.Long = root.Short + `.
 
 A flag that is not given is read from the environment: --addr from
-LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not.`
+LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not. Nor
+are those that decide one run: --escaped, start's --moved and --lab, workload's
+--addr, --dir and --save, verify's --dir, lab heal's --kind, and the flags of
+backup, restore and recover that check, confirm or leave something out.`
 	root.Example = `  leasekeeper demo
   leasekeeper put --addr 127.0.0.1:7001 greeting hello`
 	root.SilenceErrors, root.SilenceUsage = true, true
