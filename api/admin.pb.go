@@ -823,8 +823,10 @@ type NodeVitals struct {
 	Replicas uint64 `protobuf:"varint,3,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	Leases   uint64 `protobuf:"varint,4,opt,name=leases,proto3" json:"leases,omitempty"`
 	// Requests a second.
-	Load          float64 `protobuf:"fixed64,5,opt,name=load,proto3" json:"load,omitempty"`
-	Version       string  `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	Load    float64 `protobuf:"fixed64,5,opt,name=load,proto3" json:"load,omitempty"`
+	Version string  `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
+	// Its --range-size, or 0 if it does not say.
+	RangeBytes    int64 `protobuf:"varint,7,opt,name=range_bytes,json=rangeBytes,proto3" json:"range_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -899,6 +901,13 @@ func (x *NodeVitals) GetVersion() string {
 		return x.Version
 	}
 	return ""
+}
+
+func (x *NodeVitals) GetRangeBytes() int64 {
+	if x != nil {
+		return x.RangeBytes
+	}
+	return 0
 }
 
 // RangeCounts covers the ranges that have a replica on a node that answered.
@@ -3424,7 +3433,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04node\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x122\n" +
 	"\x06vitals\x18\x03 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xa8\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\xc9\x01\n" +
 	"\n" +
 	"NodeVitals\x12\x1b\n" +
 	"\tnot_ready\x18\x01 \x01(\tR\bnotReady\x12\x1b\n" +
@@ -3432,7 +3441,9 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x03 \x01(\x04R\breplicas\x12\x16\n" +
 	"\x06leases\x18\x04 \x01(\x04R\x06leases\x12\x12\n" +
 	"\x04load\x18\x05 \x01(\x01R\x04load\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\tR\aversion\"\xbb\x01\n" +
+	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1f\n" +
+	"\vrange_bytes\x18\a \x01(\x03R\n" +
+	"rangeBytes\"\xbb\x01\n" +
 	"\vRangeCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x04R\x06leased\x12\x17\n" +

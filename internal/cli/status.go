@@ -19,6 +19,7 @@ type clusterStatus struct {
 	// Healthy means that Problems is empty.
 	Healthy  bool           `json:"healthy"`
 	Problems []string       `json:"problems"`
+	Warnings []string       `json:"warnings,omitempty"`
 	Regions  []regionStatus `json:"regions"`
 	User     rangeCounts    `json:"user_ranges"`
 	System   rangeCounts    `json:"system_ranges"`
@@ -69,7 +70,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Sum up the cluster's nodes, ranges and leases",
 		Long: `Sum up the cluster's nodes, ranges and leases. It asks the nodes themselves, so
 it answers while the system ranges are down. AT RISK counts ranges that one more
-failure would make unavailable, and those that have no majority now.
+failure would leave with no caught-up majority, and those that have none now.
 
 With --check it succeeds only if all is well: every node is up, every key is in a
 range with five sound replicas and a lease at home, and a cluster in three regions
@@ -97,7 +98,7 @@ or more could lose any one.`,
 func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	s := clusterStatus{
 		User: newRangeCounts(resp.GetUser()), System: newRangeCounts(resp.GetSystem()),
-		Nodes: newNodeRows(resp), Problems: []string{},
+		Nodes: newNodeRows(resp), Problems: []string{}, Warnings: disagreements(resp.GetNodes()),
 	}
 	var silent, notReady, marked int
 	for _, node := range s.Nodes {
@@ -194,5 +195,8 @@ func (s clusterStatus) print(w io.Writer) {
 	}
 	for _, problem := range s.Problems {
 		fmt.Fprintln(w, problem)
+	}
+	for _, warning := range s.Warnings {
+		fmt.Fprintln(w, "Warning:", warning)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -49,6 +50,9 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 	err = t.change(ctx, func(v *View) ([]Node, error) {
 		i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Directory == a.Directory })
 		if i < 0 {
+			if err := v.checkSpelling(a.Region); err != nil {
+				return nil, err
+			}
 			now, err := readClock(ctx, t.do)
 			if err != nil {
 				return nil, err
@@ -73,6 +77,16 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 	}
 	node, _ = t.View().Node(node.ID)
 	return node, nil
+}
+
+// checkSpelling refuses a new region that differs from a present one only in case. Its nodes
+// would get no replicas, or count as safe from a failure that they share.
+func (v *View) checkSpelling(region string) error {
+	like := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Staying() && strings.EqualFold(n.Region, region) })
+	if like < 0 || slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Region == region }) {
+		return nil
+	}
+	return fmt.Errorf("%w: region %q differs only in case from the cluster's %q: start it with that name and an empty directory", ErrBadApplicant, region, v.Nodes[like].Region)
 }
 
 // seat returns the record of a node that is new or has returned, and then those of

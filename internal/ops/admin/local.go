@@ -36,6 +36,9 @@ type Store interface {
 // touches the disk to report.
 type Local struct {
 	api.UnimplementedAdminLocalServer
+	// RangeBytes is the node's --range-size. Set it before the first call.
+	RangeBytes int64
+
 	node  ranges.NodeID
 	store Store
 	view  func() *membership.View
@@ -133,6 +136,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	}
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
+	resp.Vitals.RangeBytes = l.RangeBytes
 	resp.Unable = now.Unable && now.NotReady != store.NoMajority
 	for _, peer := range now.Peers {
 		if !peer.Healthy && req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STOP {
