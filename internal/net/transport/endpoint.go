@@ -85,6 +85,9 @@ type Endpoint struct {
 	accepted [lanes]chan net.Conn
 	closed   chan struct{}
 	calls    *rpc.Pool
+	// former is the node that was last proved old here, or nil. The call that brought the proof may
+	// never get its answer, so those whom that node misled are told for as long as they call it.
+	former atomic.Pointer[Config]
 
 	// ordinary has those of the clients that may be turned away. strangers have yet to say
 	// what they are, or to prove it with a certificate.

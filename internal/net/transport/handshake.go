@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/protoadapt"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
@@ -117,27 +118,41 @@ func (t *Transport) checkMember(h handshake) error {
 	case h.cluster != t.cfg.Cluster:
 		return refusal("%s is in cluster %q, and the caller at %s in %q", addr, t.cfg.Cluster, h.addr, h.cluster)
 	case h.to != t.cfg.Node:
-		return refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to)
+		return t.endpoint.former.Load().warn(h, refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to))
 	}
 	self := t.cfg.Party(h.from)
 	if self.Trusts(h.caller) && h.caller.Trusts(self) {
 		return nil
 	}
-	refused := status.Newf(codes.FailedPrecondition,
-		"node %d at %s and node %d at %s do not share one history: one of them is an old directory, or belongs to a copy of the cluster", h.to, addr, h.from, h.addr)
-	var err error
 	if self.MisledBy(h.caller) {
 		t.cfg.MisledBy(h.from)
 	}
 	if h.caller.ProvesOld(self) {
-		t.cfg.ProvedOld(proof(h.from, h.to, h.caller))
+		t.provedOld(proof(h.from, h.to, h.caller))
 	}
 	if self.ProvesOld(h.caller) {
-		refused, err = status.New(codes.FailedPrecondition, proof(h.to, h.from, self)).WithDetails(&peerpb.Outdated{})
-	} else if h.caller.MisledBy(self) {
-		refused, err = refused.WithDetails(&peerpb.Misled{Node: uint32(h.to)})
+		return withDetail(refusal("%s", proof(h.to, h.from, self)), &peerpb.Outdated{})
 	}
-	return cmp.Or(err, refused.Err())
+	return t.cfg.warn(h, refusal(
+		"node %d at %s and node %d at %s do not share one history: one of them is an old directory, or belongs to a copy of the cluster", h.to, addr, h.from, h.addr))
+}
+
+func (t *Transport) provedOld(proof string) {
+	t.endpoint.former.Store(&t.cfg)
+	t.cfg.ProvedOld(proof)
+}
+
+// warn adds to a refusal that this node has misled the caller, if it has. cfg may be nil.
+func (cfg *Config) warn(h handshake, refused error) error {
+	if cfg == nil || h.cluster != cfg.Cluster || h.to != cfg.Node || !h.caller.MisledBy(cfg.Party(h.from)) {
+		return refused
+	}
+	return withDetail(refused, &peerpb.Misled{Node: uint32(h.to)})
+}
+
+func withDetail(refused error, detail protoadapt.MessageV1) error {
+	detailed, err := status.Convert(refused).WithDetails(detail)
+	return cmp.Or(err, detailed.Err())
 }
 
 func proof(witness, old ranges.NodeID, p health.Party) string {
@@ -150,9 +165,12 @@ func (t *Transport) Heed(refused error) error {
 	for _, detail := range s.Details() {
 		switch detail := detail.(type) {
 		case *peerpb.Outdated:
-			t.cfg.ProvedOld(s.Message())
+			t.provedOld(s.Message())
 		case *peerpb.Misled:
-			t.cfg.MisledBy(ranges.NodeID(detail.Node))
+			// It says so at every redial, and only the first is news.
+			if _, told := t.misledBy.LoadOrStore(detail.Node, true); !told {
+				t.cfg.MisledBy(ranges.NodeID(detail.Node))
+			}
 		}
 	}
 	return refused

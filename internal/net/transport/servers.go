@@ -38,7 +38,7 @@ func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...g
 		if !h.dismissed {
 			called(h.cluster, h.addr)
 		}
-		return errNotServing
+		return e.former.Load().warn(h, errNotServing)
 	}
 	s := e.newServers(peerpb.UnimplementedPeerServer{}, refuse, clientOpts)
 	s.receiver = func() *frameReceiver { return &frameReceiver{member: refuse} }

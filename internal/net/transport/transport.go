@@ -55,6 +55,8 @@ type Transport struct {
 
 	snapshots    *rpc.Pool
 	snapshotRate *rate.Limiter
+	// misledBy has the IDs of the peers that have said that they misled this node.
+	misledBy sync.Map
 
 	// mu guards senders. It is taken before any sender's own.
 	mu      sync.Mutex

@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	rules "tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+func TestAMisledPeerIsToldAfterTheOldNodeHasGone(t *testing.T) {
+	original, fork := rules.History{{Process: 1}, {Process: 2, Position: 10}}, rules.History{{Process: 1}, {Process: 3, Position: 10}}
+	for name, next := range map[string]func(*member){
+		"it waits for an ID": func(b *member) {
+			b.servers = b.endpoint.NewServers(func(string, string) {})
+		},
+		"it is a new node": func(b *member) {
+			cfg := b.cfg
+			cfg.Node = 6
+			successor := New(b.endpoint, cfg)
+			t.Cleanup(func() { must(t, successor.Close()) })
+			b.servers = successor.NewServers(b)
+		},
+	} {
+		a, b := pair(t)
+		a.party.Store(&rules.Party{History: original, Saw: ranges.Witness{Process: 2, Position: 20}})
+		b.party.Store(&rules.Party{History: fork, Voting: true})
+		// Nobody heeds the refusal of the call that brings the proof.
+		if err := a.sendSnapshot(2, []byte("x")); err == nil || !b.old.Load() {
+			t.Fatalf("the old node gave %v", err)
+		}
+		b.servers.Stop(0)
+		next(b)
+		b.servers.Start()
+		for _, news := range []bool{true, false} {
+			_, err := a.connect(destination{2, frameLane})
+			if err = a.Heed(err); a.misled.Swap(false) != news {
+				t.Errorf("%s: after %v, the caller should be told: %t", name, err, news)
+			}
+		}
+	}
+}
