@@ -117,19 +117,26 @@ func (r *localReplica) leaderSuspected() bool {
 	})
 }
 
+func (l *link) lateness(now clock.Mono) health.Lateness {
+	return health.Lateness{Region: l.region, Late: l.heartbeats.Late(now) || l.loss.Lossy()}
+}
+
 // compareLateness runs on each beat. It finds the peers that are slower than the rest of their
 // region, which their next frames tell them, and counts those that say the same of this node.
 func (s *Store) compareLateness() {
 	now := s.now.Mono
 	peers := make([]health.Lateness, 0, len(s.links))
 	for _, l := range s.links {
+		if s.cfg.Packets != nil {
+			l.loss.Sample(now, l.Condition() == health.Silent, func() health.Packets { return s.cfg.Packets(l.node) })
+		}
 		if l.Condition() != health.Silent {
-			peers = append(peers, health.Lateness{Region: l.region, Late: l.heartbeats.Late(now)})
+			peers = append(peers, l.lateness(now))
 		}
 	}
 	accusers := 0
 	for _, l := range s.links {
-		l.outlier = health.Outlier(health.Lateness{Region: l.region, Late: l.heartbeats.Late(now)}, peers)
+		l.outlier = health.Outlier(l.lateness(now), peers)
 		if l.Condition() != health.Silent && l.Latest.Flags&health.Lagging != 0 {
 			accusers++
 		}

@@ -29,6 +29,7 @@ type link struct {
 	// region is known if the nodes share a range. outlier means that the peer is slower than the rest of it.
 	region     string
 	outlier    bool
+	loss       health.Loss
 	out        outbox
 	gathering  gathering
 	heartbeats *heartbeat.Link

@@ -15,7 +15,6 @@ import (
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 	"tallybrook.example/leasekeeper/ledger"
@@ -167,11 +166,9 @@ func TestANodeThatLosesPacketsGivesItsLeasesAway(t *testing.T) {
 		t.Fatalf("no node lists the lease of %s", key)
 	}
 	h.hold(t, time.Minute)
-	var stayed error
 	if holder() == bad {
-		stayed = fmt.Errorf("node %d still has the lease after a minute", bad)
+		t.Errorf("node %d still has the lease after a minute", bad)
 	}
-	known.Failure(t, "lossy-node", stayed)
 	h.badHost.Store(0)
 	traffic.Stop()
 	check(t, traffic.Wait().Err())

@@ -82,6 +82,8 @@ func (c *call) do(name string, through func(func(uintptr) bool) error, p []byte)
 	return c.n, err
 }
 
+func (s *socket) SyscallConn() (syscall.RawConn, error) { return s.raw, nil }
+
 func (s *socket) Read(p []byte) (int, error) {
 	n, err := s.reading.do("read", s.raw.Read, p)
 	if n == 0 && err == nil && len(p) > 0 {

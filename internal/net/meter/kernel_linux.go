@@ -2,33 +2,28 @@ package meter
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
 
-// acknowledgements returns a count of the bytes that conn's other end acknowledges from now
-// on, or nil. The count is not above zero once conn is closed.
-func acknowledgements(conn net.Conn) func() int64 {
-	tcp, ok := conn.(*net.TCPConn)
+// Kernel returns what the kernel has counted for conn. That is nothing unless conn is a TCP socket, and open.
+func Kernel(conn net.Conn) (counts Counts) {
+	socket, ok := conn.(syscall.Conn)
 	if !ok {
-		return nil
+		return counts
 	}
-	raw, err := tcp.SyscallConn()
+	raw, err := socket.SyscallConn()
 	if err != nil {
-		return nil
+		return counts
 	}
-	total := func() (n int64) {
-		_ = raw.Control(func(fd uintptr) { // It fails only once conn is closed.
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				n = int64(info.Bytes_acked)
+	_ = raw.Control(func(fd uintptr) { // It fails only once conn is closed.
+		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			counts = Counts{
+				Acknowledged: int64(info.Bytes_acked), Packets: int64(info.Data_segs_out),
+				Lost: int64(info.Total_retrans) - int64(info.Dsack_dups),
 			}
-		})
-		return n
-	}
-	// A kernel that keeps the count has already counted the SYN.
-	before := total()
-	if before == 0 {
-		return nil
-	}
-	return func() int64 { return total() - before }
+		}
+	})
+	return counts
 }

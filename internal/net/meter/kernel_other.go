@@ -4,4 +4,5 @@ package meter
 
 import "net"
 
-func acknowledgements(net.Conn) func() int64 { return nil }
+// Kernel returns nothing, since only Linux's counts are read.
+func Kernel(net.Conn) Counts { return Counts{} }

@@ -16,6 +16,14 @@ import (
 // pieceBytes is the most that is written at a time, where only a write's return shows progress.
 const pieceBytes = 8 << 10
 
+// Counts are the kernel's, for what one connection has sent.
+type Counts struct {
+	// Acknowledged is in bytes.
+	Acknowledged int64
+	// Packets had data. Lost were sent again, less those that the other end says it got twice.
+	Packets, Lost int64
+}
+
 // Meter follows the connection that it last wrapped. It is safe for concurrent use, and its zero value is ready.
 type Meter struct{ conn atomic.Pointer[counted] }
 
@@ -51,7 +59,11 @@ func (m *Meter) Wrap(conn net.Conn) net.Conn {
 }
 
 func (m *Meter) count(conn net.Conn) *counted {
-	c := &counted{Conn: conn, acknowledged: acknowledgements(conn)}
+	c := &counted{Conn: conn}
+	// A kernel that keeps the count has already counted the SYN.
+	if before := Kernel(conn).Acknowledged; before > 0 {
+		c.acknowledged = func() int64 { return Kernel(conn).Acknowledged - before }
+	}
 	m.conn.Store(c)
 	return c
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +36,8 @@ const (
 // frameConn is the calling end of a connection for frames.
 type frameConn struct {
 	*framed.Conn
+	// raw is what was dialled, for the kernel's counts.
+	raw  net.Conn
 	addr string
 	// ended gets the reason why the connection has.
 	ended chan error
@@ -74,7 +77,7 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 		conn.Close()
 		return nil, err
 	}
-	c := &frameConn{Conn: conn, addr: addr, ended: make(chan error, 1)}
+	c := &frameConn{Conn: conn, raw: raw, addr: addr, ended: make(chan error, 1)}
 	go c.hearPings()
 	return c, nil
 }

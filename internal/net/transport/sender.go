@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/meter"
 )
 
 const (
@@ -64,6 +65,22 @@ func (t *Transport) Tried(to ranges.NodeID) bool {
 	defer t.mu.Unlock()
 	s := t.senders[destination{to, frameLane}]
 	return s != nil && s.tried.Load()
+}
+
+// Counts returns the kernel's for the present connection of Send, or nothing.
+func (t *Transport) Counts(to ranges.NodeID) meter.Counts {
+	t.mu.Lock()
+	s := t.senders[destination{to, frameLane}]
+	t.mu.Unlock()
+	if s == nil {
+		return meter.Counts{}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.conn == nil {
+		return meter.Counts{}
+	}
+	return meter.Kernel(s.conn.raw)
 }
 
 func (t *Transport) send(to destination, frame []byte) {
