@@ -113,7 +113,9 @@ type ListCopiesResponse struct {
 	// For each range with a log and no replica here, the oldest entry at which a snapshot will do.
 	LogStarts map[uint64]uint64 `protobuf:"bytes,10,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The directory is a copy, and takes no part until every peer has shown it to be current.
-	Unproved      bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	Unproved bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// The addresses of members that have lately called, and that the view lacks.
+	Callers       []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +225,13 @@ func (x *ListCopiesResponse) GetUnproved() bool {
 		return x.Unproved
 	}
 	return false
+}
+
+func (x *ListCopiesResponse) GetCallers() []string {
+	if x != nil {
+		return x.Callers
+	}
+	return nil
 }
 
 // KeySpan has the keys from start up to end. An empty end has no limit.
@@ -998,7 +1007,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xc0\x04\n" +
+	"\x11ListCopiesRequest\"\xda\x04\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1017,7 +1026,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"log_starts\x18\n" +
 	" \x03(\v21.leasekeeper.v1.ListCopiesResponse.LogStartsEntryR\tlogStarts\x12\x1a\n" +
-	"\bunproved\x18\v \x01(\bR\bunproved\x1a=\n" +
+	"\bunproved\x18\v \x01(\bR\bunproved\x12\x18\n" +
+	"\acallers\x18\f \x03(\tR\acallers\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +

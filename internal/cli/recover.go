@@ -25,9 +25,11 @@ func newRecoverCommand() *cobra.Command {
 surviving copy of each is the newest, and what may be lost. That changes nothing.
 
 With --confirm, bar the nodes in --lost for ever, and rebuild those ranges from
-their newest copies. Writes that only the lost nodes had are gone. Stop those
-nodes' machines first. It refuses while any other node is silent, leaves healthy
-ranges serving, and is safe to repeat.`,
+their newest copies. Writes that only the lost nodes had are gone. First stop any
+machine that may still run as a lost node. Leave running a node that waits for a
+new ID, and do not wipe it: its files may be the newest copy. Name every running
+node in --addr. It refuses while any other node is silent, leaves healthy ranges
+serving, and is safe to repeat.`,
 		Example: `  leasekeeper recover --addr 127.0.0.1:7001
   leasekeeper recover --addr 127.0.0.1:7001 --lost 3,4,5 --confirm`,
 		Args: arguments(0, 0),

@@ -3,6 +3,7 @@ package membership
 import (
 	"slices"
 
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
@@ -34,6 +35,12 @@ func (v *View) Enlist(a Applicant) (*View, ranges.NodeID) {
 		records[i].Version = v.Version + 1 + uint64(i)
 	}
 	return v.withNodes(records), records[0].ID
+}
+
+// Supersedes returns the keys to delete before Reseed, since the older copy may have policies
+// that were removed. It reports false if v has never had the rules.
+func (v *View) Supersedes() (keys.Span, bool) {
+	return keys.Prefix([]byte(policyPrefix)), v.Rules.Version != 0
 }
 
 // Reseed writes v over system ranges that are being rebuilt from an older copy. Each version

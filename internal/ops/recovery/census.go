@@ -111,6 +111,10 @@ func TakeCensus(ctx context.Context, opts Options) (*Census, error) {
 		for _, node := range c.View.Nodes {
 			addrs = append(addrs, node.Addr)
 		}
+		// With the liveness range down, a node that was away has no record of those that joined meanwhile.
+		for _, h := range c.Hosts {
+			addrs = append(addrs, h.GetCallers()...)
+		}
 	}
 	c.Taken = time.Now()
 	slices.SortStableFunc(c.Hosts, func(a, b *Host) int { return cmp.Compare(a.Node(), b.Node()) })

@@ -24,6 +24,7 @@ type scripted struct {
 	api.UnimplementedRecoveryServer
 	list    func() (*api.ListCopiesResponse, error)
 	rebuilt atomic.Bool
+	callers atomic.Pointer[[]string]
 	server  *grpc.Server
 	addr    string
 }
@@ -52,6 +53,9 @@ func newestInOldFiles(t *testing.T, edit func(*api.ListCopiesResponse) error) (s
 	survivor.list = func() (*api.ListCopiesResponse, error) {
 		resp := censusOf([]uint32{4}, []held{{node: 4, id: 9, generation: 1, term: 2, index: 5}}).Hosts[0].ListCopiesResponse
 		resp.ClusterId, resp.View, resp.Barred = "c", view.Encode(), []uint32{1, 2, 3, 5}
+		if callers := survivor.callers.Load(); callers != nil {
+			resp.Callers = *callers
+		}
 		return resp, nil
 	}
 	waiter.list = func() (*api.ListCopiesResponse, error) {

@@ -41,6 +41,8 @@ type Member struct {
 	Store   *store.Store
 	Tracker *membership.Tracker
 	Do      system.Do
+	// Callers lists the members that have lately been heard of at an address that the view lacks.
+	Callers func() []*api.NodeAddress
 }
 
 // Service is a node's part in a recovery.
@@ -113,6 +115,9 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		if m.Store.Witness(node.ID) == ranges.Barred {
 			resp.Barred = append(resp.Barred, uint32(node.ID))
 		}
+	}
+	for _, caller := range m.Callers() {
+		resp.Callers = append(resp.Callers, caller.GetAddr())
 	}
 	resp.Conflicts, err = m.Store.Conflicts()
 	return err
@@ -193,6 +198,7 @@ func (s *Service) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Re
 			}
 			err := s.useStore(ctx, dir, path, func(source *store.Store) error { return s.Member.rebuild(ctx, source, all, req.GetPrepare()) })
 			if err != nil {
+				delete(s.old, path) // The next plan must know of any damage that was found.
 				return err
 			}
 		}
@@ -267,6 +273,9 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 		}
 	}, lastRange, desc.Generation)
 	b.Seed = func(w *state.Writer) {
+		if outdated, some := view.Supersedes(); some && desc.Span.Covers(outdated) {
+			w.Replace(desc.Space, outdated, nil)
+		}
 		for _, kv := range records {
 			w.Put(desc.Space, kv.Key, kv.Value, b.Revision)
 		}

@@ -1,0 +1,43 @@
+package recovery
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+func TestARebuiltPlacementRangeHasOnlyTheLatestPolicies(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
+	check(err)
+	defer engine.Close()
+	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
+	for _, prefix := range []string{"old/", "new/"} {
+		table, err := placement.NewTable([]placement.Policy{{Prefix: []byte(prefix), Regions: []string{"east"}}})
+		check(err)
+		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, &membership.View{Rules: placement.Rules{Version: 1, Table: table}}, 9)
+		check(err)
+		w := engine.NewWriter()
+		b.Seed(w)
+		check(w.Commit())
+	}
+	span, _ := new(membership.View).Supersedes()
+	scan := &api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: span.Start, End: span.End}}}
+	resp, err := engine.Read(&api.Request{Space: desc.Space, Batch: &api.Batch{ThenOps: []*api.Op{scan}}}, desc)
+	check(err)
+	if kvs := resp.GetResult().GetResults()[0].GetKvs(); len(kvs) != 1 || !strings.HasSuffix(string(kvs[0].Key), "new/") {
+		t.Errorf("the policies are %v", kvs)
+	}
+}
