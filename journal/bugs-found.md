@@ -1,7 +1,7 @@
 # Bugs found, and how
 
 Each has a script in `internal/testkit/sim/testdata` that fails when its fix is taken out (the one for
-`bug_skipped_system_split` on one seed in three). Seed numbers are not given,
+`bug_skipped_system_split` only on [the seeds that it names](bugs/tests-that-missed-their-bugs.md)). Other seed numbers are not given,
 because any change to the store's timing gives a seed a different run.
 
 ## By the simulation
@@ -39,7 +39,7 @@ keys". There a second split had taken the lost one's generation, so the check lo
 `bug_split_never_committed` loses a split on purpose, and fails with the line put back.
 
 The store made the same mistake in one place: the refusal after a failed read of the disk carried the proposed left half,
-which a client would have cached. It now carries the applied descriptor. That was found by reading, and has no test.
+which a client would have cached. It now carries the applied descriptor. That was found by reading, and `TestARefusalAfterAFailedReadNamesNoProposedSplit` shows it.
 
 ## By tracing late leases
 

@@ -60,4 +60,4 @@ Twelve scripts of that scene, with leases, replicas and splits being moved as it
 | An outgoing replica that had just recovered a lease gave it away unserved, to such a target | It serves for 200 ms first, as before going home | 0 |
 
 Putting the old holder first among the candidates after a handover changed nothing, and was dropped. `bug_move_across_a_bridge` is one of the
-twelve. It failed with its twelfth seed, so it needs `-script-seeds` well above the default to show much.
+twelve. It failed with its twelfth seed, and on later code [with none of 510](bugs/tests-that-missed-their-bugs.md).

@@ -30,7 +30,7 @@ func TestScripts(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			for seed := *firstSeed; seed < *firstSeed+*scriptSeeds; seed++ {
+			for _, seed := range seedsFor(string(text)) {
 				s := &script{world: newWorld(seed), names: make(map[string]*machine)}
 				v := attempt(func() { s.play(string(text)) })
 				if v != nil {
@@ -45,6 +45,20 @@ func TestScripts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// seedsFor adds to the flags' seeds those on a script's line "# Seeds: N N", which are known
+// to fail without its fix where the first few do not.
+func seedsFor(text string) (seeds []uint64) {
+	for i := range *scriptSeeds {
+		seeds = append(seeds, *firstSeed+i)
+	}
+	_, named, _ := strings.Cut(text, "\n# Seeds: ")
+	named, _, _ = strings.Cut(named, "\n")
+	for word := range strings.FieldsSeq(named) {
+		seeds = append(seeds, uint64(number(word)))
+	}
+	return seeds
 }
 
 // script is one playing of a file.

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// A client caches the range that a refusal names, and the split may yet be lost.
+func TestARefusalAfterAFailedReadNamesNoProposedSplit(t *testing.T) {
+	for name, op := range map[string]*api.Op{
+		"a read":  {Op: &api.Op_Get{Get: &api.Get{Key: []byte("a")}}},
+		"a write": {Op: &api.Op_Add{Add: &api.Add{Key: []byte("a"), Delta: 1}}},
+	} {
+		c, holder := newCluster(t, voters(3)...)
+		r := holder.replicas[theRange]
+		applied := r.state.Desc
+		holder.muted = true
+		holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+		c.await("the split to be proposed", func() bool {
+			g := r.door.grant.Load()
+			return g.valid(c.now) && g.desc.Generation > applied.Generation
+		})
+		c.must(holder.cfg.Engine.NoteLost(applied.Space, applied.Span))
+		answer := holder.submit(&api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}, op)
+		c.await("an answer", func() bool { return *answer != nil })
+		if got := (*answer).Error; got.GetCode() != api.Code_CODE_UNAVAILABLE || got.Range != nil && !proto.Equal(got.Range, applied.Proto()) {
+			t.Errorf("%s got %v, and the range is %v", name, got, applied.Proto())
+		}
+	}
+}
