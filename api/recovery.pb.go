@@ -115,7 +115,9 @@ type ListCopiesResponse struct {
 	// The directory is a copy, and takes no part until every peer has shown it to be current.
 	Unproved bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	// The addresses of members that have lately called, and that the view lacks.
-	Callers       []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
+	Callers []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
+	// The address of each directory that has asked this process for a new ID, by the node that it was.
+	Applicants    map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -230,6 +232,13 @@ func (x *ListCopiesResponse) GetUnproved() bool {
 func (x *ListCopiesResponse) GetCallers() []string {
 	if x != nil {
 		return x.Callers
+	}
+	return nil
+}
+
+func (x *ListCopiesResponse) GetApplicants() map[uint32]string {
+	if x != nil {
+		return x.Applicants
 	}
 	return nil
 }
@@ -1007,7 +1016,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xda\x04\n" +
+	"\x11ListCopiesRequest\"\xed\x05\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1027,13 +1036,19 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"log_starts\x18\n" +
 	" \x03(\v21.leasekeeper.v1.ListCopiesResponse.LogStartsEntryR\tlogStarts\x12\x1a\n" +
 	"\bunproved\x18\v \x01(\bR\bunproved\x12\x18\n" +
-	"\acallers\x18\f \x03(\tR\acallers\x1a=\n" +
+	"\acallers\x18\f \x03(\tR\acallers\x12R\n" +
+	"\n" +
+	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +
+	"applicants\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
 	"\x0eLogStartsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"1\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
+	"\x0fApplicantsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
@@ -1117,7 +1132,7 @@ func file_leasekeeper_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_recovery_proto_rawDescData
 }
 
-var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*RecoveryDone)(nil),       // 0: leasekeeper.v1.RecoveryDone
 	(*ListCopiesRequest)(nil),  // 1: leasekeeper.v1.ListCopiesRequest
@@ -1135,46 +1150,48 @@ var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*SettleRequest)(nil),      // 13: leasekeeper.v1.SettleRequest
 	nil,                        // 14: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
 	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	(*Range)(nil),              // 16: leasekeeper.v1.Range
-	(*KeyValue)(nil),           // 17: leasekeeper.v1.KeyValue
+	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	(*Range)(nil),              // 17: leasekeeper.v1.Range
+	(*KeyValue)(nil),           // 18: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
 	14, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
 	15, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	16, // 3: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
-	16, // 4: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
-	3,  // 5: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
-	6,  // 6: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
-	4,  // 7: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
-	4,  // 8: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
-	3,  // 9: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
-	16, // 10: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
-	5,  // 11: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
-	17, // 12: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
-	12, // 13: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	16, // 14: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
-	5,  // 15: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	16, // 16: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
-	1,  // 17: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	7,  // 18: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	9,  // 19: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	10, // 20: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 21: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	11, // 22: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	13, // 23: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
-	2,  // 24: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	8,  // 25: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
-	0,  // 26: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	10, // 27: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
-	0,  // 28: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 29: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 30: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
-	24, // [24:31] is the sub-list for method output_type
-	17, // [17:24] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	16, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	17, // 4: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
+	17, // 5: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
+	3,  // 6: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
+	6,  // 7: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
+	4,  // 8: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
+	4,  // 9: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
+	3,  // 10: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
+	17, // 11: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
+	5,  // 12: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
+	18, // 13: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
+	12, // 14: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
+	17, // 15: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	5,  // 16: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
+	17, // 17: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	1,  // 18: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
+	7,  // 19: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	9,  // 20: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	10, // 21: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 22: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	11, // 23: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	13, // 24: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	2,  // 25: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
+	8,  // 26: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	0,  // 27: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
+	10, // 28: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	0,  // 29: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 30: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 31: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
+	25, // [25:32] is the sub-list for method output_type
+	18, // [18:25] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_recovery_proto_init() }
@@ -1190,7 +1207,7 @@ func file_leasekeeper_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_recovery_proto_rawDesc), len(file_leasekeeper_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -38,8 +38,9 @@ serving, and is safe to repeat.`,
 	lost := cmd.Flags().UintSlice("lost", nil, "the IDs of the nodes that will never return")
 	confirm := cmd.Flags().Bool("confirm", false, "carry the plan out")
 	createEmpty := cmd.Flags().Bool("create-empty", false, "serve users' keys that have no copy at all as an empty range")
+	abandon := cmd.Flags().Bool("abandon-old-files", false, "go on without a node that waited for a new ID and no longer answers")
 	maxWait := cmd.Flags().Duration("max-wait", 2*time.Minute, "how long to wait without getting further")
-	explicit(cmd.Flags(), "lost", "confirm", "create-empty")
+	explicit(cmd.Flags(), "lost", "confirm", "create-empty", "abandon-old-files")
 	cmd.AddCommand(newConflictCommand())
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		security, err := certs.AdminDialing(cluster.certs)
@@ -48,7 +49,7 @@ serving, and is safe to repeat.`,
 		}
 		pool := rpc.NewPool(security)
 		defer pool.Close()
-		opts := recovery.Options{Addrs: cluster.addrs.list, Timeout: cluster.timeout, CreateEmpty: *createEmpty}
+		opts := recovery.Options{Addrs: cluster.addrs.list, Timeout: cluster.timeout, CreateEmpty: *createEmpty, AbandonOldFiles: *abandon}
 		opts.Dial = func(addr string) (api.RecoveryClient, error) {
 			conn, err := pool.Conn(addr)
 			return api.NewRecoveryClient(conn), err

@@ -151,6 +151,9 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(replaces)); err != nil {
 		return nil, err
 	}
+	if _, known := f.tracker.View().Node(replaces); known {
+		f.applicants.note(req.Replaces, req.Self.GetAddr())
+	}
 	node, err := f.tracker.Register(ctx, membership.Applicant{
 		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: replaces,
 	})

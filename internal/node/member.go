@@ -46,6 +46,8 @@ type member struct {
 
 	// fail ends run with its first non-nil argument.
 	fail context.CancelCauseFunc
+
+	applicants applicants
 }
 
 // network narrows the transport's snapshots to the store's.

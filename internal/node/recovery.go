@@ -44,7 +44,7 @@ func (p *process) recoveryWhileWaiting(l *lobby) *recovery.Service {
 func (m *member) recovery() *recovery.Service {
 	return &recovery.Service{
 		Clock:  m.cfg.Clock,
-		Member: &recovery.Member{Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do, Callers: m.book.moves},
+		Member: &recovery.Member{Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do, Callers: m.book.moves, Applicants: m.applicants.list},
 		Hold: func(_ context.Context, use func(recovery.Directory) error) error {
 			m.files.Lock()
 			defer m.files.Unlock()

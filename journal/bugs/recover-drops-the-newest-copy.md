@@ -22,6 +22,14 @@ command's own giving of an ID made it miss one, while the node set its files asi
 
 A refusal by the node and a failure to connect have the same gRPC code. They are told apart by whether the call reached a peer.
 
+## On the way
+
+A test of that fix, by another model, kept the waiting node down until the command gave up, and ran it again. The second run knew nothing of the first, and lost the write.
+A waiting node keeps asking members for an ID, so each member now remembers who has asked, and lists them. A plan is refused while one of those is absent, unless the
+operator gives `--abandon-old-files`. That also covers a node that goes down between the plan and its confirmation. Printing a flag for the operator to pass on was rejected, since leaving it out would be unsafe.
+
+That memory is not on disk. It is gone if every member that was asked has restarted, and there is none if all nodes wait.
+
 ## Cost
 
 A lost node whose process still runs, but is too stuck to list its copies, must now be stopped first, as the runbook has always said.

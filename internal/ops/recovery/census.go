@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -41,6 +42,8 @@ type Options struct {
 	Lost []ranges.NodeID
 	// CreateEmpty lets users' keys that have no copy at all become an empty range.
 	CreateEmpty bool
+	// AbandonOldFiles gives up the files of nodes that have waited for a new ID, and no longer answer.
+	AbandonOldFiles bool
 }
 
 // Host is a process that answered, with or without a node ID.
@@ -113,7 +116,7 @@ func TakeCensus(ctx context.Context, opts Options) (*Census, error) {
 		}
 		// With the liveness range down, a node that was away has no record of those that joined meanwhile.
 		for _, h := range c.Hosts {
-			addrs = append(addrs, h.GetCallers()...)
+			addrs = slices.AppendSeq(append(addrs, h.GetCallers()...), maps.Values(h.GetApplicants()))
 		}
 	}
 	c.Taken = time.Now()

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // waiters has the addresses of the hosts that have waited for an ID during a run. Such a host is
@@ -27,6 +29,20 @@ func (w waiters) allIn(p *Plan) error {
 		}
 	}
 	return nil
+}
+
+// absentApplicants is what outlasts a run of its waiters. It leaves out a directory whose
+// successor is on record, since a plan misses that one, and those that a recovery has given up.
+func (c *Census) absentApplicants() (addrs []string) {
+	for _, h := range c.Hosts {
+		for was, addr := range h.GetApplicants() {
+			if node, _ := c.View.Node(ranges.NodeID(was)); !node.Gone() && !node.Lost && !slices.Contains(c.answered, addr) {
+				addrs = append(addrs, addr)
+			}
+		}
+	}
+	slices.Sort(addrs)
+	return slices.Compact(addrs)
 }
 
 // fallsBehind reports whether p would rebuild some keys without writes that an earlier plan's

@@ -24,6 +24,7 @@ type scripted struct {
 	api.UnimplementedRecoveryServer
 	list    func() (*api.ListCopiesResponse, error)
 	rebuilt atomic.Bool
+	applied atomic.Bool
 	callers atomic.Pointer[[]string]
 	server  *grpc.Server
 	addr    string
@@ -53,6 +54,9 @@ func newestInOldFiles(t *testing.T, edit func(*api.ListCopiesResponse) error) (s
 	survivor.list = func() (*api.ListCopiesResponse, error) {
 		resp := censusOf([]uint32{4}, []held{{node: 4, id: 9, generation: 1, term: 2, index: 5}}).Hosts[0].ListCopiesResponse
 		resp.ClusterId, resp.View, resp.Barred = "c", view.Encode(), []uint32{1, 2, 3, 5}
+		if survivor.applied.Load() {
+			resp.Applicants = map[uint32]string{3: waiter.addr}
+		}
 		if callers := survivor.callers.Load(); callers != nil {
 			resp.Callers = *callers
 		}
@@ -107,6 +111,17 @@ func TestARunDoesNotGoOnWithoutTheCopyThatWasConfirmed(t *testing.T) {
 				t.Errorf("got %v, and rebuilding from the stale copy is %v", err, survivor.rebuilt.Load())
 			}
 		})
+	}
+}
+
+func TestANewCommandDoesNotGoOnWithoutANodeThatHasAskedForAnID(t *testing.T) {
+	survivor, waiter, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
+	survivor.applied.Store(true)
+	waiter.server.Stop()
+	for _, opts.AbandonOldFiles = range []bool{false, true} {
+		if plan, err := Look(t.Context(), opts); err != nil || (plan.Refusal() == nil) != opts.AbandonOldFiles {
+			t.Errorf("abandoning its files is %v: got %+v, %v", opts.AbandonOldFiles, plan, err)
+		}
 	}
 }
 

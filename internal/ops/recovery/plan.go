@@ -32,6 +32,9 @@ type Plan struct {
 	// a newer copy than any that was found.
 	Running []ranges.NodeID
 	Silent  []membership.Node
+	// Absent has the addresses of directories that have asked for a new ID, and did not answer.
+	// A recovery needs it to be empty too, since naming their old IDs as lost says nothing of their files.
+	Absent []string
 	// Ranges are those that cannot serve again without the silent and lost nodes.
 	Ranges []*Rebuild
 	// Missing lists users' keys that have no copy, unless they are among Ranges.
@@ -113,6 +116,9 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)
 		}
+	}
+	if !opts.AbandonOldFiles {
+		p.Absent = c.absentApplicants()
 	}
 	return p, nil
 }
@@ -261,6 +267,9 @@ func (p *Plan) Refusal() error {
 		node := p.Silent[0]
 		return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost",
 			node.ID, p.WhySilent(node))
+	case len(p.Absent) > 0 && len(p.Ranges) > 0:
+		return fmt.Errorf("the node at %s was waiting for a new ID and does not answer, and its old files may have the newest copies: "+
+			"start it, or add --abandon-old-files if they are gone for good", p.Absent[0])
 	case len(p.Busy) > 0 && len(p.Ranges) > 0:
 		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be, or stop it",
 			p.Busy[0], p.Silences[p.Busy[0]])

@@ -43,6 +43,8 @@ type Member struct {
 	Do      system.Do
 	// Callers lists the members that have lately been heard of at an address that the view lacks.
 	Callers func() []*api.NodeAddress
+	// Applicants is as in api.ListCopiesResponse.
+	Applicants func() map[uint32]string
 }
 
 // Service is a node's part in a recovery.
@@ -107,7 +109,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		return err
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
-	resp.LogStarts, resp.Unproved = found.LogStarts, found.Unproved
+	resp.LogStarts, resp.Unproved, resp.Applicants = found.LogStarts, found.Unproved, m.Applicants()
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
