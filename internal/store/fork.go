@@ -117,8 +117,9 @@ func (in *incoming) checkForks() (err error) {
 			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
 		case desc.Span.Covers(e.desc.Span):
 			loses = undoesSplits
-		case born.Term != 0 && e.desc.Generation < desc.Generation && !applied.Before(born):
+		case e.desc.Generation < desc.Generation && (born.Term != 0 && !applied.Before(born) || r.group.Leading() && r.hearsMajority()):
 			// It would pass for a parent that is merely behind. The parent's election settles which history wins.
+			// Terms rise with each split, so only its followers can tell a leader which of the two it is.
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
 		if loses {
@@ -131,7 +132,7 @@ func (in *incoming) checkForks() (err error) {
 
 // undoesSplits reports whether the range has given way here, and the ranges inside the snapshot's
 // span were split off in the history that lost. Ranges never merge, so a snapshot that
-// is not from before such a split, and yet has its keys, is of the other history.
+// is not from before such a split, and yet has its keys, is of the other history. So is one with a rival lease.
 func (in *incoming) undoesSplits() bool {
 	s, desc, at := in.store, in.State.Desc, in.State.Applied
 	lost := slices.IndexFunc(s.leftovers.remnants, func(m state.Remnant) bool {
@@ -140,7 +141,8 @@ func (in *incoming) undoesSplits() bool {
 	if lost < 0 {
 		return false
 	}
-	return !at.Before(s.leftovers.remnants[lost].State.Applied) || slices.ContainsFunc(s.index.current.overlapping(desc), func(e entry) bool {
+	parent := &s.leftovers.remnants[lost].State
+	return rivals(in.State.Lease, parent.Lease) || !at.Before(parent.Applied) || slices.ContainsFunc(s.index.current.overlapping(desc), func(e entry) bool {
 		born := e.replica.state.Born
 		return desc.Span.Covers(e.desc.Span) && born.Term != 0 && !at.Before(born)
 	})
