@@ -12,7 +12,9 @@ The latest cached rules were written over the older copy, and nothing was delete
 
 ## Fix
 
-The copy's policies are deleted in the same write. If no node has any rules cached, they are left as they are.
+If the cached rules have a later version than the copy's, its policies are replaced in one write. Otherwise they are left as they are.
+
+The first fix replaced them whenever any rules were cached. A second test by a model showed that this deleted the policies of the last second, which the copy had and no cache yet did (4 of 4).
 
 ## Test
 

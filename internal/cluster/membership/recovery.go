@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strconv"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -37,10 +38,14 @@ func (v *View) Enlist(a Applicant) (*View, ranges.NodeID) {
 	return v.withNodes(records), records[0].ID
 }
 
-// Supersedes returns the keys to delete before Reseed, since the older copy may have policies
-// that were removed. It reports false if v has never had the rules.
-func (v *View) Supersedes() (keys.Span, bool) {
-	return keys.Prefix([]byte(policyPrefix)), v.Rules.Version != 0
+// Policies returns the keys of the placement policies.
+func Policies() keys.Span { return keys.Prefix([]byte(policyPrefix)) }
+
+// HasLaterRules reports whether v's rules are later than those in a copy of the placement range.
+// A cache is refreshed only now and then, so either can be. stored returns a key's value there, or nil.
+func (v *View) HasLaterRules(stored func(key []byte) []byte) bool {
+	version, _ := strconv.ParseUint(string(stored([]byte(rulesVersionKey))), 10, 64) // A copy with none has version 0.
+	return v.Rules.Version > version
 }
 
 // Reseed writes v over system ranges that are being rebuilt from an older copy. Each version

@@ -24,16 +24,20 @@ func TestARebuiltPlacementRangeHasOnlyTheLatestPolicies(t *testing.T) {
 	check(err)
 	defer engine.Close()
 	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
-	for _, prefix := range []string{"old/", "new/"} {
-		table, err := placement.NewTable([]placement.Policy{{Prefix: []byte(prefix), Regions: []string{"east"}}})
+	// Each is written over the copy that the one before has left, whose version has leapt.
+	for _, cache := range []struct {
+		prefix  string
+		version uint64
+	}{{"old/", 1}, {"new/", generationLeap + 2}, {"stale/", generationLeap + 1}} {
+		table, err := placement.NewTable([]placement.Policy{{Prefix: []byte(cache.prefix), Regions: []string{"east"}}})
 		check(err)
-		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, &membership.View{Rules: placement.Rules{Version: 1, Table: table}}, 9)
+		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, &membership.View{Rules: placement.Rules{Version: cache.version, Table: table}}, 9)
 		check(err)
 		w := engine.NewWriter()
 		b.Seed(w)
 		check(w.Commit())
 	}
-	span, _ := new(membership.View).Supersedes()
+	span := membership.Policies()
 	scan := &api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: span.Start, End: span.End}}}
 	resp, err := engine.Read(&api.Request{Space: desc.Space, Batch: &api.Batch{ThenOps: []*api.Op{scan}}}, desc)
 	check(err)

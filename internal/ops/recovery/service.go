@@ -275,11 +275,15 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 		}
 	}, lastRange, desc.Generation)
 	b.Seed = func(w *state.Writer) {
-		if outdated, some := view.Supersedes(); some && desc.Span.Covers(outdated) {
-			w.Replace(desc.Space, outdated, nil)
+		policies := membership.Policies()
+		replaces := desc.Span.Covers(policies) && view.HasLaterRules(func(key []byte) []byte { return w.Value(desc.Space, key) })
+		if replaces {
+			w.Replace(desc.Space, policies, nil)
 		}
 		for _, kv := range records {
-			w.Put(desc.Space, kv.Key, kv.Value, b.Revision)
+			if replaces || !policies.Contains(kv.Key) {
+				w.Put(desc.Space, kv.Key, kv.Value, b.Revision)
+			}
 		}
 	}
 	return b, err

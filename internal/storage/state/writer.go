@@ -64,6 +64,21 @@ func (w *Writer) Put(space api.Space, key, value []byte, revision int64) {
 	w.set(w.key, appendRecord(nil, key, batch.Record{Value: value, CreateRevision: revision, ModRevision: revision, Version: 1}))
 }
 
+// Value returns a key's value with the changes so far, or nil if it is missing or damaged.
+func (w *Writer) Value(space api.Space, key []byte) []byte {
+	if w.fail(w.look()) {
+		return nil
+	}
+	w.view.space = space
+	record, err := checkedView{&w.view, w.engine}.Get(key)
+	if IsDamage(err) {
+		_ = w.view.close() // It would report the same damage again.
+		return nil
+	}
+	w.fail(err)
+	return bytes.Clone(record.Value)
+}
+
 // SaveProgress saves all of st but its descriptor.
 func (w *Writer) SaveProgress(st *replica.State) {
 	w.key, w.value = rangeKey(w.key[:0], st.Desc.ID, progressSuffix), st.AppendProgress(w.value[:0])
