@@ -71,12 +71,24 @@ func TestKeysPastTheLimitMayBeRewritten(t *testing.T) {
 }
 
 func TestARewrittenKeyIsNeverShownBesideOlderOnes(t *testing.T) {
-	for _, order := range []pb.RangeRequest_SortOrder{pb.RangeRequest_ASCEND, pb.RangeRequest_DESCEND} {
-		c, s := newFake(make([]byte, batch.MaxValueBytes), "a", "b", "c", "d", "e", "f", "g")
-		c.before = func(int) api.Code { c.rewrite("a"); c.rewrite("d"); c.rewrite("g"); return 0 }
-		resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd, Limit: 4, SortOrder: order})
-		if len(resp.GetKvs()) != 4 || resp.Kvs[0].Version != resp.Kvs[3].Version || resp.Header.Revision != c.revision {
-			t.Errorf("%v gave %s and %v", order, names(resp), err)
+	for order, want := range map[pb.RangeRequest_SortOrder]string{pb.RangeRequest_ASCEND: "abcd of 7", pb.RangeRequest_DESCEND: "gfed of 7"} {
+		for _, rewritten := range [][]string{{"d"}, {"a", "d", "g"}} {
+			c, s := newFake(make([]byte, batch.MaxValueBytes), "a", "b", "c", "d", "e", "f", "g")
+			c.before = func(int) api.Code {
+				for _, key := range rewritten {
+					c.rewrite(key)
+				}
+				return 0
+			}
+			resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd, Limit: 4, SortOrder: order})
+			if err != nil || names(resp) != want || !resp.More || resp.Header.Revision != c.revision {
+				t.Fatalf("%v gave %s and %v", order, names(resp), err)
+			}
+			for _, kv := range resp.Kvs {
+				if latest := c.records[string(kv.Key)]; kv.Version != latest.Version {
+					t.Errorf("%v shows %s at version %d, and it has %d", order, kv.Key, kv.Version, latest.Version)
+				}
+			}
 		}
 	}
 }

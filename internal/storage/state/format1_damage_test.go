@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func (s *shop) replay(i int, req *api.Request) {
@@ -58,4 +59,17 @@ func TestOldEntryBesideALostKeyLosesNothingMore(t *testing.T) {
 	if !s.lost(beside) || s.lost(merchant(31)) {
 		t.Errorf("an entry that read the lost key should cost its group alone: %v", s.Losses())
 	}
+}
+
+// If every replica did this for another key, the group would be sound on none.
+func TestOldEntryOverALostKeyKeepsTheRestOfItsGroup(t *testing.T) {
+	s := newShop(t, vfs.NewCrashableMem())
+	bad := []byte(merchant(30) + "/bad")
+	must(t, s.NoteLost(api.Space_SPACE_USER, keys.Span{Start: bad, End: keys.Next(bad)}))
+	s.replay(3, request(id(clock.Wall(1e18), 1), put(string(bad), "")))
+	var err error
+	if s.lost(shopKey(3)) {
+		err = errors.New("a key that the entry does not name is lost")
+	}
+	known.Failure(t, "damage-in-a-crashed-upgrade", err)
 }
