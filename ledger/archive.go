@@ -145,7 +145,7 @@ func (v move) ids(ctx context.Context, spared int64) error {
 			spared--
 		case record.seq <= v.last:
 			// The page's memory is not kept for the sake of a few records.
-			round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value)})
+			round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision})
 		}
 		if len(round) == roundIDs {
 			if err := v.round(ctx, round); err != nil {
@@ -165,8 +165,14 @@ func (v move) ids(ctx context.Context, spared int64) error {
 // in neither place therefore finds purged above the round that it knew of.
 func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	k := v.m.keys()
-	copies, err := v.copyAll(ctx, k, liveIDs, archiveIDs, records)
-	if err != nil {
+	copies := copyKeys{}
+	if v.asOf > 0 {
+		// These come first, so whoever finds the plain copy overwritten finds one of these.
+		if err := v.copyAll(ctx, records, k.stampedID, copies); err != nil {
+			return err
+		}
+	}
+	if err := v.copyAll(ctx, records, k.moved(liveIDs, archiveIDs), copies); err != nil {
 		return err
 	}
 	revision, err := v.touch(ctx)
@@ -281,13 +287,17 @@ func (v move) entries(ctx context.Context) error {
 		return err
 	}
 	k := v.m.keys()
+	keyOf := k.moved(liveEntries, archiveEntries)
+	if v.asOf > 0 {
+		keyOf = k.stampedEntry
+	}
 	for rest := k.entries(liveEntries, 1, v.last); rest.Start < rest.End; {
 		page, err := v.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: moveKeys})
 		if err != nil || len(page.KeyValues) == 0 {
 			return err
 		}
-		copies, err := v.copyAll(ctx, k, liveEntries, archiveEntries, page.KeyValues)
-		if err != nil {
+		copies := copyKeys{}
+		if err := v.copyAll(ctx, page.KeyValues, keyOf, copies); err != nil {
 			return err
 		}
 		if err := v.stillHave(ctx, copies); err != nil {
@@ -304,15 +314,19 @@ func (v move) entries(ctx context.Context) error {
 // copyKeys has one key for each range that took some copies.
 type copyKeys map[uint64]string
 
-// copyAll writes each value, unchanged, under the same name in another place. Values
-// never change, so a copy that arrives late or twice does no harm.
-func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*client.KeyValue) (copyKeys, error) {
+// moved gives each key the same name in another place.
+func (k keys) moved(from, to string) func(*client.KeyValue) string {
+	return func(kv *client.KeyValue) string { return k.of(to) + k.nameIn(from, kv.Key) }
+}
+
+// copyAll writes each value, unchanged, under another key, and adds to copies. A copy may
+// arrive late or twice. Values change only in a recovery: see stamp.
+func (v move) copyAll(ctx context.Context, kvs []*client.KeyValue, keyOf func(*client.KeyValue) string, copies copyKeys) error {
 	limit, err := v.inFlight(ctx, copyWrites)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var mu sync.Mutex
-	copies := copyKeys{}
 	note := func(inRange uint64, key []byte) {
 		mu.Lock()
 		defer mu.Unlock()
@@ -323,13 +337,12 @@ func (v move) copyAll(ctx context.Context, k keys, from, to string, kvs []*clien
 	for len(kvs) > 0 {
 		var pairs []*client.Pair
 		for size := 0; len(kvs) > 0 && len(pairs) < pageKeys && size < copyBytes; kvs = kvs[1:] {
-			pairs = append(pairs, &client.Pair{Key: []byte(k.of(to) + k.nameIn(from, kvs[0].Key)), Value: kvs[0].Value})
-			size += len(kvs[0].Key) + len(kvs[0].Value)
+			pair := &client.Pair{Key: []byte(keyOf(kvs[0])), Value: kvs[0].Value}
+			pairs, size = append(pairs, pair), size+len(pair.Key)+len(pair.Value)
 		}
 		writes.Go(func() error { return v.putAll(ctx, pairs, note) })
 	}
-	err = writes.Wait()
-	return copies, err
+	return writes.Wait()
 }
 
 // putAll takes one write for each range that has some of the keys, and shows note the first.

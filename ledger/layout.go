@@ -34,6 +34,8 @@ const (
 	// keeps them next to the live keys and in the merchant's region.
 	archiveEntries = "~e/"
 	archiveIDs     = "~id/"
+	// stampedIDs has a second copy of each record that is archived after a recovery.
+	stampedIDs = "~stamped/" // + the ID in hexadecimal, and a stamp
 )
 
 // fence is the value of archivedKey. It is not a number, so an Archive of format 1
@@ -140,7 +142,8 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	} else {
 		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)
 	}
-	seq, err := strconv.ParseInt(string(kv.Key[len(kv.Key)-seqDigits:]), 10, 64)
+	key := unstamped(kv.Key)
+	seq, err := strconv.ParseInt(string(key[len(key)-seqDigits:]), 10, 64)
 	if err != nil || !ok || idLength < 0 || idLength > int64(len(rest)) {
 		return storedEntry{}, m.damaged("%q is not an entry", kv.Key)
 	}

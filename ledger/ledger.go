@@ -75,7 +75,8 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	// live keys by the time that we look there.
 	var entries []Entry
 	last := int64(maxSeq)
-	for _, place := range [...]string{liveEntries, archiveEntries} {
+	for place := liveEntries; ; place = archiveEntries {
+		before := len(entries)
 		opts := client.ScanOptions{Reverse: true, MaxKeys: limit - len(entries)}
 		for kv, err := range l.kv.All(ctx, m.keys().entries(place, 1, last), opts) {
 			if err != nil {
@@ -85,9 +86,12 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 			if err != nil {
 				return nil, err
 			}
-			if entries == nil {
+			switch {
+			case entries == nil:
 				entries = make([]Entry, 0, min(int64(limit), e.Seq))
-			} else if e.Seq != last {
+			case e.Seq == last+1:
+				continue // A copy with a lower stamp.
+			case e.Seq != last:
 				return nil, m.damaged("entry %d is missing", last)
 			}
 			entries, last = append(entries, e.Entry), e.Seq-1
@@ -98,8 +102,10 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 		if len(entries) == 0 || len(entries) == limit || last == 0 {
 			return entries, nil
 		}
+		if len(entries) == before {
+			return nil, m.damaged("entry %d is missing", last)
+		}
 	}
-	return nil, m.damaged("entry %d is missing", last)
 }
 
 // Lookup returns the entry that was posted with id, or ErrNotFound. If the post was
@@ -133,10 +139,14 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	return e.Entry, err
 }
 
-// entry returns an entry that is known to have been posted.
+// entry returns an entry that is known to have been posted. It cannot miss one that is being
+// archived, because Archive copies before it deletes. Looking in the other order could.
 func (l *Ledger) entry(ctx context.Context, m Merchant, seq int64) (storedEntry, error) {
 	k := m.keys()
-	kv, err := l.liveOrArchived(ctx, k.entry(liveEntries, seq), k.entry(archiveEntries, seq))
+	kv, err := l.kv.Get(ctx, k.entry(liveEntries, seq))
+	if errors.Is(err, client.ErrNotFound) {
+		kv, err = l.lastIn(ctx, k.entries(archiveEntries, seq, seq))
+	}
 	if errors.Is(err, client.ErrNotFound) {
 		return storedEntry{}, m.damaged("entry %d is missing", seq)
 	} else if err != nil {
@@ -145,24 +155,20 @@ func (l *Ledger) entry(ctx context.Context, m Merchant, seq int64) (storedEntry,
 	return m.parseEntry(kv)
 }
 
-// idRecord returns the first answer for id as it is stored, or ErrNotFound.
+// idRecord returns the first answer for id as it is stored, or ErrNotFound. As for an
+// entry, the live key comes first.
 func (l *Ledger) idRecord(ctx context.Context, m Merchant, id string) (idRecord, error) {
 	k := m.keys()
-	kv, err := l.liveOrArchived(ctx, k.id(liveIDs, id), k.id(archiveIDs, id))
+	kv, err := l.kv.Get(ctx, k.id(liveIDs, id))
+	if errors.Is(err, client.ErrNotFound) {
+		if kv, err = l.kv.Get(ctx, k.id(archiveIDs, id)); err == nil {
+			kv, err = l.latestCopy(ctx, m, id, kv)
+		}
+	}
 	if errors.Is(err, client.ErrNotFound) {
 		return idRecord{}, ErrNotFound
 	} else if err != nil {
 		return idRecord{}, err
 	}
 	return m.parseIDRecord(id, kv.Value)
-}
-
-// liveOrArchived cannot miss a key that is being archived, because Archive
-// copies before it deletes. Looking in the other order could.
-func (l *Ledger) liveOrArchived(ctx context.Context, live, archived string) (*client.KeyValue, error) {
-	kv, err := l.kv.Get(ctx, live)
-	if errors.Is(err, client.ErrNotFound) {
-		return l.kv.Get(ctx, archived)
-	}
-	return kv, err
 }

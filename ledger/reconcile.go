@@ -22,6 +22,13 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if err := m.check(); err != nil {
 		return Statement{}, err
 	}
+	return l.audit(ctx, m, visit, l.checkIDs)
+}
+
+// idsCheck checks the IDs of the entries up to last, whose sum is given.
+type idsCheck func(ctx context.Context, m Merchant, last int64, entries receipts) error
+
+func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), checkIDs idsCheck) (Statement, error) {
 	s, err := l.statement(ctx, m)
 	if err != nil {
 		return Statement{}, err
@@ -47,7 +54,7 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if sum != s.Balance {
 		return Statement{}, m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
-	if err := l.checkIDs(ctx, m, s.Entries, ids); err != nil {
+	if err := checkIDs(ctx, m, s.Entries, ids); err != nil {
 		return Statement{}, err
 	}
 	return s, nil
@@ -68,7 +75,7 @@ func (l *Ledger) statement(ctx context.Context, m Merchant) (Statement, error) {
 }
 
 // walk shows visit the entries from first to last, wherever they are kept. As in
-// liveOrArchived, the live keys come first.
+// entry, the live keys come first.
 func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
 		page, next, err := l.pageFrom(ctx, m, liveEntries, first, last)
@@ -101,15 +108,22 @@ func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, 
 		return nil, 0, err
 	}
 	entries := make([]storedEntry, 0, len(page.KeyValues))
-	for i, kv := range page.KeyValues {
+	for _, kv := range page.KeyValues {
 		e, err := m.parseEntry(kv)
-		if err != nil || e.Seq != first+int64(i) {
+		if n := len(entries); n > 0 && e.Seq == entries[n-1].Seq {
+			entries = entries[:n-1] // That was a copy with a lower stamp.
+		}
+		if err != nil || e.Seq != first+int64(len(entries)) {
 			return entries, e.Seq, err
 		}
 		entries = append(entries, e)
 	}
-	if len(entries) > 0 {
-		last = entries[len(entries)-1].Seq
+	if n := len(entries); n > 0 {
+		last = entries[n-1].Seq
+		if place == archiveEntries && page.Rest != nil {
+			// The page may have ended between two copies of an entry.
+			entries[n-1], err = l.entry(ctx, m, last)
+		}
 	}
-	return entries, last + 1, nil
+	return entries, last + 1, err
 }

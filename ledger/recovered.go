@@ -37,7 +37,7 @@ func (l *Ledger) get(ctx context.Context, key string) (client.Result, error) {
 	return l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
 }
 
-// archivedRecord returns the archive's record of an ID, or ErrNotFound.
+// archivedRecord returns the first answer for an ID that is in the archive, or ErrNotFound.
 func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*client.KeyValue, error) {
 	for {
 		before := checkpoint(l.checked.get(m))
@@ -57,8 +57,32 @@ func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*cl
 		if len(found) == 0 {
 			return nil, ErrNotFound
 		}
-		return found[0], nil
+		if before == 0 {
+			return found[0], nil
+		}
+		w := &witness{Requester: l.kv}
+		kv, err := New(w).confirmed(ctx, m, id, found[0])
+		if before.covers(w.latest) {
+			return kv, err
+		}
+		if _, err := l.checkedSince(ctx, m, w.latest); err != nil {
+			return nil, err
+		}
 	}
+}
+
+// witness keeps the result of Do that has the highest lease sequence. It serves one goroutine.
+type witness struct {
+	client.Requester
+	latest client.Result
+}
+
+func (w *witness) Do(ctx context.Context, b client.Batch) (client.Result, error) {
+	result, err := w.Requester.Do(ctx, b)
+	if result.LeaseSequence > w.latest.LeaseSequence {
+		w.latest = result
+	}
+	return result, err
 }
 
 // checkedSince returns a checkpoint that covers m's group and the range that gave seen.
@@ -94,11 +118,8 @@ func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Resul
 // checkpoint if all adds up. An archive that has itself lost IDs cannot be put right: a
 // repeat of one of them looks exactly like a new post.
 func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
-	if err := l.dropLostRecords(ctx, m); err != nil {
-		return err
-	}
 	key := m.keys().of(checkedKey)
-	_, err := l.Reconcile(ctx, m)
+	_, err := l.audit(ctx, m, func(Entry) {}, l.checkRecoveredIDs)
 	if damage, is := errors.AsType[*DamageError](err); is {
 		return m.damaged("after a recovery, %s. A repeat could apply twice. To take posts all the same, set %s to %d", damage.Problem, key, c)
 	} else if err != nil {
@@ -111,8 +132,8 @@ func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
 	return err
 }
 
-// dropLostRecords need not look at the entries that have left the group. None leaves between
-// a recovery and its check, so those are of the history that has survived.
+// dropLostRecords only saves work, since no post believes such a record. It passes over those
+// whose numbers have left the group, of which only a late copy can be of a lost history.
 func (l *Ledger) dropLostRecords(ctx context.Context, m Merchant) error {
 	_, oldest, err := l.oldestLive(ctx, m)
 	if err != nil {
@@ -149,10 +170,15 @@ func (l *Ledger) dropIfLost(ctx context.Context, m Merchant, kv *client.KeyValue
 		e, err := m.parseEntry(entry[0])
 		lost = err == nil && e.ID != id
 	}
-	if lost {
-		// Another client may have finished its check, and archived a new record here.
-		key := string(kv.Key)
-		_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)}, Then: []client.Op{client.Delete(key)}})
+	if !lost {
+		return nil
 	}
+	// If it has overwritten another record, the key must stay, to lead repeats to that one.
+	if latest, err := l.latestCopy(ctx, m, id, kv); err != nil || !bytes.Equal(latest.Value, kv.Value) {
+		return err
+	}
+	// Another client may have finished its check, and archived a new record here.
+	key := string(kv.Key)
+	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)}, Then: []client.Op{client.Delete(key)}})
 	return err
 }

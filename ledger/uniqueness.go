@@ -1,9 +1,12 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"hash/maphash"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -30,6 +33,35 @@ func (r *receipts) add(id string, seq, balance int64) {
 // checkIDs checks that each entry up to last is the one that its ID's record names,
 // and that there is no other record of such an entry. entries is their sum.
 func (l *Ledger) checkIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
+	damage := l.compareIDs(ctx, m, last, entries)
+	if !isDamage(damage) {
+		return damage
+	}
+	switch checked, err := l.checkedSince(ctx, m, client.Result{}); {
+	case err != nil:
+		return err
+	case checked > 0:
+		return l.checkRecoveredIDs(ctx, m, last, entries)
+	}
+	// The ledger is damaged. Saying where is worth reading each entry's record.
+	return cmp.Or(l.checkRecords(ctx, m, last), damage)
+}
+
+// checkRecoveredIDs is checkIDs for an archive that may have records of a lost history. No post
+// believes those, so it is enough that each entry has its own.
+func (l *Ledger) checkRecoveredIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
+	if err := l.dropLostRecords(ctx, m); err != nil {
+		return err
+	}
+	if err := l.compareIDs(ctx, m, last, entries); !isDamage(err) {
+		return err
+	}
+	return l.checkRecords(ctx, m, last)
+}
+
+func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
+
+func (l *Ledger) compareIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
 	var recorded receipts
 	err := l.walkIDs(ctx, m, func(id string, r idRecord) {
 		if r.refusal == "" && r.seq <= last {
@@ -39,11 +71,27 @@ func (l *Ledger) checkIDs(ctx context.Context, m Merchant, last int64, entries r
 	if err != nil || recorded == entries {
 		return err
 	}
-	// The ledger is damaged. Saying where is worth a read for each entry.
-	if err := l.walk(ctx, m, 1, last, func(e storedEntry) error { return l.checkRecord(ctx, m, e.Entry) }); err != nil {
-		return err
-	}
 	return m.damaged("%d IDs have a receipt for one of the %d entries", recorded.count, entries.count)
+}
+
+// checkRecords checks the record of each entry up to last, and reports the first that is wrong.
+func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error {
+	for first := int64(1); first <= last; first += pageKeys {
+		var checks errgroup.Group
+		checks.SetLimit(purgeWrites)
+		errs := make([]error, pageKeys)
+		err := l.walk(ctx, m, first, min(last, first+pageKeys-1), func(e storedEntry) error {
+			checks.Go(func() error {
+				errs[e.Seq-first] = l.checkRecord(ctx, m, e.Entry)
+				return nil
+			})
+			return nil
+		})
+		if err := cmp.Or(checks.Wait(), cmp.Or(errs...), err); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e Entry) error {

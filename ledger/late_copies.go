@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// A copy into the archive has no condition, so one from a history that a recovery has lost can
+// arrive at any later time. Two rules make it harmless. What is archived after a recovery gets
+// a key that no such copy has, and a record in the archive counts only if the group agrees.
+
+const (
+	// stampMark sorts before every digit, so stamps leave keys in their order.
+	stampMark   = "."
+	stampDigits = 19
+)
+
+// stamp ends the key of a copy that is made after a recovery. It is the original's revision,
+// and a recovery takes revisions forward. So of the copies of something that has left the
+// group, the last in key order is of the history that has survived.
+func stamp(original *client.KeyValue) string {
+	return string(appendPadded([]byte(stampMark), original.ModRevision, stampDigits))
+}
+
+// unstamped returns an entry's key without its stamp, if it has one.
+func unstamped(key []byte) []byte {
+	if at := len(key) - stampDigits - 1; at >= seqDigits && key[at] == stampMark[0] {
+		return key[:at]
+	}
+	return key
+}
+
+func (k keys) stampedEntry(live *client.KeyValue) string {
+	return k.of(archiveEntries) + k.nameIn(liveEntries, live.Key) + stamp(live)
+}
+
+func (k keys) stampedID(live *client.KeyValue) string {
+	return k.beforeStamp(k.nameIn(liveIDs, live.Key)) + stamp(live)
+}
+
+// beforeStamp encodes the ID, which could otherwise end like a stamp.
+func (k keys) beforeStamp(id string) string { return k.id(stampedIDs, hex.EncodeToString([]byte(id))) }
+
+// lastIn returns the last key of span, or client.ErrNotFound. It uses Do, for the sake of a witness.
+func (l *Ledger) lastIn(ctx context.Context, span client.Span) (*client.KeyValue, error) {
+	for span.Start < span.End {
+		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Scan(span, client.ScanOptions{Reverse: true, MaxKeys: 1})}})
+		if err != nil {
+			return nil, err
+		}
+		if found := result.Ops[0].Kvs; len(found) > 0 {
+			return found[0], nil
+		}
+		span.End = string(result.Ops[0].Resume)
+	}
+	return nil, client.ErrNotFound
+}
+
+// latestCopy returns the copy of an ID's record with the highest stamp, or else the plain one.
+func (l *Ledger) latestCopy(ctx context.Context, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
+	kv, err := l.lastIn(ctx, client.Prefix(m.keys().beforeStamp(id)+stampMark))
+	if errors.Is(err, client.ErrNotFound) {
+		return plain, nil
+	}
+	return kv, err
+}
+
+// confirmed returns the first answer for an ID in the history that has survived, or ErrNotFound.
+// plain is what the archive has under the ID.
+func (l *Ledger) confirmed(ctx context.Context, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
+	key := m.keys().id(liveIDs, id)
+	for range postAttempts {
+		h, live, err := l.readHead(ctx, m, client.Get(key))
+		switch {
+		case err != nil:
+			return nil, err
+		case len(live[0].Kvs) > 0:
+			return live[0].Kvs[0], nil
+		case h.purged == 0:
+			return nil, ErrNotFound // No ID has left the group.
+		}
+		if _, err := l.borneOut(ctx, m, h, id, plain); !errors.Is(err, ErrNotFound) {
+			return plain, err
+		}
+		kv, err := l.latestCopy(ctx, m, id, plain)
+		if err != nil {
+			return nil, err
+		}
+		if record, err := l.borneOut(ctx, m, h, id, kv); record.refusal == "" {
+			return kv, err
+		}
+		// A refusal has no entry to bear it out, and a post that looked before it was copied may be
+		// on its way. So the group decides, as for any first answer.
+		result, err := l.kv.Do(ctx, client.Batch{
+			If:   []client.Condition{client.Missing(key), m.keys().head().nonePurgedSince(h.copied)},
+			Then: []client.Op{client.Put(key, kv.Value)},
+		})
+		if errors.Is(err, client.ErrNotInteger) {
+			err = l.upgrade(ctx, m)
+		}
+		if err != nil || result.Succeeded {
+			return kv, err
+		}
+	}
+	return nil, m.archiveKeptMoving()
+}
+
+// borneOut reads a record, and returns ErrNotFound with it unless it is the receipt of one of
+// the entries that h counts.
+func (l *Ledger) borneOut(ctx context.Context, m Merchant, h head, id string, kv *client.KeyValue) (idRecord, error) {
+	r, err := m.parseIDRecord(id, kv.Value)
+	if err != nil {
+		return r, err
+	}
+	if r.refusal != "" || r.seq > h.seq {
+		return r, ErrNotFound
+	}
+	e, err := l.entry(ctx, m, r.seq)
+	if err == nil && (e.ID != id || e.Balance != r.balance || digestOf(e.Amount, e.Data) != r.content) {
+		err = ErrNotFound
+	}
+	return r, err
+}
