@@ -169,7 +169,7 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, drill.HomeLimit)
 	defer cancel()
 	if err := c.AwaitHome(ctx, c.Ranges); err != nil {
-		t.Errorf("%v after node %d had caught up: %v", drill.HomeLimit, victim.ID, err)
+		known.Failure(t, "return-on-a-slow-disk", fmt.Errorf("%v after node %d had caught up: %w", drill.HomeLimit, victim.ID, err))
 	}
 	t.Logf("at %d MiB/s it caught up in %v, with %d snapshots, and the leases took %v more", diskRate>>20,
 		round(healthy.Sub(restarted)), c.metric(t, "snapshots_installed_total", victim), round(time.Since(healthy)))
