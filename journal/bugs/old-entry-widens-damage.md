@@ -27,8 +27,7 @@ The script that showed the bug first gave 50 of 51 after the fix. The missing ke
 ## What is left
 
 A second test by a model gave each replica an entry that reads its own bad block. Then every replica loses the bucket of IDs, and the range is stranded until `recover`, which kept
-all 51 keys. If the keys share a group, every replica loses that too, and 1 of 51 was left. This is the open `damage-in-a-crashed-upgrade`. Listing only the keys that a batch
-names and its own ID, up to some length of the list, has not been tried.
+all 51 keys. If the keys share a group, every replica loses that too, and 1 of 51 was left. [A later fix](old-entry-loses-its-group.md) lists only the keys that a batch names.
 
 ## Cost
 
@@ -36,4 +35,4 @@ One pass over the list of losses for each key that an old entry reads. The list 
 
 ## Tests
 
-`TestOldEntryBesideALostKeyLosesNothingMore`, and `TestOldEntryOverABadBlockCostsOnlyItsGroup`, which replaces a test that required the whole range to be lost.
+`TestOldEntryBesideALostKeyLosesNothingMore`, and `TestOldEntryOverABadBlockCostsOnlyItsKeys`, which replaces a test that required the whole range to be lost.

@@ -40,17 +40,6 @@ func (w *Writer) replay(request []byte, at *replica.State) error {
 		}
 		return nil
 	}
-	if err = w.runFormat1(req, shape, at); !IsDamage(err) {
-		return err
-	}
-	_ = w.view.close() // It would report the same damage again.
-	return w.engine.loseEffects(req, shape, at.Desc)
-}
-
-func (w *Writer) runFormat1(req *api.Request, shape batch.Shape, at *replica.State) error {
-	if err := w.look(); err != nil {
-		return err
-	}
 	var id []byte
 	if req.Id != nil {
 		id = idKey(nil, req.Space, keys.Group(shape.Key), req.Id)
@@ -59,25 +48,41 @@ func (w *Writer) runFormat1(req *api.Request, shape batch.Shape, at *replica.Sta
 		if tooOld || tooNew {
 			return nil
 		}
-		if _, ran, err := w.view.get(id); ran || err != nil {
-			return err
-		}
+	}
+	resp, err := w.runFormat1(req, id, shape, at)
+	if IsDamage(err) {
+		_ = w.view.close() // It would report the same damage again.
+		// Whether it ran now or before, the sound replicas have its ID, and skip any repeat.
+		resp, err = lostAnswer, w.loseTargets(req.Batch, shape, at.Desc)
+	}
+	if err != nil || resp == nil || id == nil {
+		return err
+	}
+	w.engine.noteID(id)
+	_, err = resp.MarshalToSizedBufferVT(w.changes.set(id, resp.SizeVT()))
+	return err
+}
+
+// runFormat1 returns no response if id, the key of the request's ID, is on record already.
+func (w *Writer) runFormat1(req *api.Request, id []byte, shape batch.Shape, at *replica.State) (*api.Response, error) {
+	if err := w.look(); err != nil {
+		return nil, err
 	}
 	w.view.space = req.Space
 	view := checkedView{&w.view, w.engine}
-	evaluator, resp := batch.Evaluator{Rules: batch.Format1}, api.Response{Revision: int64(at.Applied.Index)}
-	if err := evaluator.Run(req.Batch, view, at.Desc.Span, resp.Revision, &resp); err != nil {
-		return err
+	if id != nil {
+		if ran, err := view.hasID(id, keys.GroupSpan(shape.Key)); ran || err != nil {
+			return nil, err
+		}
+	}
+	evaluator, resp := batch.Evaluator{Rules: batch.Format1}, &api.Response{Revision: int64(at.Applied.Index)}
+	if err := evaluator.Run(req.Batch, view, at.Desc.Span, resp.Revision, resp); err != nil {
+		return nil, err
 	}
 	for key, record := range evaluator.Writes() {
 		w.writeFormat1(req.Space, key, record)
 	}
-	if id == nil {
-		return nil
-	}
-	w.engine.noteID(id)
-	_, err := resp.MarshalToSizedBufferVT(w.changes.set(id, resp.SizeVT()))
-	return err
+	return resp, nil
 }
 
 func (w *Writer) writeFormat1(space api.Space, key []byte, r batch.Record) {

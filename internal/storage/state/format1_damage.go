@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"fmt"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -12,7 +13,17 @@ import (
 // An entry of format 1 is evaluated by every replica, damaged or not. One that cannot do so
 // must lose as little as it can: the others may be damaged too, and need the rest of its copy.
 
-// checkedView fails a read of keys that are lost, or whose group has lost request IDs.
+// maxTargetsLost bounds the spans that a Writer lists one by one. After that it lists whole key
+// groups, since each addition rewrites and syncs the list, and a log can hold 100,000 requests.
+const maxTargetsLost = 1024
+
+// lostAnswer is on record for a request that the replica could not evaluate. A salvage may
+// spread it, so it must be safe as the answer to a retry.
+var lostAnswer = &api.Response{Error: &api.Error{
+	Code: api.Code_CODE_ID_TOO_OLD, Message: "the answer under this request ID was lost to damage: an earlier attempt may have applied",
+}}
+
+// checkedView fails a read of keys that are lost.
 type checkedView struct {
 	view   *view
 	engine *Engine
@@ -29,23 +40,48 @@ func (v checkedView) Scan(span keys.Span, reverse bool, visit func([]byte, batch
 }
 
 func (v checkedView) intact(span keys.Span) error {
-	return v.engine.intact(dataExtent(extent{}, v.view.space, span))
+	return v.engine.watchLosses().readable(dataExtent(extent{}, v.view.space, span))
 }
 
-// loseEffects lists as lost all that a request might have written: its key group, and the
-// record of its ID. Each addition waits for the disk, and a log can hold very many requests, so
-// the IDs go by the range's bucket, and the range goes whole if any request may be a repeat.
-func (e *Engine) loseEffects(req *api.Request, shape batch.Shape, desc *ranges.Descriptor) error {
-	listed, span := e.watchLosses(), keys.GroupSpan(shape.Key)
-	group := dataExtent(extent{}, desc.Space, span)
-	if _, mayRepeat := e.LossesIn(desc.Space, span); shape.Spans || mayRepeat && !listed.covers(group) {
-		return e.losses.ensure(dataExtent(extent{}, desc.Space, desc.Span))
+// hasID reports whether a request of the given key group is on record, and fails if its record may be lost.
+func (v checkedView) hasID(id []byte, group keys.Span) (bool, error) {
+	if _, found, err := v.view.get(id); found || err != nil {
+		return found, err
 	}
-	if req.Id != nil {
-		ids := bucketOf(req.Id.UnixMilli).extent(desc.Space, desc.Span)
-		if _, counted := e.LossesIn(desc.Space, desc.Span); !counted || !listed.covers(ids) {
-			return e.losses.add(loss{extent: group}, loss{extent: ids}, loss{extent: group, forIDs: true})
+	// A loss of request IDs stays listed for good, but counts only until their groups have been refilled.
+	if _, counts := v.engine.LossesIn(v.view.space, group); !counts {
+		return false, nil
+	}
+	return false, v.engine.watchLosses().readable(extent{id, keys.Next(id)})
+}
+
+// readable is intact, but for the keys that are listed only for want of request IDs.
+func (l *lossList) readable(x extent) error {
+	for lost := range l.ofContent() {
+		if lost.overlaps(x) {
+			return fmt.Errorf("%w: this node has lost its records from %q to %q", ErrCorrupt, lost.lo, lost.hi)
 		}
 	}
-	return e.losses.ensure(group)
+	return nil
+}
+
+// loseTargets lists as lost all the keys that a request might have changed.
+func (w *Writer) loseTargets(b *api.Batch, shape batch.Shape, desc *ranges.Descriptor) error {
+	listed, bounds := w.engine.watchLosses(), dataExtent(extent{}, desc.Space, desc.Span)
+	var lost []loss
+	for _, span := range batch.Targets(b) {
+		if x, some := dataExtent(extent{}, desc.Space, span).within(bounds); some && !listed.covers(x) {
+			lost = append(lost, loss{extent: x})
+		}
+	}
+	if len(lost) == 0 {
+		return nil
+	}
+	if w.targetsLost += len(lost); w.targetsLost <= maxTargetsLost {
+		return w.engine.losses.add(lost...)
+	}
+	if shape.Spans {
+		return w.engine.losses.add(loss{extent: bounds})
+	}
+	return w.engine.losses.add(loss{extent: dataExtent(extent{}, desc.Space, keys.GroupSpan(shape.Key))})
 }

@@ -28,6 +28,8 @@ type Writer struct {
 	seen uint64
 	// err is the first disk failure. After one, nothing is ever committed.
 	err error
+	// targetsLost counts toward maxTargetsLost.
+	targetsLost int
 
 	// Spare memory.
 	key, value []byte
