@@ -135,6 +135,8 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		layout := bootstrap.LayoutFromProto(req)
 		if layout.Source.Backup != "" {
 			layout.Source.Began = bootstrap.RestoreTime(req.GetRestore(), l.process.cfg.Clock.Now().Wall)
+			// That is far above every sequence that the backup's keys can name, whatever the clocks say.
+			layout.Source.Term = uint64(layout.Source.Revision)
 		}
 		if plan, err = bootstrap.NewPlan(cluster, nodes, layout); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())

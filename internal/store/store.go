@@ -211,7 +211,8 @@ func New(cfg Config) (*Store, error) {
 // opened as new. Each shows what the other must have: no lease comes before the log's
 // first write, and no group before its replica, or its parent, is flushed.
 func checkBothKept(log *raftlog.Log, states []replica.State, hadOthers bool) error {
-	leased := func(st replica.State) bool { return st.Lease.Sequence > 0 }
+	// A restored range has a sequence before it has had a lease.
+	leased := func(st replica.State) bool { return st.Lease.Sequence > 0 && st.Applied.Index > replica.Origin.Index }
 	switch {
 	case log.Position() == 0 && slices.ContainsFunc(states, leased):
 		return fmt.Errorf("%w: its log is empty, and its state is not", ErrOldDisk)

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -43,7 +44,9 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 			origin.Desc, origin.Importing = desc, plan.rules.Restore.Unfinished && !desc.System()
 			origin.Unmeasured = desc.System() // Their keys are seeded, and not written through the log.
 			if !desc.System() {
-				origin.Mark = plan.source.Began
+				origin.Mark, origin.Lease.Sequence = plan.source.Began, lease.Sequence(plan.source.Term)
+				// A later recovery leaps from the term.
+				origin.Applied.Term = max(origin.Applied.Term, plan.source.Term)
 			}
 			w.SaveProgress(&origin)
 		}

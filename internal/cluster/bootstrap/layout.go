@@ -39,6 +39,10 @@ type Source struct {
 	// Began is the RestoreTime. A backup has no request IDs, so the ranges refuse earlier ones,
 	// whose writes it may hold.
 	Began clock.Wall `json:",omitzero"`
+	// Term is where the user ranges' terms and lease sequences begin. They leap as in a recovery,
+	// which tells clients that two ranges may be from different moments: a backup can have gaps, or
+	// hold what a recovery left. It is zero in the plan of an earlier version, whose nodes began at 1.
+	Term uint64 `json:",omitzero"`
 }
 
 // RestoreTime is the median of the backup's instant, the command's clock and the planning node's.

@@ -46,4 +46,7 @@ func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	case held.GetRevision() >= now.UnixMicro():
 		o.revision = max(o.revision, held.GetRevision()+revisionLeap)
 	}
+	// A restored cluster's terms begin at its revision, which can be ahead of the clock. The leap
+	// alone would then give two recoveries the same term.
+	o.term = max(o.term, uint64(o.revision))
 }

@@ -55,3 +55,13 @@ func TestARecoveryLeapsIfItsClockIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoRecoveriesOfARestoredClusterBeginAtDifferentTerms(t *testing.T) {
+	ahead := noon.Add(time.Hour).UnixMicro()
+	restored := &api.RangeCopy{Revision: ahead, Last: &api.LogPosition{Term: uint64(ahead)}, HeardUnixMilli: noon.UnixMilli()}
+	var first, second outset
+	first.pass(restored, noon.Add(time.Minute))
+	if second.pass(restored, noon.Add(2*time.Minute)); second.term < first.term+termLeap {
+		t.Errorf("the first begins at %+v, and the second at %+v", first, second)
+	}
+}
