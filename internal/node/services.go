@@ -14,7 +14,9 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
@@ -124,6 +126,13 @@ func (m *member) shown() shownStore { return shownStore{m.store, m.closed, m.scr
 type sampledStore struct {
 	*store.Store
 	sampler *allocator.Sampler
+	tracker *membership.Tracker
+}
+
+// Now is the time by which callers date their request IDs. After a restore it is never one that the
+// ranges refuse, since 6117f8f's client would fail its writes until the clock had caught up.
+func (s sampledStore) Now() clock.Wall {
+	return max(s.Store.Now(), s.tracker.View().Rules.Restore.FirstID)
 }
 
 func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response)) {
@@ -131,4 +140,4 @@ func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done fun
 	s.Store.Serve(req, ticket, done)
 }
 
-func (m *member) sampled() sampledStore { return sampledStore{m.store, &m.sampler} }
+func (m *member) sampled() sampledStore { return sampledStore{m.store, &m.sampler, m.tracker} }

@@ -112,7 +112,8 @@ func storePolicy(ctx context.Context, do system.Do, r placement.Rules, p placeme
 
 // FinishRestore records that all of the backup is in the cluster.
 func FinishRestore(ctx context.Context, do system.Do, r placement.Restore) error {
-	finished, err := json.Marshal(placement.Restore{Backup: r.Backup})
+	r.Unfinished = false
+	finished, err := json.Marshal(r)
 	if err != nil {
 		return err
 	}

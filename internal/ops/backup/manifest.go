@@ -57,7 +57,8 @@ type Manifest struct {
 	// 1, whose ranges were each copied at a different moment.
 	Instant time.Time `json:"instant,omitzero"`
 	// IDsBefore, in Unix nanoseconds, is later than any request ID that was dated ahead of the
-	// instant, and whose write the backup may hold. Format 1 does not have it.
+	// instant, and whose write the backup may hold. Format 1 does not record it, so it is then the
+	// latest date that the old cluster can have taken.
 	IDsBefore int64              `json:"ids_before,omitempty"`
 	Policies  []placement.Policy `json:"policies"`
 	Nearness  placement.Nearness `json:"round_trips"`
@@ -194,9 +195,20 @@ func loadManifest(dir string) (*Manifest, error) {
 		for i := range m.Pieces {
 			m.Pieces[i].Size = m.Pieces[i].Bytes
 		}
+		m.IDsBefore = m.finishedBy(dir).Add(batch.IDLifetime).UnixNano()
 	}
 	if (version == 1) != m.Instant.IsZero() {
 		return nil, errors.New("its manifest is damaged")
 	}
 	return m, m.checkCoverage()
+}
+
+// finishedBy returns a time by which every range had been copied. The manifest is written last, and
+// copying it can only make it look newer, unless its time is lost altogether.
+func (m *Manifest) finishedBy(dir string) time.Time {
+	now := time.Now()
+	if file, err := os.Stat(filepath.Join(dir, manifestName)); err == nil && file.ModTime().After(m.Began) && file.ModTime().Before(now) {
+		return file.ModTime()
+	}
+	return now
 }

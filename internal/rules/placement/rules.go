@@ -1,6 +1,10 @@
 package placement
 
-import "encoding/json"
+import (
+	"encoding/json"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
 
 // Rules is what the placement range holds.
 type Rules struct {
@@ -17,6 +21,8 @@ type Restore struct {
 	Backup string
 	// Unfinished closes the cluster to clients. Once cleared it is never set again.
 	Unfinished bool
+	// FirstID is the earliest date of a request ID that the restored ranges take.
+	FirstID clock.Wall `json:",omitzero"`
 }
 
 // MarshalJSON encodes the table as its policies.
