@@ -30,3 +30,4 @@ The `unix_milli` that nodes report stands still meanwhile. It rests on the clock
 ## Tests
 
 `TestABackupInFormat1MayHoldIDsThatWereDatedAhead`, which failed before the fix, and `TestWhichIDsABackupInFormat1MayHold`, in `internal/ops/backup`.
+On real processes the repeat is now refused, the sum stays 5, and 6117f8f's `put` succeeds.

@@ -36,7 +36,7 @@ each post a read, and speak only for the one range that has it. Ignoring stale r
 
 A test of this fix found three gaps, since closed: [late copies](late-copies-of-a-lost-history.md), [a lost decline](lost-decline-gets-two-answers.md) and [a false report of damage](reconcile-counts-lost-receipts.md).
 
-A restore starts no check, so a backup that is partial, or is taken between a recovery and the check, needs a `Reconcile` by hand. Copies of 6117f8f's package make no check.
+A restore started no check, which [was fixed later](restore-checks-no-merchant.md). Copies of 6117f8f's package make no check.
 
 ## Cost
 

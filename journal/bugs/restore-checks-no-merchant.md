@@ -7,6 +7,9 @@
 A merchant had two posts of 1, and the first was archived. The archive's range went down, and a partial backup was taken and restored. A repeat of the first post made a third entry.
 A backup in format 1, or one that is taken between a recovery and the merchant's check, can lack IDs in the same way.
 
+An independent test of the ledger, by a model, found the reverse. A key group was recovered, and backed up before its next post. After a restore, three lost posts got their old receipts and never applied,
+and `Reconcile` passed.
+
 ## Cause
 
 The ledger checks a merchant when a lease sequence leaps. A restored range's sequence began at 1.

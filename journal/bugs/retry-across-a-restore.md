@@ -26,7 +26,7 @@ that is up to two minutes ahead, with the same effect. The date is not in the ex
 
 ## What is left
 
-A backup that 6117f8f wrote has no such date. An ID from before it and a new one of the same date then look alike, so nothing but refusing both could close that.
+A backup that 6117f8f wrote has no such date. An ID from before it and a new one of the same date then look alike, so nothing but refusing both could close that. [A later fix](ids-ahead-in-a-first-backup.md) does so.
 
 ## Cost
 
