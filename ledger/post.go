@@ -115,13 +115,22 @@ type attempt struct {
 }
 
 func (m Merchant) newAttempt(p Posting) (attempt, error) {
-	if err := errors.Join(m.checkID(p.ID), p.checkTime(), p.checkSize()); err != nil {
+	if err := errors.Join(m.checkID(p.ID), m.checkKey(p.ID), p.checkTime(), p.checkSize()); err != nil {
 		return attempt{}, err
 	}
 	if p.Time.IsZero() {
 		p.Time = time.Now()
 	}
 	return attempt{keys: m.keys(), Posting: p, content: digestOf(p.Amount, p.Data)}, nil
+}
+
+// checkKey refuses an ID whose key the store would, which takes a very long region.
+func (m Merchant) checkKey(id string) error {
+	const maxKey, regionless = 4 << 10, len("/{") + merchantDigits + len(liveIDs)
+	if size := len(m.Region) + regionless + len(id); size > maxKey {
+		return fmt.Errorf("%w: %w: the region and ID make a key of %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxKey)
+	}
+	return nil
 }
 
 // size is roughly what p adds to its key group.

@@ -15,6 +15,8 @@ import (
 const (
 	// A post takes up to 9 of a batch's 1,024 operations.
 	postsPerBatch = 110
+	// keysPerPost bounds the keys that its operations and conditions name.
+	keysPerPost = 10
 	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
@@ -169,12 +171,15 @@ func (l *Ledger) postSingly(ctx context.Context, m Merchant, posts []*openPost) 
 
 // firstBatch returns as many of posts as one batch takes, and at least one.
 func firstBatch(posts []*openPost) []*openPost {
-	n, size := 1, posts[0].size()
-	for ; n < min(len(posts), postsPerBatch) && size+posts[n].size() <= bytesPerBatch; n++ {
-		size += posts[n].size()
+	n, size := 1, posts[0].sentSize()
+	for ; n < min(len(posts), postsPerBatch) && size+posts[n].sentSize() <= bytesPerBatch; n++ {
+		size += posts[n].sentSize()
 	}
 	return posts[:n]
 }
+
+// sentSize is roughly what p adds to a batch, in which every key repeats the region.
+func (p *openPost) sentSize() int64 { return p.size() + int64(keysPerPost*len(p.keys)) }
 
 // manyBatch posts each of posts in turn, if all of earlier have been answered.
 func manyBatch(k keys, copied int64, earlier, posts []*openPost) client.Batch {

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"sort"
+	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -19,5 +21,20 @@ func TestPostAllRefusesAnEntryThatIsTooLargeBeforeItPostsAny(t *testing.T) {
 	_, err = l.Lookup(t.Context(), shop, "small")
 	wantError(t, err, ErrNotFound)
 	_, err = l.PostAll(t.Context(), shop, []Posting{{ID: "small", Amount: 1}, large(spare)})
+	check(t, err)
+}
+
+func TestPostAllInALongRegionPostsAllOrRefusesBeforeItPostsAny(t *testing.T) {
+	const longestID = 81 // Its key has 4,096 bytes.
+	l, m := New(newOneRange(t).kv), Merchant{Region: strings.Repeat("r", 4000)}
+	posts := []Posting{{ID: "in a batch of its own", Amount: 1, Data: make([]byte, bytesPerBatch)}}
+	for i := range postsPerBatch {
+		posts = append(posts, Posting{ID: strconv.Itoa(i), Amount: 1})
+	}
+	_, err := l.PostAll(t.Context(), m, append(posts, Posting{ID: strings.Repeat("i", longestID+1)}))
+	wantError(t, err, ErrInvalid)
+	_, err = l.Lookup(t.Context(), m, posts[0].ID)
+	wantError(t, err, ErrNotFound)
+	_, err = l.PostAll(t.Context(), m, append(posts, Posting{ID: strings.Repeat("i", longestID)}))
 	check(t, err)
 }
