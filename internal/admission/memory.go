@@ -1,6 +1,10 @@
 package admission
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
 
 const (
 	// A failover parks all that the busiest merchant is sent for about a second, which is
@@ -30,6 +34,8 @@ type memory struct {
 	// requests is guarded by the controller's lock. unread changes only under it.
 	requests int64
 	unread   atomic.Int64
+	// working is what long requests hold while they run, and is guarded by the lock too.
+	working int64
 	// gathered is the part of unread that is held by calls which have more requests to send.
 	gathered atomic.Int64
 	arrivals arrivals
@@ -129,6 +135,26 @@ func (cl *Client) Gather(bytes int) bool {
 	cl.gathers.Store(true)
 	cl.Hold(bytes)
 	return true
+}
+
+// work counts what a long request holds while it runs, or refuses it. The number of those that
+// run follows the cores and not the memory, and each can hold a whole range.
+//
+// Only the others' memory counts against it, so one always has room, and the largest gives way last.
+func (t *Ticket) work(held int64) error {
+	if held <= max(t.working, batch.MaxResultBytes) {
+		return nil
+	}
+	c := t.client.controller
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others := c.memory.working - t.working
+	if others >= c.memory.half/2 {
+		c.memory.working, t.working = others, 0
+		return noRoomToWork
+	}
+	c.memory.working, t.working = others+held, held
+	return nil
 }
 
 // Reserve counts a request of the given size that waits outside the queues, as one does

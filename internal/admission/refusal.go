@@ -41,6 +41,7 @@ var (
 	longWaitedTooLong = overloaded("the request is large or costly, and waited too long for its turn", longWait)
 	noRoomForRequest  = overloaded("the memory for requests in flight is in use", standingWait)
 	noRoomForLarge    = overloaded("the memory for large requests in flight is in use", longWait)
+	noRoomToWork      = overloaded("the memory for requests that sort or read a great deal is in use", longWait)
 	deletedKeys       = overloaded("the batch passes over many deleted keys, which are being cleared away", longWait)
 	resultsKept       = overloaded("the node is keeping many large results for retries: read in a batch that does not write", time.Second)
 	resultOnFullDisk  = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the node's disk is nearly full, and the result, " +

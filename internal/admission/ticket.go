@@ -39,7 +39,9 @@ type Ticket struct {
 	class  class
 	// size is the request's memory, window its part of its flow's, and held that of its result.
 	size, window, held int64
-	hasSlot            bool
+	// working is its part of memory.working.
+	working int64
+	hasSlot bool
 	// ran means that it has been evaluated since it last started.
 	ran bool
 
@@ -71,6 +73,7 @@ func (t *Ticket) occupy(window, held int64) {
 		cl.longRunning--
 	}
 	t.setWindow(window)
+	c.memory.working, t.working = c.memory.working-t.working, 0
 	if held != t.held {
 		cl.charge(held - t.held)
 		t.held = held
@@ -86,6 +89,8 @@ type Work struct {
 	Keys, Bytes int
 	// Deleted keys are stepped over one by one until a compaction has dropped them.
 	DeletedKeys, DeletedBytes int
+	// Held is the memory that it now holds besides its result, such as keys that are yet to be sorted.
+	Held int
 }
 
 // Proceed is called after each slice of a request's work. It returns nil, ErrLong or a *Refusal.
@@ -97,8 +102,10 @@ func (t *Ticket) Proceed(w Work) error {
 	switch {
 	case t.client.gone.Load():
 		return callerGone
-	case t.class == system || t.class.long():
+	case t.class == system:
 		return nil
+	case t.class.long():
+		return t.work(int64(w.Held))
 	case w.Keys+w.DeletedKeys > quickKeys || w.Bytes+w.DeletedBytes > quickBytes:
 		return ErrLong
 	}

@@ -73,6 +73,9 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 	return err
 }
 
+// Held returns the memory that the running batch holds besides its result. The view may call it.
+func (e *Evaluator) Held() int { return e.data.held }
+
 // Keep gives the caller the last result for good. It shares no memory with the
 // batch or the view.
 func (e *Evaluator) Keep() { e.results.release(true) }

@@ -15,6 +15,8 @@ type overlay struct {
 	entries []*entry
 	// examinedKeys and examinedBytes count what came from the view.
 	examinedKeys, examinedBytes int
+	// held is the memory of what has been copied from the view, apart from results.
+	held int
 	// growth is what the writes so far add to the bytes of keys and values.
 	growth int64
 
@@ -32,7 +34,7 @@ type entry struct {
 func (o *overlay) reset(view View) {
 	o.view, o.entries = view, o.entries[:0]
 	o.examinedKeys, o.examinedBytes = 0, 0
-	o.growth = 0
+	o.held, o.growth = 0, 0
 	o.entrySlab.release(false)
 	o.scratch.release(false)
 }
@@ -57,6 +59,12 @@ func (o *overlay) exhausted() bool {
 	return o.examinedKeys > MaxExaminedKeys || o.examinedBytes > MaxExaminedBytes
 }
 
+// copy returns a copy of b that lasts until the next reset.
+func (o *overlay) copy(b []byte) []byte {
+	o.held += len(b)
+	return clone(&o.scratch, b)
+}
+
 // load returns the entry for key, which it keeps.
 func (o *overlay) load(key []byte) (*entry, error) {
 	i, found := o.search(key)
@@ -68,7 +76,7 @@ func (o *overlay) load(key []byte) (*entry, error) {
 		return nil, err
 	}
 	o.examine(key, r)
-	r.Value = clone(&o.scratch, r.Value)
+	r.Value = o.copy(r.Value)
 	return o.insert(i, entry{key: key, now: r}), nil
 }
 

@@ -94,15 +94,16 @@ func (c *candidates) narrow() {
 // result, so it returns all of this range's part or fails.
 func (e *Evaluator) selectFrom(scan *api.Scan, out *api.OpResult) error {
 	span, edge := e.clip(keys.Span{Start: scan.Start, End: scan.End}, scan.Reverse)
-	c, fits := candidates{scan: scan}, true
+	c, fits, held := candidates{scan: scan}, true, e.data.held
 	err := e.data.scan(span, scan.Reverse, func(key []byte, r Record) bool {
 		if scan.Count {
 			out.Number++
 		}
 		fits = c.offer(key, r)
+		e.data.held = held + c.size
 		return fits && (e.lone || !e.data.exhausted())
 	})
-	if err != nil {
+	if e.data.held = held; err != nil {
 		return err
 	}
 	c.narrow()

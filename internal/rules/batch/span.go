@@ -89,7 +89,7 @@ func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
 	var limit error
 	known := index(e.Rules.known(del))
 	err := e.data.scan(span, false, func(key []byte, r Record) bool {
-		key = clone(&e.data.scratch, key)
+		key = e.data.copy(key)
 		switch {
 		case e.deleted == MaxDeleteKeys:
 			limit = errDeleteKeys

@@ -78,7 +78,7 @@ func (e *Evaluator) Stored(number uint64) { e.pending.forget(number) }
 func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall) (Evaluation, error) {
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.view.spent.start(e.Pacer)
+	r.view.spent.start(e.Pacer, &r.evaluator)
 	defer r.view.spent.stop(&e.engine.sweeps)
 	r.view.follow(e.engine)
 	r.view.space, r.effects = e.desc.Space, r.effects[:0]

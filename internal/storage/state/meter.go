@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // A request reports to its pacer after each slice of this many keys or bytes, live or deleted.
@@ -29,6 +30,8 @@ type WritePacer interface {
 type meter struct {
 	pacer Pacer
 	work  admission.Work
+	// evaluator is the one that runs the request.
+	evaluator *batch.Evaluator
 	// The next slice ends at either of these totals.
 	keysDue, bytesDue int
 	// stopped is the pacer's error.
@@ -47,9 +50,9 @@ type meter struct {
 	litter   int
 }
 
-func (m *meter) start(pacer Pacer) {
+func (m *meter) start(pacer Pacer, evaluator *batch.Evaluator) {
 	m.pacer, m.work, m.stopped, m.litter = pacer, admission.Work{}, nil, 0
-	m.keysDue, m.bytesDue = sliceKeys, sliceBytes
+	m.evaluator, m.keysDue, m.bytesDue = evaluator, sliceKeys, sliceBytes
 }
 
 // stop ends the request, and tells of the deleted keys that it passed.
@@ -70,6 +73,7 @@ func (m *meter) check() error {
 	keys, bytes := m.work.Keys+m.work.DeletedKeys, m.work.Bytes+m.work.DeletedBytes
 	if (keys >= m.keysDue || bytes >= m.bytesDue) && m.pacer != nil && m.stopped == nil {
 		m.keysDue, m.bytesDue = keys+sliceKeys, bytes+sliceBytes
+		m.work.Held = m.evaluator.Held()
 		m.stopped = m.pacer.Proceed(m.work)
 	}
 	return m.stopped

@@ -42,7 +42,7 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, pacer Pace
 	}
 	r := readers.Get().(*reader)
 	defer readers.Put(r)
-	r.view.spent.start(pacer)
+	r.view.spent.start(pacer, &r.evaluator)
 	defer r.view.spent.stop(&e.sweeps)
 	resp := new(api.Response)
 	var err error
