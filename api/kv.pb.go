@@ -482,7 +482,10 @@ type Request struct {
 	Stamp *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// With forward: the caller knows no route. A node that has no replica for the key
 	// passes the request on as well, and Response.routes then tells the way.
-	Unrouted      bool `protobuf:"varint,12,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
+	Unrouted bool `protobuf:"varint,12,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
+	// Set by a node that passes the request on, to tell its callers apart so that the holder
+	// serves them in turn. What a client puts here is ignored.
+	Caller        uint32 `protobuf:"fixed32,13,opt,name=caller,proto3" json:"caller,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +581,13 @@ func (x *Request) GetUnrouted() bool {
 		return x.Unrouted
 	}
 	return false
+}
+
+func (x *Request) GetCaller() uint32 {
+	if x != nil {
+		return x.Caller
+	}
+	return 0
 }
 
 type RequestID struct {
@@ -1306,7 +1316,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"a\n" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
-	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xc8\x02\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xe0\x02\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1318,7 +1328,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"background\x12#\n" +
 	"\rwant_revision\x18\a \x01(\bR\fwantRevision\x12+\n" +
 	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x1a\n" +
-	"\bunrouted\x18\f \x01(\bR\bunrouted\"@\n" +
+	"\bunrouted\x18\f \x01(\bR\bunrouted\x12\x16\n" +
+	"\x06caller\x18\r \x01(\aR\x06caller\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +

@@ -272,6 +272,12 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Caller != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.Caller))
+		i--
+		dAtA[i] = 0x6d
+	}
 	if m.Unrouted {
 		i--
 		if m.Unrouted {
@@ -1063,6 +1069,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.Unrouted {
 		n += 2
+	}
+	if m.Caller != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2040,6 +2049,16 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Unrouted = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4367,6 +4386,16 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Unrouted = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Caller", wireType)
+			}
+			m.Caller = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Caller = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,22 +1,14 @@
 package admission
 
-import (
-	"sync"
-	"sync/atomic"
-)
+import "sync"
 
 // CallOverhead is the memory of a unary call beyond its request, most of it a goroutine's stack.
 const CallOverhead = 8 << 10
 
 // arrivals is what Arrivals hold. Large calls cannot take the room of small ones.
 type arrivals struct {
-	small atomic.Int64
-
-	// mu guards the rest.
-	mu    sync.Mutex
-	large int64
-	// byCaller has each connection's part of large.
-	byCaller map[string]int64
+	mu           sync.Mutex
+	small, large shares
 }
 
 // Arrival counts the memory of one unary call, from before its request is read until it is
@@ -24,16 +16,22 @@ type arrivals struct {
 // encoded size, so this has limits of its own. Neither is below Reserve's.
 type Arrival struct {
 	memory *memory
-	caller string
+	caller CallerID
 	bytes  int64
 }
 
-// Arrive begins a call, on the connection that caller names. The caller must End it.
-func (c *Controller) Arrive(caller string) Arrival {
+// Arrive begins a call, which must be ended with End.
+func (c *Controller) Arrive(caller CallerID) Arrival {
 	return Arrival{memory: &c.memory, caller: caller}
 }
 
-func isLargeCall(bytes int64) bool { return bytes >= CallOverhead+largeRequest }
+// pool returns where a call of the given size counts, with the limit there and the spare room beyond it.
+func (m *memory) pool(bytes int64) (pool *shares, limit, spare int64) {
+	if bytes >= CallOverhead+largeRequest {
+		return &m.arrivals.large, m.half / 2, m.half / 4
+	}
+	return &m.arrivals.small, m.half, m.half / 8
+}
 
 // Claim adds to the call's memory, or returns false and gives all of it back. The last call to
 // be let in may pass the limit, so any one has room, however small the budget.
@@ -41,58 +39,30 @@ func (a *Arrival) Claim(bytes int) bool {
 	if bytes == 0 && a.bytes > 0 {
 		return true
 	}
-	want, claim := max(a.bytes, CallOverhead)+int64(bytes), a.claimSmall
-	if a.End(); isLargeCall(want) {
-		claim = a.claimLarge
-	}
-	if !claim(want) {
+	want := max(a.bytes, CallOverhead) + int64(bytes)
+	a.memory.arrivals.mu.Lock()
+	defer a.memory.arrivals.mu.Unlock()
+	a.release()
+	pool, limit, spare := a.memory.pool(want)
+	if pool.total >= pool.limitFor(a.caller, limit, spare) {
 		return false
 	}
+	pool.add(a.caller, want)
 	a.bytes = want
-	return true
-}
-
-func (a *Arrival) claimSmall(bytes int64) bool {
-	pool := &a.memory.arrivals.small
-	for others := pool.Load(); others < a.memory.half; others = pool.Load() {
-		if pool.CompareAndSwap(others, others+bytes) {
-			return true
-		}
-	}
-	return false
-}
-
-// claimLarge keeps further room for connections that hold little. A slow sender's calls hold
-// their memory for as long as their bytes take, and would otherwise shut all others out.
-func (a *Arrival) claimLarge(bytes int64) bool {
-	pool, limit := &a.memory.arrivals, a.memory.half/2
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	if pool.byCaller[a.caller] < limit/8 {
-		limit += limit / 2
-	}
-	if pool.large >= limit {
-		return false
-	}
-	if pool.byCaller == nil {
-		pool.byCaller = map[string]int64{}
-	}
-	pool.large += bytes
-	pool.byCaller[a.caller] += bytes
 	return true
 }
 
 // End gives the call's memory back.
 func (a *Arrival) End() {
-	pool, bytes := &a.memory.arrivals, a.bytes
-	if a.bytes = 0; !isLargeCall(bytes) {
-		pool.small.Add(-bytes)
-		return
-	}
-	pool.mu.Lock()
-	defer pool.mu.Unlock()
-	pool.large -= bytes
-	if pool.byCaller[a.caller] -= bytes; pool.byCaller[a.caller] == 0 {
-		delete(pool.byCaller, a.caller)
+	a.memory.arrivals.mu.Lock()
+	defer a.memory.arrivals.mu.Unlock()
+	a.release()
+}
+
+func (a *Arrival) release() {
+	if a.bytes > 0 {
+		pool, _, _ := a.memory.pool(a.bytes)
+		pool.add(a.caller, -a.bytes)
+		a.bytes = 0
 	}
 }

@@ -1,9 +1,6 @@
 package admission
 
-import (
-	"strconv"
-	"testing"
-)
+import "testing"
 
 func TestAConnectionThatFillsTheRoomForLargeCallsLeavesSomeForOthers(t *testing.T) {
 	const put = 1 << 20
@@ -11,7 +8,7 @@ func TestAConnectionThatFillsTheRoomForLargeCallsLeavesSomeForOthers(t *testing.
 	var held []*Arrival
 	fill := func(port int) (admitted int) {
 		for ; ; admitted++ {
-			call := c.Arrive(strconv.Itoa(port))
+			call := c.Arrive(CallerID(port))
 			if !call.Claim(put) {
 				return admitted
 			}
@@ -30,7 +27,7 @@ func TestAConnectionThatFillsTheRoomForLargeCallsLeavesSomeForOthers(t *testing.
 	for _, call := range held {
 		call.End()
 	}
-	if pool := &c.memory.arrivals; pool.large != 0 || len(pool.byCaller) != 0 {
-		t.Errorf("%d bytes are still counted, for %d connections", pool.large, len(pool.byCaller))
+	if pool := &c.memory.arrivals.large; pool.total != 0 || len(pool.byCaller) != 0 {
+		t.Errorf("%d bytes are still counted, for %d connections", pool.total, len(pool.byCaller))
 	}
 }

@@ -8,7 +8,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// Client is one source of requests, such as a stream. Clients are served in turn.
+// Client is one source of requests, such as a stream. Clients are served in turn, and so
+// are the callers of one client.
 type Client struct {
 	controller *Controller
 	// ready is signalled when responses have been finished and no more are about to follow.
@@ -20,6 +21,7 @@ type Client struct {
 	gathers atomic.Bool
 
 	flows                [classes]flow
+	callers              callers
 	waiting, longRunning int
 	// listed means that queues.clients has it, and unsignalled that crew.unsignalled does.
 	listed, unsignalled bool
@@ -41,17 +43,19 @@ func (cl *Client) Now() clock.Mono { return cl.controller.now() }
 func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Refusal {
 	size := req.SizeVT()
 	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
-	c, f := cl.controller, t.flow()
+	c := cl.controller
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case cl.gone.Load():
+	if cl.gone.Load() {
 		return callerGone
-	case !c.memory.takes(t.class, t.size, f.held):
+	}
+	t.caller = cl.callers.join(CallerID(req.Caller))
+	if !c.memory.takes(t.class, t.size, t.caller.held[t.class]) {
+		cl.callers.leave(t.caller)
 		return noRoom(t.class)
 	}
 	c.memory.requests += t.size
-	f.held += t.size
+	t.caller.held[t.class] += t.size
 	c.queues.add(t, t.class, now)
 	return nil
 }
@@ -73,7 +77,7 @@ func (cl *Client) Close() {
 	cl.gone.Store(true)
 	var dropped []*Ticket
 	for k := range cl.flows {
-		for f := &cl.flows[k]; f.first != nil; {
+		for f := &cl.flows[k]; f.first() != nil; {
 			dropped = append(dropped, c.queues.remove(f))
 		}
 	}

@@ -36,14 +36,16 @@ type memory struct {
 	unread   atomic.Int64
 	// working is what long requests hold while they run, and is guarded by the lock too.
 	working int64
+	// reserved, under the lock as well, is the part of requests that Reserve has counted.
+	reserved shares
 	// gathered is the part of unread that is held by calls which have more requests to send.
 	gathered atomic.Int64
 	arrivals arrivals
 }
 
-// takes reports whether there is room for a request, of which its queue already has held
-// bytes in flight. The last half is for clients that use little, and the last quarter for
-// small requests, so that no client can fill the node against the others.
+// takes reports whether there is room for a request, whose caller already has held bytes in
+// flight in its class. The last half is for callers that use little, and the last quarter for
+// small requests, so that no caller can fill the node against the others.
 func (m *memory) takes(k class, size, held int64) bool {
 	switch total := m.requests + size; {
 	case k == system:
@@ -158,8 +160,8 @@ func (t *Ticket) work(held int64) error {
 }
 
 // Reserve counts a request of the given size that waits outside the queues, as one does
-// while the node routes it. If there is room, the caller must Unreserve it.
-func (c *Controller) Reserve(size int) *Refusal {
+// while the node routes it. If there is room, Unreserve must follow.
+func (c *Controller) Reserve(caller CallerID, size int) *Refusal {
 	// The request needs room again when it reaches its queue, perhaps on this node.
 	limit, refusal := c.memory.half*3/4, noRoomForRequest
 	if size >= largeRequest {
@@ -167,17 +169,19 @@ func (c *Controller) Reserve(size int) *Refusal {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.memory.requests+int64(size) > limit {
+	if c.memory.requests+int64(size) > c.memory.reserved.limitFor(caller, limit, c.memory.half/8) {
 		return refusal
 	}
+	c.memory.reserved.add(caller, int64(size))
 	c.memory.requests += int64(size)
 	return nil
 }
 
 // Unreserve undoes Reserve.
-func (c *Controller) Unreserve(size int) {
+func (c *Controller) Unreserve(caller CallerID, size int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.memory.reserved.add(caller, -int64(size))
 	c.memory.requests -= int64(size)
 }
 

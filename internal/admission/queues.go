@@ -28,20 +28,14 @@ const (
 
 // flow is one client's queue for one class.
 type flow struct {
-	first, last *Ticket
+	lanes
 	// since is when it last stopped being empty, and expiredAt when a request last waited too long in it.
 	since, expiredAt clock.Mono
-	// held is the memory of its requests, queued or not, and window that of its started writes.
-	held, window int64
+	// window is the memory of its started writes.
+	window int64
 	// next is the following flow in its ring, while inRing.
 	next   *flow
 	inRing bool
-}
-
-func (f *flow) pop() *Ticket {
-	t := f.first
-	f.first, t.next = t.next, nil
-	return t
 }
 
 // ring has the flows of one class that are waiting for a turn. A flow that is held back for
@@ -85,12 +79,10 @@ type queues struct {
 // add queues t with its client's requests of class k.
 func (q *queues) add(t *Ticket, k class, now clock.Mono) {
 	cl, f := t.client, &t.client.flows[k]
-	if t.since = now; f.first == nil {
-		f.first, f.since = t, now
-	} else {
-		f.last.next = t
+	if t.since = now; f.first() == nil {
+		f.since = now
 	}
-	f.last = t
+	f.push(&t.caller.lanes[k], t)
 	q.waiting++
 	cl.waiting++
 	if !cl.listed {
@@ -101,8 +93,10 @@ func (q *queues) add(t *Ticket, k class, now clock.Mono) {
 	}
 }
 
-func (q *queues) remove(f *flow) *Ticket {
-	t := f.pop()
+func (q *queues) remove(f *flow) *Ticket { return q.left(f.pop()) }
+
+// left follows t's leaving its flow.
+func (q *queues) left(t *Ticket) *Ticket {
 	q.waiting--
 	t.client.waiting--
 	return t
@@ -110,7 +104,7 @@ func (q *queues) remove(f *flow) *Ticket {
 
 // ready reports whether f has a request that nothing of its own client's holds back.
 func (q *queues) ready(f *flow) bool {
-	t := f.first
+	t := f.first()
 	switch {
 	case t == nil:
 		return false
@@ -221,9 +215,14 @@ func (q *queues) expire(now clock.Mono) (expired []*Ticket) {
 	kept := q.clients[:0]
 	for _, cl := range q.clients {
 		for k := read; k < classes && cl.waiting > 0; k++ {
-			for f := &cl.flows[k]; f.first != nil && now.Sub(f.first.since) > f.patience(k, now); {
-				expired, f.expiredAt = append(expired, q.remove(f)), now
-			}
+			f := &cl.flows[k]
+			f.dropWhile(func(t *Ticket) bool {
+				late := now.Sub(t.since) > f.patience(k, now)
+				if late {
+					expired, f.expiredAt = append(expired, q.left(t)), now
+				}
+				return late
+			})
 		}
 		if cl.listed = cl.waiting > 0; cl.listed {
 			kept = append(kept, cl)

@@ -35,6 +35,7 @@ type Job interface {
 // The methods that the store calls also take a nil Ticket, for a request that bypasses admission.
 type Ticket struct {
 	client *Client
+	caller *caller
 	job    Job
 	class  class
 	// size is the request's memory, window its part of its flow's, and held that of its result.
@@ -175,9 +176,9 @@ func (t *Ticket) requeue(k, turn class) {
 	t.occupy(0, 0)
 	gone := t.client.gone.Load()
 	if !gone {
-		t.flow().held -= t.size
+		t.caller.held[t.class] -= t.size
 		t.class = k
-		t.flow().held += t.size
+		t.caller.held[t.class] += t.size
 		c.queues.add(t, turn, now)
 		c.dispatch()
 	}
@@ -196,7 +197,8 @@ func (t *Ticket) finish(cost int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.memory.requests -= t.size
-	t.flow().held -= t.size
+	t.caller.held[t.class] -= t.size
+	cl.callers.leave(t.caller)
 	if t.window > 0 {
 		now := c.gate.roundAt
 		c.queues.writes.finished(c.gate.shortOfCPU, t.since, now)

@@ -33,12 +33,25 @@ func (s sleeper) asleep(dest *destination) bool {
 
 // backOff pauses c after an overload, for at least as long as the node asked. That is
 // bounded, since the range may meanwhile pass to a node that has room.
-func (c *call) backOff(at *destination, now clock.Mono) {
+func (r *Router) backOff(c *call, at *destination, now clock.Mono) {
+	if c.overloads == 0 {
+		r.overloaded[c.req.Caller]++
+	}
 	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
 	asked := min(time.Duration(c.fault.retryAfterMillis)*time.Millisecond, longestBackOff)
 	c.wake = now.Add(jitter(max(min(doubled(sweepEvery, c.overloads), longestBackOff), 2*asked)))
 	if c.overloads >= longBackOffs && len(at.sleepers) < maxSleepers {
 		at.sleepers = append(at.sleepers, sleeper{c, c.overloads, now})
+	}
+}
+
+// forgetOverloads follows the end of c.
+func (r *Router) forgetOverloads(c *call) {
+	if c.overloads == 0 {
+		return
+	}
+	if r.overloaded[c.req.Caller]--; r.overloaded[c.req.Caller] == 0 {
+		delete(r.overloaded, c.req.Caller)
 	}
 }
 

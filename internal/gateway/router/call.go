@@ -163,6 +163,7 @@ func (r *Router) fail(c *call, cause error) {
 
 func (r *Router) finish(c *call, resp *api.Response, err error) {
 	c.abandonAll()
+	r.forgetOverloads(c)
 	c.finished, c.resp, c.err = true, resp, err
 	last := len(r.calls) - 1
 	r.calls[c.index] = r.calls[last]

@@ -67,14 +67,15 @@ func (r *Router) earnForSweep() {
 	r.reroutes.earn(reroutesPerSweep)
 }
 
-// throttled holds c back if dest's node has lately refused much more than it answered.
-func (c *call) throttled(dest *destination, now clock.Mono) bool {
-	exempt := c.overloads > 0 || c.relayed || c.req.Space != api.Space_SPACE_USER
+// throttled holds c back if dest's node has lately refused much more than it answered. Of a node's
+// callers it holds back only those that are being refused, since the holder has a turn for each.
+func (r *Router) throttled(c *call, dest *destination, now clock.Mono) bool {
+	exempt := c.overloads > 0 || c.relayed || c.req.Space != api.Space_SPACE_USER || c.req.Caller != 0 && r.overloaded[c.req.Caller] == 0
 	if exempt || dest.repeats.spent <= maxRepeats/2 || dest.repeats.spend(1, maxRepeats) {
 		return false
 	}
 	c.fault = fault{code: api.Code_CODE_OVERLOADED, message: "not sent, since the node is refusing most requests", node: dest.node}
-	c.backOff(dest, now)
+	r.backOff(c, dest, now)
 	return true
 }
 

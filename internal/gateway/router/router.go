@@ -48,6 +48,7 @@ type Router struct {
 	lastTag          uint64
 	ids              idSource
 	reroutes, copies credit
+	overloaded       map[uint32]int // each caller's unfinished calls that have backed off
 	sweeper          sweeper
 }
 
@@ -55,7 +56,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(),
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(), overloaded: map[uint32]int{},
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   newDirectory(),
 			api.Space_SPACE_SYSTEM: newDirectory(),

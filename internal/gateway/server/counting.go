@@ -50,7 +50,7 @@ func (r countingRegistrar) RegisterService(service *grpc.ServiceDesc, impl any) 
 
 func (r countingRegistrar) unary(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(srv any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-		memory := r.server.controller.Arrive(addressOf(ctx))
+		memory := r.server.controller.Arrive(callerOf(ctx))
 		defer memory.End()
 		if !memory.Claim(0) {
 			return r.refuse(ctx)

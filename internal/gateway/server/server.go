@@ -107,10 +107,12 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 		return refused
 	}
 	size := req.SizeVT() + admission.CallOverhead
-	if refused := s.controller.Reserve(size); refused != nil {
+	caller := callerOf(ctx)
+	s.name(req, caller)
+	if refused := s.controller.Reserve(caller, size); refused != nil {
 		return s.controller.Refuse(refused)
 	}
-	defer s.controller.Unreserve(size)
+	defer s.controller.Unreserve(caller, size)
 	resp := response(s.cfg.Router.Do(ctx, req))
 	if resp.Result != nil && !s.unsent.hasRoom(ctx, resp.SizeVT()) {
 		shape, _ := batch.Check(req) // It has a result, so it has passed.
@@ -144,8 +146,15 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
 	run := session.New(ctx, session.Config{Store: s.cfg.Store, Forbid: s.forbid, SampleClock: s.cfg.SampleClock, Forward: s.forward})
+	caller := callerOf(ctx)
+	take := func(frame *api.Requests) error {
+		for _, req := range frame.Requests {
+			s.name(req, caller)
+		}
+		return run.Send(frame)
+	}
 	go func() {
-		if err := pump(stream.Recv, run.Send); err != nil {
+		if err := pump(stream.Recv, take); err != nil {
 			stop(err)
 			return
 		}

@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,7 +12,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 var everyKey = &ranges.Descriptor{ID: 1, Generation: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1}}}
@@ -66,11 +64,26 @@ func TestACallDoesNotWaitBehindAnotherConnectionsFlood(t *testing.T) {
 	cancel()
 	calls.Wait()
 
-	var err error
 	if place.Load() == 0 {
-		err = fmt.Errorf("it never ran, while %d of the flood's calls did", started.Load())
+		t.Errorf("it never ran, while %d of the flood's calls did", started.Load())
 	} else if passed := place.Load() - before - 1; passed > flood/4 {
-		err = fmt.Errorf("it waited for %d of the flood's calls", passed)
+		t.Errorf("it waited for %d of the flood's calls", passed)
 	}
-	known.Failure(t, "shared-queue", err)
+}
+
+func TestOnlyANodeMayNameARequestsCaller(t *testing.T) {
+	const claimed = 2
+	for _, fromNode := range []bool{false, true} {
+		var seen atomic.Uint32
+		s := &store{submit: func(req *api.Request, done func(*api.Response)) {
+			seen.Store(req.Caller)
+			succeed(req, done)
+		}}
+		stream := must(serve(t, server.Config{Store: s, System: fromNode}).Stream(t.Context()))
+		must(0, stream.Send(&api.Requests{Requests: []*api.Request{{Caller: claimed}}}))
+		collect(stream, 1)
+		if got := seen.Load(); got == 0 || (got == claimed) != fromNode {
+			t.Errorf("with System %v, the store saw caller %d", fromNode, got)
+		}
+	}
 }
