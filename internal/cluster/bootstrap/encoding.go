@@ -59,7 +59,7 @@ func Decode(data []byte) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the plan is damaged: %w", ErrInvalid, err)
 	}
-	return NewPlan(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source})
+	return layOut(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source})
 }
 
 func decode(data []byte) (header planHeader, splits [][]byte, err error) {

@@ -44,6 +44,14 @@ type Plan struct {
 // from 1 in the order given. Where one of the layout's ranges would fall under two
 // policies, it is split between them.
 func NewPlan(cluster string, nodes []Node, layout Layout) (*Plan, error) {
+	if err := checkSpelling(nodes); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	return layOut(cluster, nodes, layout)
+}
+
+// layOut is NewPlan without the checks that a plan of an earlier version may fail.
+func layOut(cluster string, nodes []Node, layout Layout) (*Plan, error) {
 	p := &Plan{cluster: cluster, nodes: slices.Clone(nodes)}
 	for i := range p.nodes {
 		p.nodes[i].ID = cmp.Or(p.nodes[i].ID, ranges.NodeID(i+1))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
@@ -27,6 +28,20 @@ func (p *Plan) checkRegions() error {
 		}
 	}
 	return p.rules.Nearness.Validate(regions)
+}
+
+// checkSpelling refuses regions that differ only in case. They would count as separate, so one
+// real region could hold the majority of a range.
+func checkSpelling(nodes []Node) error {
+	for i, n := range nodes {
+		for _, other := range nodes[:i] {
+			if n.Region != other.Region && strings.EqualFold(n.Region, other.Region) {
+				return fmt.Errorf("the regions %q at %s and %q at %s differ only in case: start the misnamed nodes with the right name and an empty directory",
+					other.Region, other.Addr, n.Region, n.Addr)
+			}
+		}
+	}
+	return nil
 }
 
 // Warning names the regions that a restored placement has and no node does. It is empty if

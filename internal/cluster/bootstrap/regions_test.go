@@ -55,3 +55,18 @@ func TestARestoreKeepsAPlacementThatRegionsHaveOutgrown(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyANewPlanIsRefusedForRegionsThatDifferInCase(t *testing.T) {
+	nodes := bootstraptest.Nodes(6)
+	nodes[3].Region = "East"
+	if _, err := bootstrap.NewPlan("test", nodes, bootstrap.Layout{}); !errors.Is(err, bootstrap.ErrInvalid) {
+		t.Errorf("a new plan got %v", err)
+	}
+	plan, err := bootstrap.LayOut("test", nodes, bootstrap.Layout{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := bootstrap.Decode(plan.Encode()); err != nil {
+		t.Errorf("a stored plan got %v", err)
+	}
+}
