@@ -62,7 +62,8 @@ func LoadCaller(dir string, need Role) (*Keyring, error) {
 // which means plain text.
 func AdminDialing(dir string) (func() *tls.Config, error) { return CallerDialing(dir, Admin) }
 
-// CallerDialing is AdminDialing for the identity that LoadCaller chooses.
+// CallerDialing is AdminDialing for the identity that LoadCaller chooses. It reads the files again
+// for each connection, since a backup can outlast a renewal or a change of authority.
 func CallerDialing(dir string, need Role) (func() *tls.Config, error) {
 	if dir == "" {
 		return nil, nil
@@ -71,7 +72,10 @@ func CallerDialing(dir string, need Role) (func() *tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return k.Dialing, nil
+	return func() *tls.Config {
+		_, _ = k.Reload() // If the files cannot be used, the earlier ones still may.
+		return k.Dialing()
+	}, nil
 }
 
 func errNoIdentity(dir string) error {
