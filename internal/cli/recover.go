@@ -79,14 +79,16 @@ serving, and is safe to repeat.`,
 type recoveryResult struct {
 	Cluster string `json:"cluster"`
 	// Recovered is false for a plan.
-	Recovered  bool            `json:"recovered"`
-	Lost       []ranges.NodeID `json:"lost"`
-	Running    []ranges.NodeID `json:"running,omitempty"`
-	Silent     []silentNode    `json:"silent,omitempty"`
-	Ranges     []lostRange     `json:"ranges"`
-	Missing    []spanRow       `json:"missing,omitempty"`
-	Unreadable []nodeFile      `json:"unreadable,omitempty"`
-	Conflicts  []nodeFile      `json:"conflicts,omitempty"`
+	Recovered bool            `json:"recovered"`
+	Lost      []ranges.NodeID `json:"lost"`
+	Running   []ranges.NodeID `json:"running,omitempty"`
+	Silent    []silentNode    `json:"silent,omitempty"`
+	// LastKnown is the latest node that was heard of, if later ones may have joined.
+	LastKnown  ranges.NodeID `json:"last_known_node,omitempty"`
+	Ranges     []lostRange   `json:"ranges"`
+	Missing    []spanRow     `json:"missing,omitempty"`
+	Unreadable []nodeFile    `json:"unreadable,omitempty"`
+	Conflicts  []nodeFile    `json:"conflicts,omitempty"`
 }
 
 type silentNode struct {
@@ -161,6 +163,9 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 	for _, node := range p.Silent {
 		result.Silent = append(result.Silent, silentNode{node.ID, node.Addr, p.WhySilent(node)})
 	}
+	if n := len(p.View.Nodes); n > 0 && p.FromCaches() {
+		result.LastKnown = p.View.Nodes[n-1].ID
+	}
 	for _, r := range p.Ranges {
 		row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
 		for _, c := range r.Copies {
@@ -227,6 +232,9 @@ func (r recoveryResult) write(w io.Writer) {
 	}
 	for _, f := range r.Conflicts {
 		fmt.Fprintf(w, "The node at %s keeps a history that lost a conflict: %s\n", safeLines(f.Addr), safeLines(f.File))
+	}
+	if r.LastKnown != 0 && !r.Recovered {
+		fmt.Fprintf(w, "The list of nodes is from caches, and ends with node %d. Any that joined later may have newer copies: start them, and name them in --addr.\n", r.LastKnown)
 	}
 	lost := slices.Clone(r.Lost)
 	for _, node := range r.Silent {

@@ -24,7 +24,7 @@ const (
 	// The pause between rounds of gossip doubles while they do not help.
 	minGossipPause, maxGossipPause = 100 * time.Millisecond, 2 * time.Second
 	gossipTimeout                  = time.Second
-	// maxGossip is how many of the --join addresses one round asks.
+	// maxGossip is how many of the --join addresses one round asks, and how many others.
 	maxGossip = 8
 )
 
@@ -55,6 +55,9 @@ func (m *member) announce(ctx context.Context) {
 // gossip asks the --join nodes where everybody is, for as long as the node's own list
 // is wrong, incomplete or out of reach. It also does while its start waits for silent peers.
 // Those may all have been replaced, by nodes that can prove this directory old.
+//
+// While the list is out of reach it also calls the nodes on it. One that was away when this node
+// joined has no other way to hear of it, and a recovery that began there would miss its copies.
 func (m *member) gossip(ctx context.Context) {
 	others := slices.DeleteFunc(slices.Clone(m.cfg.Join), func(addr string) bool { return addr == m.advertise })
 	began := time.Now()
@@ -65,9 +68,12 @@ func (m *member) gossip(ctx context.Context) {
 			continue
 		}
 		pause = min(pause*3/2, maxGossipPause)
-		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		addrs := someOf(others)
+		if m.tracker.Stale() {
+			addrs = append(addrs, someOf(m.beyondJoin())...)
+		}
 		var asking sync.WaitGroup
-		for _, addr := range others[:min(len(others), maxGossip)] {
+		for _, addr := range addrs {
 			asking.Go(func() {
 				if err := m.gossipWith(ctx, addr); err != nil {
 					m.log.Debug("cannot ask for addresses", "addr", addr, "error", err)
@@ -76,6 +82,23 @@ func (m *member) gossip(ctx context.Context) {
 		}
 		asking.Wait()
 	}
+}
+
+// someOf returns as many of addrs as one round asks, at random.
+func someOf(addrs []string) []string {
+	addrs = slices.Clone(addrs)
+	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
+	return addrs[:min(len(addrs), maxGossip)]
+}
+
+// beyondJoin returns the addresses of the other nodes that --join does not name.
+func (m *member) beyondJoin() (addrs []string) {
+	for _, node := range addresses(m.tracker.View()) {
+		if ranges.NodeID(node.Id) != m.id.Node && !slices.Contains(m.cfg.Join, node.Addr) {
+			addrs = append(addrs, node.Addr)
+		}
+	}
+	return addrs
 }
 
 func lacksAddresses(view *membership.View) bool {

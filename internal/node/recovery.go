@@ -43,8 +43,11 @@ func (p *process) recoveryWhileWaiting(l *lobby) *recovery.Service {
 
 func (m *member) recovery() *recovery.Service {
 	return &recovery.Service{
-		Clock:  m.cfg.Clock,
-		Member: &recovery.Member{Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do, Callers: m.book.moves, Applicants: m.applicants.list},
+		Clock: m.cfg.Clock,
+		Member: &recovery.Member{
+			Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do,
+			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts), Applicants: m.applicants.list,
+		},
 		Hold: func(_ context.Context, use func(recovery.Directory) error) error {
 			m.files.Lock()
 			defer m.files.Unlock()
@@ -74,7 +77,7 @@ func (p *process) enlist(f *formation.Node, view *membership.View) (*membership.
 		replaces = id.Replaces
 	}
 	var node ranges.NodeID
-	view, node = view.Enlist(membership.Applicant{Directory: self.GetDirectory(), Addr: self.GetAddr(), Region: self.GetRegion(), Replaces: replaces})
+	view, node = view.Enlist(membership.Applicant{Directory: self.GetDirectory(), Addr: self.GetAddr(), Region: self.GetRegion(), Replaces: replaces}, time.Now())
 	if !f.Admit(&peerpb.JoinResponse{Node: uint32(node), View: view.Encode()}) {
 		return nil, status.Error(codes.Unavailable, "the node has just been given an ID")
 	}

@@ -1,13 +1,36 @@
 package membership
 
 import (
+	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
+
+// reseeded is the least leap that Reseed is given, and more changes than a list of nodes ever has.
+const reseeded = 1 << 20
+
+// idEpoch is from when the IDs of a recovered cluster count seconds. That keeps them short enough to type.
+var idEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// nextID returns an ID that no node has had.
+func (v *View) nextID(now time.Time) ranges.NodeID {
+	if v.Version >= reseeded {
+		return v.nextIDAfterLoss(now)
+	}
+	return v.Nodes[len(v.Nodes)-1].ID + 1
+}
+
+// nextIDAfterLoss also passes the IDs of a history that no survivor knows of. It shares nothing with
+// this one but the time. Half of all IDs are left even after a clock that is decades ahead.
+func (v *View) nextIDAfterLoss(now time.Time) ranges.NodeID {
+	seconds := min(max(now.Sub(idEpoch)/time.Second, 0), math.MaxInt32)
+	return max(v.Nodes[len(v.Nodes)-1].ID+1, ranges.NodeID(seconds))
+}
 
 // Merge returns v with whatever is later in other, which must be of the same cluster.
 func (v *View) Merge(other *View) *View {
@@ -30,8 +53,8 @@ func (v *View) Merge(other *View) *View {
 
 // Enlist returns v with a new node, as Register would have left it. It is for a cluster
 // whose liveness range is lost, and lasts only if that is then rebuilt with Reseed.
-func (v *View) Enlist(a Applicant) (*View, ranges.NodeID) {
-	records := v.seat(Node{ID: v.Nodes[len(v.Nodes)-1].ID + 1, Directory: a.Directory, Addr: a.Addr, Region: a.Region}, a.Replaces)
+func (v *View) Enlist(a Applicant, now time.Time) (*View, ranges.NodeID) {
+	records := v.seat(Node{ID: v.nextIDAfterLoss(now), Directory: a.Directory, Addr: a.Addr, Region: a.Region}, a.Replaces)
 	for i := range records {
 		records[i].Version = v.Version + 1 + uint64(i)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -57,7 +58,7 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 			if err != nil {
 				return nil, err
 			}
-			node = Node{ID: v.Nodes[len(v.Nodes)-1].ID + 1, Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
+			node = Node{ID: v.nextID(time.Now()), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
 			return v.seat(node, a.Replaces), nil
 		}
 		switch node = v.Nodes[i]; {

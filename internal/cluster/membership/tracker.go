@@ -27,6 +27,9 @@ type Tracker struct {
 	current atomic.Pointer[watched]
 	// readAt is when the list of nodes was last read, or the tracker was made.
 	readAt atomic.Pointer[time.Time]
+	// read is closed by noteRead, once the list has been read.
+	read     chan struct{}
+	noteRead func()
 }
 
 type watched struct {
@@ -36,7 +39,8 @@ type watched struct {
 
 // NewTracker starts from a view that was saved, planned or received on joining.
 func NewTracker(view *View, do system.Do) *Tracker {
-	t := &Tracker{do: do}
+	t := &Tracker{do: do, read: make(chan struct{})}
+	t.noteRead = sync.OnceFunc(func() { close(t.read) })
 	t.current.Store(&watched{view, make(chan struct{})})
 	t.readAt.Store(new(time.Now()))
 	return t
@@ -44,6 +48,9 @@ func NewTracker(view *View, do system.Do) *Tracker {
 
 // Stale reports whether the list of nodes has been out of reach for several refreshes.
 func (t *Tracker) Stale() bool { return time.Since(*t.readAt.Load()) > 3*refreshEvery }
+
+// Read returns a channel that is closed once the list of nodes has been read, and is no mere cache.
+func (t *Tracker) Read() <-chan struct{} { return t.read }
 
 // Merge takes in another member's view. That has every change up to its own version,
 // so the merged view has too.
@@ -96,6 +103,7 @@ func (t *Tracker) RefreshNodes(ctx context.Context) error {
 	}
 	t.update(func(v *View) *View { return v.withNodes(records) })
 	t.readAt.Store(new(time.Now()))
+	t.noteRead()
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -228,11 +229,12 @@ func (p *Plan) describe(r *Rebuild) {
 	}
 	// Every survivor votes from the start, so that no new write rests on one disk.
 	for _, c := range r.Copies {
-		if c.Host.Node() != 0 && !c.GetRemnant() && !slices.Contains(voters, c.Host) {
+		if c.Host.Node() != 0 && !c.GetRemnant() && !p.dismissed(c.Host, r) && !slices.Contains(voters, c.Host) {
 			voters = append(voters, c.Host)
 		}
 	}
-	for _, h := range p.members() {
+	staying := slices.DeleteFunc(p.members(), func(h *Host) bool { return p.dismissed(h, r) })
+	for _, h := range slices.Concat(staying, p.members()) {
 		if len(voters) < 2 && !slices.Contains(voters, h) {
 			voters = append(voters, h)
 		}
@@ -241,6 +243,15 @@ func (p *Plan) describe(r *Rebuild) {
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: h.Node(), Region: h.GetRegion(), Role: api.Role_ROLE_VOTER})
 		desc.NextReplica++
 	}
+}
+
+// dismissed reports whether h is being decommissioned and has left the range. The operator may have
+// been told that it can be turned off.
+func (p *Plan) dismissed(h *Host, r *Rebuild) bool {
+	if node, _ := p.View.Node(h.Node()); !node.Decommissioning {
+		return false
+	}
+	return r.Source == nil || !slices.ContainsFunc(r.Source.GetApplied().GetReplicas(), func(member *api.Replica) bool { return member.GetNodeId() == h.GetNodeId() })
 }
 
 func (p *Plan) catchingUp(c *Copy) bool {
@@ -261,6 +272,10 @@ func (p *Plan) complete(r *Rebuild, applied *ranges.Descriptor) bool {
 // Refusal says why the plan must not be carried out, or is nil.
 func (p *Plan) Refusal() error {
 	switch {
+	case p.View.Rules.Restore.Unfinished && len(p.Ranges) > 0:
+		// A restore goes on after the last key that it has sent, and would leave a gap.
+		return errors.New("the nodes that answer have only part of a backup, and a recovery could lose keys of it unnoticed: " +
+			"bring the others back, or start all nodes on empty directories and restore again")
 	case len(p.Running) > 0:
 		return fmt.Errorf("node %d is running, so it is not lost: leave it out of --lost", p.Running[0])
 	case len(p.Silent) > 0:
@@ -279,6 +294,11 @@ func (p *Plan) Refusal() error {
 			"start it with --moved if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
 	}
 	return nil
+}
+
+// FromCaches reports whether the list of nodes is itself to be rebuilt, so that it may lack the latest.
+func (p *Plan) FromCaches() bool {
+	return slices.ContainsFunc(p.Ranges, func(r *Rebuild) bool { return hasLiveness(r.Desc) && !r.Complete })
 }
 
 // WhySilent says what was found at the address of a node that did not answer.

@@ -286,3 +286,27 @@ func TestACopyThatWaitsForLostNodesIsNoVoterAndIsNamed(t *testing.T) {
 		t.Errorf("the plan is %q, and its refusal %q", got, refusal)
 	}
 }
+
+func TestADecommissionedNodeVotesOnlyIfItMust(t *testing.T) {
+	// Node 1 has left the range, and node 6 has taken its place.
+	moved := func(node uint32) held {
+		return held{node: node, id: 9, generation: 4, term: 2, index: 9, edit: func(c *api.RangeCopy) { c.Range.Replicas[0].NodeId = 6 }}
+	}
+	stale := held{node: 1, id: 9, generation: 1, term: 2, index: 5}
+	for name, c := range map[string]struct {
+		answering []uint32
+		copies    []held
+		want      string
+	}{
+		"it has a stale copy":    {[]uint32{1, 2, 6}, []held{stale, moved(2), moved(6)}, "on 2 6"},
+		"it has the lowest ID":   {[]uint32{1, 2, 3}, []held{moved(2)}, "on 2 3"},
+		"no other node is left":  {[]uint32{1, 2}, []held{moved(2)}, "on 2 1"},
+		"it has yet to leave it": {[]uint32{1, 2, 6}, []held{stale, {node: 2, id: 9, generation: 1, term: 2, index: 6}}, "on 2 1"},
+	} {
+		census := censusOf(c.answering, c.copies)
+		census.View.Nodes[0].Decommissioning = true
+		if plan, err := NewPlan(census, Options{}); err != nil || !strings.HasSuffix(summary(plan), c.want) {
+			t.Errorf("when %s: got %q and %v, want it %s", name, summary(plan), err, c.want)
+		}
+	}
+}

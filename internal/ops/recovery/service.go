@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -43,6 +44,8 @@ type Member struct {
 	Do      system.Do
 	// Callers lists the members that have lately been heard of at an address that the view lacks.
 	Callers func() []*api.NodeAddress
+	// CalledBy is when the node will have run for long enough to have been called by those.
+	CalledBy time.Time
 	// Applicants is as in api.ListCopiesResponse.
 	Applicants func() map[uint32]string
 }
@@ -63,6 +66,11 @@ type Service struct {
 
 // ListCopies implements api.RecoveryServer.
 func (s *Service) ListCopies(ctx context.Context, _ *api.ListCopiesRequest) (*api.ListCopiesResponse, error) {
+	if s.Member != nil {
+		if err := s.Member.awaitCallers(ctx); err != nil {
+			return nil, err
+		}
+	}
 	resp := &api.ListCopiesResponse{}
 	return resp, s.Hold(ctx, func(dir Directory) error {
 		resp.ClusterId, resp.Region, resp.View = dir.Cluster, dir.Region, dir.View.Encode()
@@ -101,6 +109,17 @@ func (s *Service) copiesIn(ctx context.Context, files store.OldFiles) ([]*api.Ra
 	}
 	s.old[files.StateDir] = found.Copies
 	return found.Copies, nil
+}
+
+// awaitCallers keeps a node that has just started from passing its cached list off as all that there is.
+func (m *Member) awaitCallers(ctx context.Context) error {
+	select {
+	case <-m.Tracker.Read():
+	case <-time.After(time.Until(m.CalledBy)):
+	case <-ctx.Done():
+		return status.FromContextError(ctx.Err()).Err()
+	}
+	return nil
 }
 
 func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.ListCopiesResponse) error {
