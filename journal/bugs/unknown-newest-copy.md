@@ -8,7 +8,7 @@ Nodes 6 and 7 took the place of 4 and 5, which were down. A balance was raised f
 
 ## Cause
 
-Nodes 4 and 5 knew nothing of 6 and 7. Those called only their `--join`, which named lost nodes, and the peers of their own replicas.
+Nodes 4 and 5 knew nothing of 6 and 7. Those sent their address only to their `--join`, which named lost nodes, and to the peers of their own replicas.
 
 ## Fix
 
@@ -16,6 +16,10 @@ Of any two nodes, the later one has the earlier in its list. So while the list i
 A node that has just started, and cannot read the list, waits up to 6 s for such calls before it lists its copies.
 
 Whenever the liveness range is to be rebuilt, the plan says which node is the latest that it knows of, and that later ones may have newer copies.
+
+## On the way
+
+The test first passed without the fix. It had killed 6 and 7, and after a crash they did call 4 and 5, probably because they replayed the change that had removed those. It now stops them cleanly.
 
 ## What is left
 

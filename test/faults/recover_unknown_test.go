@@ -17,7 +17,7 @@ import (
 
 // raiseOnNewcomers has two new nodes take the place of machines 4 and 5, which are dead, and raises a
 // balance from 100 to 1000. It then kills the other three, which are all that the newcomers' --join names.
-// It kills the newcomers too, and returns their IDs and how to start them again.
+// It stops the newcomers too, and returns their IDs and how to start them again.
 func (c estate) raiseOnNewcomers(t *testing.T) (ids []string, again []lab.OutsiderOptions) {
 	var newcomers []*lab.Outsider
 	must(c.runCLI("put", raisedKey, "100"))(t)
@@ -33,11 +33,12 @@ func (c estate) raiseOnNewcomers(t *testing.T) (ids []string, again []lab.Outsid
 	}
 	must(c.runCLI("put", raisedKey, "1000"))(t)
 	c.letFollowersHear(t)
-	c.killAll(t, 1, 2, 3)
+	// After a crash they would replay the change that removed the dead nodes, and so call those.
 	for _, o := range newcomers {
 		ids = append(ids, c.firstID(t, o.Node))
-		o.Kill()
+		check(t, o.Stop())
 	}
+	c.killAll(t, 1, 2, 3)
 	return ids, again
 }
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 )
 
 // OutsiderOptions describe an Outsider. Every field has a default.
@@ -81,6 +82,15 @@ func (o *Outsider) AwaitUp(ctx context.Context) error {
 
 // Kill returns once the process has ended. It may be called more than once.
 func (o *Outsider) Kill() { o.child.kill() }
+
+// Stop sends the process SIGTERM, and returns once it has ended.
+func (o *Outsider) Stop() error {
+	if err := o.child.process.Signal(syscall.SIGTERM); err != nil {
+		return err
+	}
+	<-o.child.exited
+	return nil
+}
 
 // Exited is closed once the process has ended.
 func (o *Outsider) Exited() <-chan struct{} { return o.child.exited }
