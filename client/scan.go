@@ -48,6 +48,8 @@ type Page struct {
 	KeyValues []*KeyValue
 	// Rest is the span to scan for the next page, or nil after the last.
 	Rest *Span
+	// LeaseSequence is the highest under which any of its ranges was read. See Result.
+	LeaseSequence uint64
 }
 
 // Scan reads span until it ends or a limit is reached. MaxBytes defaults to
@@ -62,7 +64,7 @@ func (c *Client) Scan(ctx context.Context, span Span, opts ScanOptions) (Page, e
 		if err != nil {
 			return Page{}, err
 		}
-		page = Page{KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest}
+		page = Page{KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest, LeaseSequence: max(page.LeaseSequence, part.LeaseSequence)}
 		if opts.spend(part.KeyValues) {
 			break
 		}
@@ -97,8 +99,12 @@ func (c *Client) All(ctx context.Context, span Span, opts ScanOptions) iter.Seq2
 
 // scanOnce reads no further than the end of one range.
 func (c *Client) scanOnce(ctx context.Context, span Span, opts ScanOptions) (Page, error) {
-	result, err := c.one(ctx, Scan(span, opts))
-	return Page{KeyValues: result.GetKvs(), Rest: span.rest(result.GetResume(), opts.Reverse)}, err
+	result, err := c.Do(ctx, Batch{Then: []Op{Scan(span, opts)}})
+	if err != nil {
+		return Page{}, err
+	}
+	found := result.Ops[0]
+	return Page{KeyValues: found.Kvs, Rest: span.rest(found.Resume, opts.Reverse), LeaseSequence: result.LeaseSequence}, nil
 }
 
 // spend takes kvs off the limits that are set, and reports whether one has run out.

@@ -168,7 +168,7 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	copies := copyKeys{}
 	if v.asOf > 0 {
 		// These come first, so whoever finds the plain copy overwritten finds one of these.
-		if err := v.copyAll(ctx, records, k.stampedID, copies); err != nil {
+		if err := v.copyAll(ctx, records, v.stampedID, copies); err != nil {
 			return err
 		}
 	}
@@ -289,7 +289,7 @@ func (v move) entries(ctx context.Context) error {
 	k := v.m.keys()
 	keyOf := k.moved(liveEntries, archiveEntries)
 	if v.asOf > 0 {
-		keyOf = k.stampedEntry
+		keyOf = v.stampedEntry
 	}
 	for rest := k.entries(liveEntries, 1, v.last); rest.Start < rest.End; {
 		page, err := v.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: moveKeys})

@@ -19,10 +19,11 @@ const (
 )
 
 // stamp ends the key of a copy that is made after a recovery. It is the original's revision,
-// and a recovery takes revisions forward. So of the copies of something that has left the
-// group, the last in key order is of the history that has survived.
-func stamp(original *client.KeyValue) string {
-	return string(appendPadded([]byte(stampMark), original.ModRevision, stampDigits))
+// or the checkpoint if that is higher, as it is for a key that a recovery has brought back from an
+// old disk. A recovery takes both above every earlier one. So of the copies of something that has
+// left the group, the last in key order is of the history that has survived.
+func (v move) stamp(original *client.KeyValue) string {
+	return string(appendPadded([]byte(stampMark), max(original.ModRevision, int64(v.asOf)), stampDigits))
 }
 
 // unstamped returns an entry's key without its stamp, if it has one.
@@ -33,12 +34,14 @@ func unstamped(key []byte) []byte {
 	return key
 }
 
-func (k keys) stampedEntry(live *client.KeyValue) string {
-	return k.of(archiveEntries) + k.nameIn(liveEntries, live.Key) + stamp(live)
+func (v move) stampedEntry(live *client.KeyValue) string {
+	k := v.m.keys()
+	return k.of(archiveEntries) + k.nameIn(liveEntries, live.Key) + v.stamp(live)
 }
 
-func (k keys) stampedID(live *client.KeyValue) string {
-	return k.beforeStamp(k.nameIn(liveIDs, live.Key)) + stamp(live)
+func (v move) stampedID(live *client.KeyValue) string {
+	k := v.m.keys()
+	return k.beforeStamp(k.nameIn(liveIDs, live.Key)) + v.stamp(live)
 }
 
 // beforeStamp encodes the ID, which could otherwise end like a stamp.
@@ -119,8 +122,13 @@ func (l *Ledger) borneOut(ctx context.Context, m Merchant, h head, id string, kv
 		return r, ErrNotFound
 	}
 	e, err := l.entry(ctx, m, r.seq)
-	if err == nil && (e.ID != id || e.Balance != r.balance || digestOf(e.Amount, e.Data) != r.content) {
+	if err == nil && !r.isReceiptOf(id, e.Entry) {
 		err = ErrNotFound
 	}
 	return r, err
+}
+
+// isReceiptOf reports whether e is the entry that made r, which is the record of id.
+func (r idRecord) isReceiptOf(id string, e Entry) bool {
+	return e.ID == id && e.Balance == r.balance && digestOf(e.Amount, e.Data) == r.content
 }

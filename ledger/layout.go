@@ -19,6 +19,8 @@ const (
 	liveEntries = "}/e/"      // + seq: the entry
 	liveIDs     = "}/id/"     // + ID: the first answer
 
+	// refusedKey counts the first answers that made no entry. It is missing until there is one.
+	refusedKey = "}/refused"
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkedKey exists once the group has been checked against its archive after a recovery.

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"time"
 
@@ -78,7 +79,7 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	for place := liveEntries; ; place = archiveEntries {
 		before := len(entries)
 		opts := client.ScanOptions{Reverse: true, MaxKeys: limit - len(entries)}
-		for kv, err := range l.kv.All(ctx, m.keys().entries(place, 1, last), opts) {
+		for kv, err := range l.listed(ctx, m, place, last, opts) {
 			if err != nil {
 				return nil, err
 			}
@@ -104,6 +105,25 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 		}
 		if len(entries) == before {
 			return nil, m.damaged("entry %d is missing", last)
+		}
+	}
+}
+
+// listed yields a place's entries up to last. Of the archive it yields only one page.
+func (l *Ledger) listed(ctx context.Context, m Merchant, place string, last int64, opts client.ScanOptions) iter.Seq2[*client.KeyValue, error] {
+	span := m.keys().entries(place, 1, last)
+	if place == liveEntries {
+		return l.kv.All(ctx, span, opts)
+	}
+	return func(yield func(*client.KeyValue, error) bool) {
+		page, err := l.checkedScanner(m)(ctx, span, opts)
+		if err != nil {
+			yield(nil, err)
+		}
+		for _, kv := range page.KeyValues {
+			if !yield(kv, nil) {
+				return
+			}
 		}
 	}
 }
@@ -136,6 +156,9 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, record.refusal.err())
 	}
 	e, err := l.entry(ctx, m, record.seq)
+	if err == nil && !record.isReceiptOf(id, e.Entry) {
+		return Entry{}, m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
+	}
 	return e.Entry, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -82,10 +83,11 @@ func wantEntriesAfter(t *testing.T, l *Ledger, oldEntries, count int64) {
 	}
 }
 
-// wantLiveKeys checks that the group has only its head, the fence, and count entries with their IDs.
+// wantLiveKeys checks that the group has only its head, the fence, any count of refusals, and count entries with their IDs.
 func wantLiveKeys(t *testing.T, kv *client.Client, count int) {
 	t.Helper()
 	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
+	page.KeyValues = slices.DeleteFunc(page.KeyValues, func(kv *client.KeyValue) bool { return string(kv.Key) == shop.keys().of(refusedKey) })
 	if want := 2 + 2*count; err != nil || len(page.KeyValues) != want {
 		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)
 	}

@@ -174,7 +174,7 @@ func (a *attempt) batch() client.Batch {
 // that finds it, so no other attempt under the ID can apply afterwards.
 func (a *attempt) verdict(id string, head headAt) client.Op {
 	if a.overflows {
-		return client.Put(id, overflowed.record(a.content))
+		return client.Nested(client.Batch{Then: a.refuse(id, overflowed)})
 	}
 	entries, unixMilli := a.of(liveEntries), a.Time.UnixMilli()
 	b := client.Batch{Then: []client.Op{
@@ -188,7 +188,7 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	}}
 	if tooLow, possible := a.highestDeclined(); possible {
 		b.If = []client.Condition{head.field(balanceField).Is(client.Greater, tooLow)}
-		b.Else = []client.Op{client.Put(id, declined.record(a.content))}
+		b.Else = a.refuse(id, declined)
 	}
 	return client.Nested(b)
 }

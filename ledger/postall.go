@@ -13,15 +13,15 @@ import (
 )
 
 const (
-	// A post takes up to 9 of a batch's 1,024 operations.
-	postsPerBatch = 110
+	// A post takes up to 10 of a batch's 1,024 operations.
+	postsPerBatch = 100
 	// keysPerPost bounds the keys that its operations and conditions name.
-	keysPerPost = 10
+	keysPerPost = 11
 	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
-	// batchesPerWave are in flight together, which is 550 posts for each round trip. The
-	// last has 440 conditions on the others and 221 of its own, of the 1,024 allowed.
+	// batchesPerWave are in flight together, which is 500 posts for each round trip. The
+	// last has 400 conditions on the others and 201 of its own, of the 1,024 allowed.
 	batchesPerWave = 5
 )
 

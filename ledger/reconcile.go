@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -10,9 +11,9 @@ import (
 const pageKeys = 1000
 
 // Reconcile checks that m's entries, archived ones too, have no gap, add up to its
-// balance, and each have an ID of their own that a repeat would find. If not, the
-// error is a *DamageError. Posts and archiving may go on meanwhile: the statement
-// is of an instant during the call.
+// balance, and each have an ID of their own that a repeat would find, as has each
+// declined post. If not, the error is a *DamageError. Posts and archiving may go on
+// meanwhile: the statement is of an instant during the call.
 func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 	return l.Audit(ctx, m, func(Entry) {})
 }
@@ -29,14 +30,34 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 type idsCheck func(ctx context.Context, m Merchant, last int64, entries receipts) error
 
 func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), checkIDs idsCheck) (Statement, error) {
-	s, err := l.statement(ctx, m)
+	w := &witness{Requester: l.kv}
+	s, refused, err := New(w).statement(ctx, m)
 	if err != nil {
 		return Statement{}, err
 	}
+	if err = l.addUp(ctx, m, s, visit, checkIDs); err == nil {
+		err = l.checkRefusals(ctx, m, refused)
+	}
+	if isDamage(err) {
+		// If the group has been rebuilt, s may be of a history that is lost.
+		if now, err := l.get(ctx, m.keys().of(headKey)); err != nil {
+			return Statement{}, err
+		} else if !checkpoint(w.latest.LeaseSequence).covers(now) {
+			return Statement{}, fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, m)
+		}
+	}
+	if err != nil {
+		return Statement{}, err
+	}
+	return s, nil
+}
+
+// addUp checks the entries that s counts, and their IDs.
+func (l *Ledger) addUp(ctx context.Context, m Merchant, s Statement, visit func(Entry), checkIDs idsCheck) error {
 	// Entries never change, so those up to s.Entries can be read at leisure.
 	var sum, latest int64
 	var ids receipts
-	err = l.walk(ctx, m, 1, s.Entries, func(e storedEntry) error {
+	err := l.walk(ctx, m, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
 		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
 		switch {
 		case sum != e.Balance:
@@ -49,39 +70,40 @@ func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), check
 		return nil
 	})
 	if err != nil {
-		return Statement{}, err
+		return err
 	}
 	if sum != s.Balance {
-		return Statement{}, m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
+		return m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
-	if err := checkIDs(ctx, m, s.Entries, ids); err != nil {
-		return Statement{}, err
-	}
-	return s, nil
+	return checkIDs(ctx, m, s.Entries, ids)
 }
 
-// statement uses one batch, which sees one instant.
-func (l *Ledger) statement(ctx context.Context, m Merchant) (Statement, error) {
+// statement uses one batch, which sees one instant. It also returns how many posts had been refused.
+func (l *Ledger) statement(ctx context.Context, m Merchant) (_ Statement, refused int64, _ error) {
 	k := m.keys()
 	h, found, err := l.readHead(ctx, m,
-		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}))
+		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}), client.Get(k.of(refusedKey)))
 	if err != nil {
-		return Statement{}, err
+		return Statement{}, 0, err
 	}
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
-		return Statement{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
+		return Statement{}, 0, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	return Statement{Entries: h.seq, Balance: h.balance}, nil
+	_, err = m.parseNumbers(found[1], &refused)
+	return Statement{Entries: h.seq, Balance: h.balance}, refused, err
 }
+
+// scanner reads one page.
+type scanner func(context.Context, client.Span, client.ScanOptions) (client.Page, error)
 
 // walk shows visit the entries from first to last, wherever they are kept. As in
 // entry, the live keys come first.
-func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit func(storedEntry) error) error {
+func (l *Ledger) walk(ctx context.Context, m Merchant, archive scanner, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
-		page, next, err := l.pageFrom(ctx, m, liveEntries, first, last)
+		page, next, err := m.pageFrom(ctx, l.kv.Scan, liveEntries, first, last)
 		if err == nil && len(page) == 0 {
 			// From the next live entry on, the archive may have those that a recovery has lost.
-			page, _, err = l.pageFrom(ctx, m, archiveEntries, first, next-1)
+			page, _, err = m.pageFrom(ctx, archive, archiveEntries, first, next-1)
 		}
 		if err != nil {
 			return err
@@ -101,9 +123,9 @@ func (l *Ledger) walk(ctx context.Context, m Merchant, first, last int64, visit 
 
 // pageFrom returns an unbroken run of entries that starts with first, or none. The place
 // has no other entry from first up to next.
-func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, last int64) (_ []storedEntry, next int64, _ error) {
+func (m Merchant) pageFrom(ctx context.Context, scan scanner, place string, first, last int64) (_ []storedEntry, next int64, _ error) {
 	last = min(last, first+pageKeys-1)
-	page, err := l.kv.Scan(ctx, m.keys().entries(place, first, last), client.ScanOptions{MaxKeys: pageKeys})
+	page, err := scan(ctx, m.keys().entries(place, first, last), client.ScanOptions{MaxKeys: pageKeys})
 	if err != nil {
 		return nil, 0, err
 	}
@@ -122,7 +144,10 @@ func (l *Ledger) pageFrom(ctx context.Context, m Merchant, place string, first, 
 		last = entries[n-1].Seq
 		if place == archiveEntries && page.Rest != nil {
 			// The page may have ended between two copies of an entry.
-			entries[n-1], err = l.entry(ctx, m, last)
+			page, err = scan(ctx, m.keys().entries(place, last, last), client.ScanOptions{Reverse: true, MaxKeys: 1})
+			if len(page.KeyValues) > 0 {
+				entries[n-1], err = m.parseEntry(page.KeyValues[0])
+			}
 		}
 	}
 	return entries, last + 1, err

@@ -22,7 +22,7 @@ import (
 // range's lease sequence above every earlier one in the cluster.
 const recoveryLeap = 1 << 20
 
-// errRecovered ends a pass of archiving whose reads or copies a recovery may have undone.
+// errRecovered ends an audit, or a pass of archiving, whose reads or copies a recovery may have undone.
 var errRecovered = errors.New("a recovery has come between")
 
 // checkpoint is the lease sequence as of which a merchant has been checked, or 0.
@@ -71,6 +71,25 @@ func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*cl
 	}
 }
 
+// checkedScanner reads m's archive only as of a check. A recovery can uncover entries of a lost
+// history, which look like any others.
+func (l *Ledger) checkedScanner(m Merchant) scanner {
+	return func(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
+		for {
+			before := checkpoint(l.checked.get(m))
+			page, err := l.kv.Scan(ctx, span, opts)
+			if err != nil {
+				return client.Page{}, err
+			}
+			if now, err := l.checkedSince(ctx, m, client.Result{LeaseSequence: page.LeaseSequence}); err != nil {
+				return client.Page{}, err
+			} else if now == before {
+				return page, nil
+			}
+		}
+	}
+}
+
 // witness keeps the result of Do that has the highest lease sequence. It serves one goroutine.
 type witness struct {
 	client.Requester
@@ -105,7 +124,7 @@ func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Resul
 		case outcome := <-l.checks.DoChan(m.String(), func() (any, error) {
 			return nil, l.check(context.WithoutCancel(ctx), m, checkpoint(max(group.LeaseSequence, seen.LeaseSequence)))
 		}):
-			if outcome.Err != nil {
+			if outcome.Err != nil && !errors.Is(outcome.Err, errRecovered) {
 				return 0, outcome.Err
 			}
 		case <-ctx.Done():

@@ -24,7 +24,7 @@ func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) ite
 		}
 		newest, err := l.newest(ctx, m)
 		if err == nil {
-			err = l.walk(ctx, m, first, min(last, newest), func(e storedEntry) error {
+			err = l.walk(ctx, m, l.checkedScanner(m), first, min(last, newest), func(e storedEntry) error {
 				if !yield(e.Entry, nil) {
 					return errEnough
 				}

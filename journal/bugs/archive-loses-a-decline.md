@@ -1,0 +1,30 @@
+# A declined payout applied after its archive was recovered
+
+**Found by** an independent test of the ledger, by a model.
+
+## How it showed
+
+A payout was declined, and the decline was later archived. The archive's range was recovered from a copy that lacked it. The merchant passed its check, and a repeat of the payout applied.
+The decline was from before the time after which `recover` had said that writes might be lost.
+
+## Cause
+
+The check compares IDs with entries, and a decline has no entry.
+
+## Fix
+
+The batch that records a refusal also adds 1 to `M}/refused`. The check and `Reconcile` look for at least that many records, and report damage otherwise.
+
+Counting in the archiver's purges would have left posts alone, but a decline can be purged twice, or be put back in the group, so that count would not be exact.
+
+## What is left
+
+The count is a lower bound. Records that were never counted can hide the loss of as many others: those from before this fix, those of a client that follows the earlier format page, and those of a lost history.
+
+## Cost
+
+A post with a floor has one more operation, which runs only if it is declined. `PostAll` sends 100 posts in a batch, not 110. `Reconcile` reads a merchant's IDs once more if it has any declines. None of this was timed.
+
+## Test
+
+`TestNoRefusedPostAppliesAfterTheArchiveHasLostItsRecord` in `ledger`, which failed before the fix. In the finder's case on real processes, the first post after the recovery now gets a `DamageError`.
