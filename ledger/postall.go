@@ -20,9 +20,9 @@ const (
 	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
-	// batchesPerWave are in flight together, which is 500 posts for each round trip. The
-	// last has 400 conditions on the others and 201 of its own, of the 1,024 allowed.
-	batchesPerWave = 5
+	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
+	// last has 500 conditions on the others and 201 of its own, of the 1,024 allowed.
+	batchesPerWave = 6
 )
 
 // Positions in a batch of posts. The fence comes first, as for a single post.

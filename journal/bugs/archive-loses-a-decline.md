@@ -23,7 +23,8 @@ The count is a lower bound. Records that were never counted can hide the loss of
 
 ## Cost
 
-A post with a floor has one more operation, which runs only if it is declined. `PostAll` sends 100 posts in a batch, not 110. `Reconcile` reads a merchant's IDs once more if it has any declines. None of this was timed.
+A post with a floor has one more operation, which runs only if it is declined. `PostAll` sends six batches of 100 posts at a time, not five of 110: with five of 100, `TestAnImportIsQuickAndInOrder` fell to 4,766 entries a second, under its 5,000.
+`Reconcile` reads a merchant's IDs once more if it has any declines. That was not timed.
 
 ## Test
 

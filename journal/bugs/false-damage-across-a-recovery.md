@@ -21,4 +21,4 @@ One more read before a report of damage.
 
 ## Test
 
-`TestACheckThatARecoveryInterruptsFindsNoDamage` in `ledger`.
+`TestACheckThatARecoveryInterruptsFindsNoDamage` in `ledger`. The finder's case passes on real processes.
