@@ -2299,14 +2299,18 @@ type RemainingResponse struct {
 	Answered     bool          `protobuf:"varint,2,opt,name=answered,proto3" json:"answered,omitempty"`
 	Leases       uint64        `protobuf:"varint,3,opt,name=leases,proto3" json:"leases,omitempty"`
 	LeaseReasons []*RangeGroup `protobuf:"bytes,4,rep,name=lease_reasons,json=leaseReasons,proto3" json:"lease_reasons,omitempty"`
-	// Ranges that still have a replica on the node, as their holders see them.
+	// Ranges that still have a replica on the node, as their holders see them, or on
+	// one whose files its directory may keep. A successor that is leaving counts too.
 	Replicas       uint64        `protobuf:"varint,5,opt,name=replicas,proto3" json:"replicas,omitempty"`
 	ReplicaReasons []*RangeGroup `protobuf:"bytes,6,rep,name=replica_reasons,json=replicaReasons,proto3" json:"replica_reasons,omitempty"`
 	// Some range may have one, and its holder gave no report. Or the list of nodes
 	// could not be read, and the mark may be out of date.
 	Unknown bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// The node that has taken this one's place and is to keep replicas, or 0.
-	Successor     uint32 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint32 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The histories that lost a conflict, and whose files the node or its leaving
+	// successor keeps. It is unset if that did not answer.
+	Conflicts     *uint64 `protobuf:"varint,9,opt,name=conflicts,proto3,oneof" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2393,6 +2397,13 @@ func (x *RemainingResponse) GetUnknown() bool {
 func (x *RemainingResponse) GetSuccessor() uint32 {
 	if x != nil {
 		return x.Successor
+	}
+	return 0
+}
+
+func (x *RemainingResponse) GetConflicts() uint64 {
+	if x != nil && x.Conflicts != nil {
+		return *x.Conflicts
 	}
 	return 0
 }
@@ -2835,7 +2846,9 @@ type SurveyRequest struct {
 	// Nodes that have just failed to answer, and that a leader may still trust.
 	Silent []uint32 `protobuf:"varint,5,rep,packed,name=silent,proto3" json:"silent,omitempty"`
 	// What nodes have just said that they do not hear.
-	Cuts          []*CutLink `protobuf:"bytes,6,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	Cuts []*CutLink `protobuf:"bytes,6,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	// With about, also select the ranges that have a replica on one of these nodes.
+	Predecessors  []uint32 `protobuf:"varint,7,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2912,6 +2925,13 @@ func (x *SurveyRequest) GetCuts() []*CutLink {
 	return nil
 }
 
+func (x *SurveyRequest) GetPredecessors() []uint32 {
+	if x != nil {
+		return x.Predecessors
+	}
+	return nil
+}
+
 // CutLink says that one node does not hear another, with which it shares ranges.
 type CutLink struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2979,7 +2999,9 @@ type SurveyResponse struct {
 	// With SURVEY_QUESTION_STOP, the peers that it does not hear.
 	Unheard []uint32 `protobuf:"varint,7,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	// The node answers, and can do no work, as with a stalled disk.
-	Unable        bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
+	Unable bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
+	// The histories that lost a conflict, and whose files the node keeps.
+	Conflicts     uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3068,6 +3090,13 @@ func (x *SurveyResponse) GetUnable() bool {
 		return x.Unable
 	}
 	return false
+}
+
+func (x *SurveyResponse) GetConflicts() uint64 {
+	if x != nil {
+		return x.Conflicts
+	}
+	return 0
 }
 
 // SpaceSurvey takes about 30 bytes for each lease, replicas included.
@@ -3546,7 +3575,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"RangeGroup\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\xcf\x02\n" +
+	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\x80\x03\n" +
 	"\x11RemainingResponse\x12,\n" +
 	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12\x16\n" +
@@ -3555,7 +3584,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x01(\x04R\breplicas\x12C\n" +
 	"\x0freplica_reasons\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\x0ereplicaReasons\x12\x18\n" +
 	"\aunknown\x18\a \x01(\bR\aunknown\x12\x1c\n" +
-	"\tsuccessor\x18\b \x01(\rR\tsuccessor\"z\n" +
+	"\tsuccessor\x18\b \x01(\rR\tsuccessor\x12!\n" +
+	"\tconflicts\x18\t \x01(\x04H\x00R\tconflicts\x88\x01\x01B\f\n" +
+	"\n" +
+	"_conflicts\"z\n" +
 	"\x12SafeToStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12\x16\n" +
 	"\x06ranges\x18\x02 \x01(\x04R\x06ranges\x128\n" +
@@ -3576,18 +3608,19 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rPulseResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\x04R\x06system\x12\x12\n" +
-	"\x04away\x18\x03 \x01(\x04R\x04away\"\xf3\x01\n" +
+	"\x04away\x18\x03 \x01(\x04R\x04away\"\x97\x02\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
 	"\bquestion\x18\x03 \x01(\x0e2\x1e.leasekeeper.v1.SurveyQuestionR\bquestion\x12#\n" +
 	"\rrules_version\x18\x04 \x01(\x04R\frulesVersion\x12\x16\n" +
 	"\x06silent\x18\x05 \x03(\rR\x06silent\x12+\n" +
-	"\x04cuts\x18\x06 \x03(\v2\x17.leasekeeper.v1.CutLinkR\x04cutsB\t\n" +
+	"\x04cuts\x18\x06 \x03(\v2\x17.leasekeeper.v1.CutLinkR\x04cuts\x12\"\n" +
+	"\fpredecessors\x18\a \x03(\rR\fpredecessorsB\t\n" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xef\x02\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\x8d\x03\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
@@ -3596,7 +3629,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rlease_reasons\x18\x05 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\fleaseReasons\x12\x18\n" +
 	"\amembers\x18\x06 \x03(\rR\amembers\x12\x18\n" +
 	"\aunheard\x18\a \x03(\rR\aunheard\x12\x16\n" +
-	"\x06unable\x18\b \x01(\bR\x06unable\"\x84\x01\n" +
+	"\x06unable\x18\b \x01(\bR\x06unable\x12\x1c\n" +
+	"\tconflicts\x18\t \x01(\x04R\tconflicts\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +
 	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
@@ -3822,6 +3856,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_kv_proto_init()
+	file_leasekeeper_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
 	file_leasekeeper_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -184,6 +184,8 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 				return fmt.Errorf("node %d came back as node %d meanwhile, which keeps replicas: do not stop it, and repeat the command with that ID", node, successor)
 			}
 			outcome = fmt.Sprintf("is decommissioned: no range needs its old files. It came back as node %d, which keeps replicas and must stay", successor)
+		} else if *wait && mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.Conflicts == nil {
+			outcome = "is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory"
 		}
 		return printResult(cmd, markResult{node, markNames[marked.GetMark()], *wait, left.GetSuccessor()}, func(w io.Writer) {
 			fmt.Fprintf(w, "node %d %s\n", node, outcome)
@@ -216,8 +218,9 @@ func newDecommissionCommand() *cobra.Command {
 		Use:   "decommission NODE",
 		Short: "Move a live or dead node's replicas away for good",
 		Long: `Move a live or dead node's replicas to other nodes, and wait until no range
-needs it. It is refused if too few nodes would be left. If the cluster could then
-not lose a region it says so first, and on a terminal asks whether to go on.
+needs it or its set-aside files, and it keeps no history that lost a conflict.
+It is refused if too few nodes would be left. If the cluster could then not lose
+a region it says so first, and on a terminal asks whether to go on.
 'node recommission' calls it off.`,
 		Example: "  leasekeeper node decommission --addr 127.0.0.1:7001 4",
 	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted")
@@ -228,7 +231,10 @@ func remainingReplicas(left *api.RemainingResponse) string {
 	case left.GetReplicas() > 0:
 		return count(left.GetReplicas(), "replica") + " still to move" + describeGroups(left.GetReplicaReasons())
 	case left.GetUnknown():
-		return "some ranges have no holder that answers, and may still need the node" + describeGroups(left.GetReplicaReasons())
+		return "some ranges have no holder that answers, and may still need the node or its old files" + describeGroups(left.GetReplicaReasons())
+	case left.GetConflicts() > 0:
+		return "the node keeps " + count(left.GetConflicts(), "file") + " in conflicts/, with writes that may be nowhere else: " +
+			"'leasekeeper recover' lists them. Put right what matters, and delete them"
 	}
 	return ""
 }

@@ -24,7 +24,8 @@ func TestARepeatedInitWaitsForLeases(t *testing.T) {
 
 // changing is a cluster that others change while a command runs. Node 1 is replaced during
 // a wait, node 2 was replaced before, node 3 is drained, and the mark of node 4 is out of
-// reach at first. The only policy puts "e/" in east.
+// reach at first. Node 5 keeps conflicts, node 6 is silent, and node 7 has left.
+// The only policy puts "e/" in east.
 type changing struct {
 	api.UnimplementedAdminServer
 	reached atomic.Bool
@@ -42,6 +43,9 @@ func (*changing) MarkNode(_ context.Context, req *api.MarkNodeRequest) (*api.Mar
 
 func (c *changing) Remaining(_ context.Context, ref *api.NodeRef) (*api.RemainingResponse, error) {
 	switch {
+	case ref.GetNodeId() > 4:
+		conflicts := map[uint32]*uint64{5: new(uint64(2)), 7: new(uint64(0))}
+		return &api.RemainingResponse{Mark: api.NodeMark_NODE_MARK_DECOMMISSIONING, Conflicts: conflicts[ref.GetNodeId()]}, nil
 	case ref.GetNodeId() != 4:
 		return &api.RemainingResponse{Mark: api.NodeMark_NODE_MARK_REPLACED, Successor: 9}, nil
 	case c.reached.Swap(true):
@@ -69,6 +73,12 @@ func TestCommandsReportWhatCameOfThem(t *testing.T) {
 			args: "node decommission 2",
 			out:  "node 2 is decommissioned: no range needs its old files. It came back as node 9, which keeps replicas and must stay\n",
 		},
+		"conflicts are kept": {args: "node decommission 5 --max-wait 1ms", code: exitFailed, err: "2 files in conflicts/"},
+		"conflicts are unknown": {
+			args: "node decommission 6",
+			out:  "node 6 is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory\n",
+		},
+		"nothing is kept":   {args: "node decommission 7", out: "node 7 is decommissioned: no range needs it, so it can be stopped and its directory deleted\n"},
 		"still drained":     {args: "node recommission 3", out: "node 3 keeps its replicas, and stays drained until 'leasekeeper node undrain'\n"},
 		"mark out of reach": {args: "node drain 4 --json", out: `{"node":4,"mark":"draining","done":true}` + "\n", err: "could not be confirmed"},
 		"policy stands":     {args: "placement set --wait e/ east", out: "e/ belongs in east\n"},

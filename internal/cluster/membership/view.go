@@ -71,6 +71,20 @@ func (v *View) Successor(node Node) Node {
 	return node
 }
 
+// Predecessors returns the nodes that are gone, and whose place the given one has taken, at
+// first hand or not. Its directory may keep their files.
+func (v *View) Predecessors(id ranges.NodeID) []ranges.NodeID {
+	line := []ranges.NodeID{id}
+	for i := 0; i < len(line); i++ {
+		for _, old := range v.Nodes {
+			if old.Gone() && old.ReplacedBy == line[i] && !slices.Contains(line, old.ID) {
+				line = append(line, old.ID)
+			}
+		}
+	}
+	return line[1:]
+}
+
 func (v *View) index(id ranges.NodeID) (int, bool) {
 	return slices.BinarySearchFunc(v.Nodes, id, func(n Node, id ranges.NodeID) int { return cmp.Compare(n.ID, id) })
 }

@@ -138,6 +138,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
 	resp.Vitals.RangeBytes = l.RangeBytes
 	resp.Unable = now.Unable && now.NotReady != store.NoMajority
+	resp.Conflicts = uint64(now.Conflicts)
 	for _, peer := range now.Peers {
 		if !peer.Healthy && req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STOP {
 			resp.Unheard = append(resp.Unheard, uint32(peer.Node))
@@ -181,7 +182,9 @@ func vitals(now store.Status, replicas, leases int) *api.NodeVitals {
 }
 
 func selects(req *api.SurveyRequest, desc *ranges.Descriptor) bool {
-	_, member := desc.On(ranges.NodeID(req.GetAbout()))
+	member := slices.ContainsFunc(desc.Replicas, func(r ranges.Replica) bool {
+		return uint32(r.Node) == req.GetAbout() || slices.Contains(req.GetPredecessors(), uint32(r.Node))
+	})
 	return (member || req.GetAbout() == 0) && (req.Prefix == nil || !desc.System() && desc.Span.Overlaps(keys.Prefix(req.Prefix)))
 }
 

@@ -139,15 +139,24 @@ func feasible(view *membership.View, leaving membership.Node, answers []answer[a
 	return strings.Join(warnings, " "), nil
 }
 
-// Remaining counts what is still on a node.
+// Remaining counts what is still on a node, and what needs the other files of its directory.
 func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.RemainingResponse, error) {
 	current := s.refreshed(ctx)
 	node, err := s.member(ref.GetNodeId())
 	if err != nil {
 		return nil, err
 	}
-	c := s.settledCensus(ctx, &api.SurveyRequest{About: ref.GetNodeId(), Question: api.SurveyQuestion_SURVEY_QUESTION_LEAVE})
-	if _, err := feasible(s.cfg.Members.View(), node, c.answers); err != nil && len(c.findings) > 0 {
+	view, leaving := s.cfg.Members.View(), node
+	successor := view.Successor(node)
+	if successor.Decommissioning {
+		leaving = successor // The operator will take the answer for that of the machine.
+	}
+	req := &api.SurveyRequest{About: uint32(leaving.ID), Question: api.SurveyQuestion_SURVEY_QUESTION_LEAVE}
+	for _, id := range view.Predecessors(leaving.ID) {
+		req.Predecessors = append(req.Predecessors, uint32(id))
+	}
+	c := s.settledCensus(ctx, req)
+	if _, err := feasible(view, leaving, c.answers); err != nil && len(c.findings) > 0 {
 		blocked := groups{}
 		for _, group := range c.findings.sorted() {
 			group.Reason = "blocked: " + err.Error()
@@ -156,21 +165,23 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 		c.findings = blocked
 	}
 	c.noteUnserved()
-	own := c.report(node.ID)
+	own := c.report(leaving.ID)
 	resp := &api.RemainingResponse{
 		Mark: markOf(node), Answered: own != nil,
 		Leases: total(own.GetLeaseReasons()), LeaseReasons: own.GetLeaseReasons(),
 		Replicas: c.selected(), ReplicaReasons: c.findings.sorted(),
-		Unknown: !current || c.unserved() > 0 || c.mayHide(node.ID),
+		// A node's own report leaves out its old files and remnants, from which any
+		// range that has no holder may have to be recovered.
+		Unknown: !current || c.unserved() > 0 || !c.whole(),
 	}
-	if successor := s.cfg.Members.View().Successor(node); node.Gone() && !successor.Decommissioning {
+	if own != nil {
+		resp.Conflicts = new(own.GetConflicts())
+	}
+	if node.Gone() && !successor.Decommissioning {
 		resp.Successor = uint32(successor.ID)
 	}
 	return resp, nil
 }
-
-// mayHide reports whether the node may have replicas that nobody has mentioned.
-func (c *census) mayHide(node ranges.NodeID) bool { return c.report(node) == nil && !c.whole() }
 
 // SafeToStop asks the holder of each range that has a replica on the node.
 func (s *Service) SafeToStop(ctx context.Context, ref *api.NodeRef) (*api.SafeToStopResponse, error) {
@@ -198,9 +209,12 @@ func (s *Service) SafeToStop(ctx context.Context, ref *api.NodeRef) (*api.SafeTo
 // doubtAbout says why a census may not speak for the machine that the node ran on, or nothing.
 func (s *Service) doubtAbout(ctx context.Context, c *census, id ranges.NodeID) string {
 	if c.report(id) != nil {
+		if !c.whole() && len(s.cfg.Members.View().Predecessors(id)) > 0 {
+			return "the node may keep the files of an earlier one, and ranges without a holder may have to be recovered from them"
+		}
 		return ""
 	}
-	if c.mayHide(id) {
+	if !c.whole() {
 		return "the node did not answer, and ranges without a holder may depend on it"
 	}
 	if !s.refreshed(ctx) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -109,6 +110,43 @@ func TestWhatRemainsIsJudgedByTheStoredMark(t *testing.T) {
 	c.systemDown = nil
 	c.cfg.Members = overtaken{cluster: c, onRefresh: func() { c.view.Nodes[8].Decommissioning = false }}
 	equal(t, "once called off", must(c.Remaining(t.Context(), &api.NodeRef{NodeId: 9})).GetMark(), api.NodeMark_NODE_MARK_NONE)
+}
+
+func TestADirectoryIsNeededForAllThatItKeeps(t *testing.T) {
+	t.Parallel()
+	// The system range is on nodes 1 to 5, and the user range on 2 to 6. Node 9 is leaving.
+	succeed := func(c *cluster, old, next ranges.NodeID) { c.view.Nodes[old-1].ReplacedBy = next }
+	for name, tc := range map[string]struct {
+		edit  func(*cluster)
+		about uint32
+		want  string
+	}{
+		"it has only ever been itself": {func(*cluster) {}, 9, "0 replicas, unknown false, 0 conflicts, done true, safe true"},
+		"no range names its old ID":    {func(c *cluster) { succeed(c, 7, 9) }, 9, "0 replicas, unknown false, 0 conflicts, done true, safe true"},
+		"a range names its old ID":     {func(c *cluster) { succeed(c, 6, 9) }, 9, "1 replicas, unknown false, 0 conflicts, done false, safe true"},
+		"or the one before":            {func(c *cluster) { succeed(c, 6, 7); succeed(c, 7, 9) }, 9, "1 replicas, unknown false, 0 conflicts, done false, safe true"},
+		"it is named by an old ID":     {func(c *cluster) { succeed(c, 6, 9); succeed(c, 7, 9) }, 7, "1 replicas, unknown false, 0 conflicts, done false, safe true"},
+		"that range has no holder":     {func(c *cluster) { succeed(c, 2, 9) }, 9, "1 replicas, unknown true, 0 conflicts, done false, safe false"},
+		"nobody else knows of the range": {func(c *cluster) {
+			succeed(c, 6, 9)
+			for id := ranges.NodeID(2); id <= 5; id++ {
+				c.stores[id].reports = c.stores[id].reports[:1]
+			}
+		}, 9, "0 replicas, unknown true, 0 conflicts, done false, safe false"},
+		"it keeps conflicts": {func(c *cluster) { c.stores[9].ailing.Conflicts = 2 }, 9, "0 replicas, unknown false, 2 conflicts, done false, safe true"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(t, 9, 1)
+			c.view.Nodes[8].Decommissioning = true
+			tc.edit(c)
+			left, nodes := must(c.Remaining(t.Context(), &api.NodeRef{NodeId: tc.about})), must(c.Status(t.Context(), nil)).GetNodes()
+			done := nodes[len(nodes)-1].GetMark() == api.NodeMark_NODE_MARK_DECOMMISSIONED
+			safe := must(c.SafeToStop(t.Context(), &api.NodeRef{NodeId: 9})).GetSafe()
+			got := fmt.Sprintf("%d replicas, unknown %v, %d conflicts, done %v, safe %v", left.GetReplicas(), left.GetUnknown(), left.GetConflicts(), done, safe)
+			equal(t, "node 9", got, tc.want)
+		})
+	}
 }
 
 func TestALostNodeCannotBeRecommissioned(t *testing.T) {

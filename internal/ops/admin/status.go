@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // maxMissingSpans bounds how many spans of missing keys a status names.
@@ -37,7 +38,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		switch {
 		case mark == api.NodeMark_NODE_MARK_REPLACED && !named[id]:
 			continue
-		case mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && !named[id] && whole:
+		case mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && whole && !s.needed(a, named):
 			mark = api.NodeMark_NODE_MARK_DECOMMISSIONED
 		}
 		resp.Nodes = append(resp.Nodes, &api.NodeSummary{
@@ -46,6 +47,12 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		})
 	}
 	return resp, nil
+}
+
+// needed reports whether a node keeps conflicts, or some range names it or a predecessor.
+func (s *Service) needed(a answer[api.SurveyResponse], named map[uint32]bool) bool {
+	line := append(s.cfg.Members.View().Predecessors(a.node.ID), a.node.ID)
+	return a.report.GetConflicts() > 0 || slices.ContainsFunc(line, func(id ranges.NodeID) bool { return named[uint32(id)] })
 }
 
 func (t *tally) counts() *api.RangeCounts {
