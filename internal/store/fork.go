@@ -34,14 +34,19 @@ const (
 // The history that elects a leader goes on. A replica with the other saves all its keys to a
 // file, empties its log, and is absent until that leader sends it a snapshot.
 type forks struct {
-	// doubted has where each replica's log ended when one of its range's voters turned out
-	// to have run on an old disk. Any write up to there may have been acknowledged, though
-	// its commit is not known here, so none may be overwritten without being kept.
-	doubted map[ranges.ID]replica.Position
+	doubted map[ranges.ID]doubt
 	// leaving has the replicas that are about to give way.
 	leaving []*localReplica
 	// kept counts the files, for any goroutine.
 	kept atomic.Int64
+}
+
+// doubt is cast on a replica when one of its range's voters turns out to have run on an old disk.
+type doubt struct {
+	// Position is where the log then ended. Any write up to there may have been acknowledged,
+	// though its commit is not known here, so none may be overwritten without being kept.
+	replica.Position
+	voter ranges.NodeID
 }
 
 // Doubt says that a peer has taken part under its ID after losing what it acknowledged.
@@ -49,13 +54,28 @@ func (s *Store) Doubt(peer ranges.NodeID) { s.inbox.post(func() { s.doubt(peer) 
 
 func (s *Store) doubt(peer ranges.NodeID) {
 	if s.forks.doubted == nil {
-		s.forks.doubted = map[ranges.ID]replica.Position{}
+		s.forks.doubted = map[ranges.ID]doubt{}
 	}
 	for _, e := range s.index.current {
 		if member, shared := e.desc.On(peer); shared && member.Votes() {
-			s.forks.doubted[e.desc.ID] = e.replica.outlook().state.Applied
+			s.forks.doubted[e.desc.ID] = doubt{e.replica.outlook().state.Applied, peer}
 		}
 	}
+}
+
+// passDoubt follows a split. After a crash the half may have a log already, with writes of its own.
+func (r *localReplica) passDoubt(half *localReplica) {
+	doubted := r.store.forks.doubted
+	if d := doubted[r.state.Desc.ID]; r.state.Applied.Index <= d.Index {
+		doubted[half.state.Desc.ID] = doubt{half.outlook().state.Applied, d.voter}
+	}
+}
+
+// doubted reports whether the range may have another history. Once it has removed the old
+// disk, a majority without that has agreed on this one.
+func (r *localReplica) doubted() bool {
+	_, member := r.state.Desc.On(r.store.forks.doubted[r.state.Desc.ID].voter)
+	return member
 }
 
 // forked reports whether m shows, or an earlier message has, that the replica must give way.
@@ -107,7 +127,7 @@ func (r *localReplica) checkSuccession(seen, held lease.Lease) {
 // replicas of its keys. It has those that have lost give way.
 func (in *incoming) checkForks() (err error) {
 	s, desc, at, born := in.store, in.State.Desc, in.State.Applied, in.State.Born
-	undoesSplits := in.undoesSplits()
+	undone := in.undoneSplits()
 	for _, e := range s.index.current.overlapping(desc) {
 		r, applied, doubt := e.replica, e.replica.state.Applied, s.forks.doubted[e.desc.ID]
 		var loses bool
@@ -116,36 +136,65 @@ func (in *incoming) checkForks() (err error) {
 			// A snapshot does not show whether it follows from a doubted log.
 			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
 		case desc.Span.Covers(e.desc.Span):
-			loses = undoesSplits
+			loses = slices.Contains(undone, r)
 		case e.desc.Generation < desc.Generation && (born.Term != 0 && !applied.Before(born) || r.group.Leading() && r.hearsMajority()):
 			// It would pass for a parent that is merely behind. The parent's election settles which history wins.
 			// Terms rise with each split, so only its followers can tell a leader which of the two it is.
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
 		if loses {
-			r.giveWay(at.Term)
-			err = fmt.Errorf("range %d has another history here, which must be kept first", e.desc.ID)
+			err = in.oust(r)
 		}
 	}
 	return err
 }
 
-// undoesSplits reports whether the range has given way here, and the ranges inside the snapshot's
-// span were split off in the history that lost. Ranges never merge, so a snapshot that
-// is not from before such a split, and yet has its keys, is of the other history. So is one with a rival lease.
-func (in *incoming) undoesSplits() bool {
+// keepDoubted is the last check of a snapshot, which does not show whether it follows from the
+// replicas that it would replace. They give way if either side knows that it may not.
+// Each split raises the terms, so no position tells another history's parent from one that is behind.
+func (in *incoming) keepDoubted() (err error) {
+	desc := in.State.Desc
+	for _, e := range in.store.index.current.overlapping(desc) {
+		// A doubted replica has judged its own range's snapshot in checkForks, and must outlast a recovery's.
+		half := e.desc.ID != desc.ID && in.State.Born.Term != 0
+		if r := e.replica; r.doubted() && half || !r.doubted() && in.Doubted {
+			err = in.oust(r)
+		}
+	}
+	return err
+}
+
+// oust has r give way, and returns why the snapshot must wait.
+func (in *incoming) oust(r *localReplica) error {
+	r.giveWay(in.State.Applied.Term)
+	return fmt.Errorf("range %d has another history here, which must be kept first", r.state.Desc.ID)
+}
+
+// undoneSplits returns the ranges inside the snapshot's span that were split off in a history that
+// lost, if its range has given way here. Ranges never merge, so a snapshot that is not from
+// before such a split, and yet has its keys, is of the other history. So is one with a rival lease.
+func (in *incoming) undoneSplits() (halves []*localReplica) {
 	s, desc, at := in.store, in.State.Desc, in.State.Applied
 	lost := slices.IndexFunc(s.leftovers.remnants, func(m state.Remnant) bool {
 		return m.State.Desc.ID == desc.ID && m.State.Desc.Generation == disowned
 	})
 	if lost < 0 {
-		return false
+		return nil
 	}
-	parent := &s.leftovers.remnants[lost].State
-	return rivals(in.State.Lease, parent.Lease) || !at.Before(parent.Applied) || slices.ContainsFunc(s.index.current.overlapping(desc), func(e entry) bool {
+	inside := s.index.current.overlapping(desc)
+	pastSplit := slices.ContainsFunc(inside, func(e entry) bool {
 		born := e.replica.state.Born
 		return desc.Span.Covers(e.desc.Span) && born.Term != 0 && !at.Before(born)
 	})
+	parent := &s.leftovers.remnants[lost].State
+	pastParent := rivals(in.State.Lease, parent.Lease) || !at.Before(parent.Applied)
+	for _, e := range inside {
+		// A half with keys that the parent kept to its end has come since, perhaps from the snapshot's own future.
+		if pastSplit || pastParent && !overlap(e.desc, parent.Desc) {
+			halves = append(halves, e.replica)
+		}
+	}
+	return halves
 }
 
 // giveWay starts in a later turn, since the caller may be in the middle of applying entries.

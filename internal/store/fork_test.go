@@ -1,12 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
 // forkWithSplits gives the key "z" two histories. In the first it is "lost", and is split off again
@@ -70,16 +72,92 @@ func TestBothHistoriesAreKeptWhenOneHasSplitAgainAndAgain(t *testing.T) {
 	for _, secondLeads := range []bool{true, false} {
 		c, first, second := forkWithSplits(t, secondLeads, []string{"c", "m", "t"}, "second")
 		c.advance(15 * time.Second)
-		both := slices.Concat(first.keptValues("z"), second.keptValues("z"))
-		for _, n := range []*node{first, second} {
-			answer := n.get("z")
-			c.advance(2 * time.Second)
-			for _, result := range (*answer).GetResult().GetResults() {
-				both = append(both, string(result.Kvs[0].Value))
-			}
-		}
-		if slices.Sort(both); !slices.Equal(both, []string{"lost", "second"}) {
+		if both := c.keptAndServed("z", first, second); !slices.Equal(both, []string{"lost", "second"}) {
 			t.Errorf("the second leads: %t; the kept and the served values are %v", secondLeads, both)
 		}
 	}
+}
+
+// restrain keeps the range from electing a leader, so that its halves meet the other history first.
+func (c *site) restrain(nodes ...*node) {
+	for _, n := range nodes {
+		n.replicas[theRange].keeping.restraint = c.now.Mono.Add(3 * time.Second)
+	}
+}
+
+func TestAParentThatDoesNotLeadIsKeptBeforeAnotherHistorysHalvesReplaceIt(t *testing.T) {
+	for name, senderKnows := range map[string]bool{"the sender has met the old disk": true, "the receiver has": false} {
+		t.Run(name, func(t *testing.T) {
+			c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
+			c.boot(second, c.image(second))
+			c.restrain(first, second)
+			told := second
+			if senderKnows {
+				told = first
+			}
+			told.Doubt(c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.muted })].cfg.Node)
+			c.advance(20 * time.Second)
+			if both := c.keptAndServed("z", first, second); !slices.Equal(both, []string{"lost", "second"}) {
+				t.Errorf("the kept and the served values are %v", both)
+			}
+		})
+	}
+}
+
+// The loser's parent has given way, and the winner has split since it began to send its own.
+func TestADelayedSnapshotDoesNotUndoTheWinnersSplit(t *testing.T) {
+	c, winner := newSite(t, voters(3)...)
+	c.result(winner.write("z", "won"))
+	c.advance(time.Second)
+	loser := c.other(winner)
+	held := new(bytes.Buffer)
+	for _, n := range c.around(loser) {
+		n.cfg.Network = delaying{courier{n}, held}
+	}
+	loser.replicas[theRange].giveWay(0)
+	c.await("the parent's snapshot", func() bool { return held.Len() > 0 })
+	holder := c.holderAmong(c.around(loser)...)
+	c.call(func(context.Context) error {
+		done := make(chan error, 1)
+		holder.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
+		return <-done
+	})
+	c.await("the half's snapshot", func() bool { return loser.replicas[theRange+1] != nil })
+	loser.ReceiveSnapshot(bytes.NewReader(held.Bytes()), func(error) {})
+	c.advance(time.Second)
+	if kept := loser.Status().Conflicts; kept != 1 {
+		t.Errorf("%d histories have been kept, and only the parent's has lost", kept)
+	}
+}
+
+// delaying is a network on which the parent's snapshots fail. It holds the first one back.
+type delaying struct {
+	courier
+	held *bytes.Buffer
+}
+
+func (n delaying) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
+	if snap.State.Desc.ID != theRange {
+		n.courier.SendSnapshot(to, snap, done)
+		return
+	}
+	if n.held.Len() == 0 {
+		_, err := snap.WriteTo(n.held)
+		n.cluster.must(err)
+	}
+	done(ErrStopped)
+}
+
+// keptAndServed returns, in order, the key's values in the nodes' conflict files and in their answers.
+func (c *site) keptAndServed(key string, nodes ...*node) (values []string) {
+	for _, n := range nodes {
+		answer := n.get(key)
+		c.advance(2 * time.Second)
+		values = append(values, n.keptValues(key)...)
+		for _, result := range (*answer).GetResult().GetResults() {
+			values = append(values, string(result.Kvs[0].Value))
+		}
+	}
+	slices.Sort(values)
+	return values
 }

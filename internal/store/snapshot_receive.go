@@ -122,7 +122,10 @@ func (in *incoming) check() error {
 	case s.logStart(in.key()) > in.State.Applied.Index:
 		return fmt.Errorf("the snapshot of range %d is older than the start of the replica's log", desc.ID)
 	}
-	return in.checkOwners()
+	if err := in.checkOwners(); err != nil {
+		return err
+	}
+	return in.keepDoubted()
 }
 
 // checkOwners says why the present owners of the snapshot's keys must keep them.

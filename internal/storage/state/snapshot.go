@@ -17,11 +17,26 @@ type Header struct {
 	Births Births
 	// Urgent means that the range may have no majority until the snapshot is installed.
 	Urgent bool
+	// Doubted means that the sender knows that the range may have two histories.
+	Doubted bool
 }
+
+// These are the bits of a header's flags.
+const (
+	urgentFlag uint8 = 1 << iota
+	doubtedFlag
+)
 
 func (h *Header) encode(forgotten bucketSet) []byte {
 	buf := wire.Append(wire.AppendBytes(nil, []byte(formatVersion)), h.To)
-	buf = wire.AppendBytes(wire.AppendBool(h.Births.Append(buf), h.Urgent), forgotten.encode())
+	var flags uint8
+	if h.Urgent {
+		flags |= urgentFlag
+	}
+	if h.Doubted {
+		flags |= doubtedFlag
+	}
+	buf = wire.AppendBytes(wire.Append(h.Births.Append(buf), flags), forgotten.encode())
 	return h.State.AppendProgress(wire.AppendBytes(buf, replica.EncodeDescriptor(h.State.Desc)))
 }
 
@@ -31,7 +46,10 @@ func (h *Header) decode(data []byte) (forgotten bucketSet, err error) {
 		return nil, fmt.Errorf("%w: it has version %.16q, and this program reads %q", ErrFormat, version, formatVersion)
 	}
 	wire.Read(&r, &h.To)
-	h.Births, h.Urgent = ReadBirths(&r), r.Bool()
+	h.Births = ReadBirths(&r)
+	var flags uint8
+	wire.Read(&r, &flags)
+	h.Urgent, h.Doubted = flags&urgentFlag != 0, flags&doubtedFlag != 0
 	forgotten, forgottenErr := decodeBucketSet(r.Bytes())
 	h.State.Desc, err = replica.DecodeDescriptor(r.Bytes())
 	if err = errors.Join(err, forgottenErr, h.State.DecodeProgress(r.Rest())); err != nil {
