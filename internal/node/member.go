@@ -48,6 +48,8 @@ type member struct {
 	fail context.CancelCauseFunc
 
 	applicants applicants
+	// misleaders has the IDs of the peers that misledBy has been told of.
+	misleaders sync.Map
 }
 
 // network narrows the transport's snapshots to the store's.
@@ -129,7 +131,7 @@ func (m *member) run(stop context.Context) error {
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.barLost,
+		m.countConflicts, m.saveMisleaders, m.barLost,
 	} {
 		work.Go(func() { duty(ctx) })
 	}

@@ -13,11 +13,13 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/web"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
@@ -46,6 +48,8 @@ type process struct {
 	// It changes only under files, so whoever holds that may use them meanwhile.
 	files   sync.Mutex
 	waiting bool
+	// voted means that the last member took part in its ranges.
+	voted bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 	// aborted takes a failure after which the node cannot stop cleanly.
@@ -135,6 +139,7 @@ func (p *process) enter(phase string) {
 
 // run takes the directory through one identity after another.
 func (p *process) run(ctx context.Context) (err error) {
+	p.endpoint.StillLoading()
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
 	p.dropBallast()
@@ -145,6 +150,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
 	var loss error
 	for {
+		if id := p.dir.Identity(); id.Former.Node != 0 {
+			p.endpoint.Remember(id.Cluster, id.Former.Node, health.Party{History: id.Former.History, Voting: id.Former.Voting})
+		}
 		began := time.Now()
 		err := p.live(ctx, lobby, loss)
 		if err == nil || errors.Is(err, context.Canceled) {
@@ -158,8 +166,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		case errors.Is(err, errUnusable):
 			loss = err
 		case errors.Is(err, store.ErrOldDisk):
-			err = p.dir.MarkOld(err.Error())
-			if err != nil {
+			if err := p.dir.MarkOld(err.Error(), p.voted); err != nil {
 				return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 			}
 		case reopens(err):
@@ -199,17 +206,36 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	if err != nil {
 		return err
 	}
-	p.enter("loading replicas")
-	var m *member
-	if err = p.dir.Check(); err == nil {
-		m, err = p.newMember(view, lobby)
-	}
+	m, err := p.load(ctx, view, lobby)
 	if damaged(err) {
 		return fmt.Errorf("%w: %w", errUnusable, err)
 	} else if err != nil {
 		return err
 	}
+	defer func() { p.voted = m.store.Status().Vetted }()
 	return m.run(ctx)
+}
+
+// load opens the log and state. Starting peers wait meanwhile, since those may prove them
+// old, but only for as long as the disk answers.
+func (p *process) load(ctx context.Context, view *membership.View, lobby *lobby) (*member, error) {
+	p.enter("loading replicas")
+	p.endpoint.StillLoading()
+	ctx, loaded := context.WithCancel(ctx)
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	defer loaded()
+	probing.Go(func() {
+		for system.Pause(ctx, datadir.SaveReachEvery) {
+			if p.dir.SaveReach() == nil {
+				p.endpoint.StillLoading()
+			}
+		}
+	})
+	if err := p.dir.Check(); err != nil {
+		return nil, err
+	}
+	return p.newMember(view, lobby)
 }
 
 func (p *process) openEngine() (*state.Engine, error) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,6 +9,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store"
 )
@@ -25,6 +28,9 @@ func (m *member) stand() error {
 		return errors.Join(err, m.store.Stop())
 	}
 	m.id = m.dir.Identity()
+	for _, peer := range m.id.MisledBy {
+		m.store.Doubt(peer)
+	}
 	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
 		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
 	}})
@@ -57,6 +63,17 @@ func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", store.Err
 func (m *member) misledBy(peer ranges.NodeID) {
 	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
 	m.store.Doubt(peer)
+	m.misleaders.Store(peer, true)
+}
+
+// saveMisleaders lets the doubt outlast a restart, after which the peer may not be there to cast it again.
+func (m *member) saveMisleaders(ctx context.Context) {
+	system.Repeat(ctx, m.log, "recording a peer that has lost writes", datadir.PulseEvery, func(context.Context) (err error) {
+		for peer := range m.misleaders.Range {
+			err = errors.Join(err, m.dir.MarkMisled(peer.(ranges.NodeID)))
+		}
+		return err
+	})
 }
 
 // excused reports whether a copy need not wait for a peer. That takes an operator's

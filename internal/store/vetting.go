@@ -17,6 +17,8 @@ const witnessWait = time.Second
 type Dialer interface {
 	// Tried reports whether an attempt to connect to the node has ended, well or badly.
 	Tried(ranges.NodeID) bool
+	// Loading reports whether the node has lately answered that it is reading its files.
+	Loading(ranges.NodeID) bool
 }
 
 // mayYetTestify reports whether a starting node must go on waiting for a peer's first frame. Only
@@ -24,6 +26,20 @@ type Dialer interface {
 func (s *Store) mayYetTestify(l *link) bool {
 	dialer, dials := s.cfg.Network.(Dialer)
 	return l.LatestAt == 0 && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait || dials && !dialer.Tried(l.node))
+}
+
+// awaitsLoading reports whether a starting node must wait for peers that are reading their files,
+// which can take any time. It need not if, in each of their ranges, every majority has a peer that it has heard.
+func (s *Store) awaitsLoading() bool {
+	dialer, dials := s.cfg.Network.(Dialer)
+	unheard := func(member ranges.Replica) bool {
+		l := s.links.find(member.Node)
+		return l == nil || l.LatestAt == 0
+	}
+	loading := func(member ranges.Replica) bool { return unheard(member) && dialer.Loading(member.Node) }
+	return dials && slices.ContainsFunc(s.index.all(), func(e entry) bool {
+		return e.desc.Majority(unheard) && slices.ContainsFunc(e.desc.Replicas, loading)
+	})
 }
 
 const onlyCopies = "the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: " +
@@ -56,7 +72,7 @@ func (s *Store) vet() {
 			return l.shared > 0 && missing(l) && s.log.Witness(l.node) != ranges.Barred && (s.cfg.Excused == nil || !s.cfg.Excused(l.node))
 		})
 	}
-	if awaits(s.mayYetTestify) {
+	if awaits(s.mayYetTestify) || s.awaitsLoading() {
 		return
 	}
 	warned := me.amongCopies

@@ -97,6 +97,43 @@ func (*Outdated) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
+// Loading is the detail of a refusal by a node that is reading its files. They may prove the caller old.
+type Loading struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Loading) Reset() {
+	*x = Loading{}
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Loading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Loading) ProtoMessage() {}
+
+func (x *Loading) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Loading.ProtoReflect.Descriptor instead.
+func (*Loading) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+}
+
 // Misled is the detail of a refusal by a node that the caller has proved old, and that
 // had taken part since it lost writes.
 type Misled struct {
@@ -108,7 +145,7 @@ type Misled struct {
 
 func (x *Misled) Reset() {
 	*x = Misled{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +157,7 @@ func (x *Misled) String() string {
 func (*Misled) ProtoMessage() {}
 
 func (x *Misled) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +170,7 @@ func (x *Misled) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Misled.ProtoReflect.Descriptor instead.
 func (*Misled) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Misled) GetNode() uint32 {
@@ -152,7 +189,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +201,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +214,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -199,7 +236,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +248,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +261,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Candidate) GetDirectory() string {
@@ -260,7 +297,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +309,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +322,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HelloRequest) GetAddr() string {
@@ -331,7 +368,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +380,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +393,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HelloResponse) GetCluster() string {
@@ -449,7 +486,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -461,7 +498,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -474,7 +511,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Plan) GetCluster() string {
@@ -509,7 +546,7 @@ type OfferRequest struct {
 
 func (x *OfferRequest) Reset() {
 	*x = OfferRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +558,7 @@ func (x *OfferRequest) String() string {
 func (*OfferRequest) ProtoMessage() {}
 
 func (x *OfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +571,7 @@ func (x *OfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
 func (*OfferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OfferRequest) GetDirectory() string {
@@ -563,7 +600,7 @@ type OfferResponse struct {
 
 func (x *OfferResponse) Reset() {
 	*x = OfferResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +612,7 @@ func (x *OfferResponse) String() string {
 func (*OfferResponse) ProtoMessage() {}
 
 func (x *OfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +625,7 @@ func (x *OfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferResponse.ProtoReflect.Descriptor instead.
 func (*OfferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OfferResponse) GetRival() *Plan {
@@ -614,7 +651,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +663,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +676,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BeginRequest) GetCluster() string {
@@ -664,7 +701,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +713,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +726,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetSelf() *Candidate {
@@ -731,7 +768,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +780,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +793,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinResponse) GetNode() uint32 {
@@ -784,7 +821,7 @@ type GossipRequest struct {
 
 func (x *GossipRequest) Reset() {
 	*x = GossipRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -796,7 +833,7 @@ func (x *GossipRequest) String() string {
 func (*GossipRequest) ProtoMessage() {}
 
 func (x *GossipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -809,7 +846,7 @@ func (x *GossipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipRequest.ProtoReflect.Descriptor instead.
 func (*GossipRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GossipRequest) GetSelf() *api.NodeAddress {
@@ -839,7 +876,7 @@ type GossipResponse struct {
 
 func (x *GossipResponse) Reset() {
 	*x = GossipResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +888,7 @@ func (x *GossipResponse) String() string {
 func (*GossipResponse) ProtoMessage() {}
 
 func (x *GossipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +901,7 @@ func (x *GossipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipResponse.ProtoReflect.Descriptor instead.
 func (*GossipResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GossipResponse) GetView() []byte {
@@ -888,7 +925,8 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x1eleasekeeper/peer/v1/peer.proto\x12\x13leasekeeper.peer.v1\x1a\x17leasekeeper/v1/kv.proto\"\x06\n" +
 	"\x04Done\"\n" +
 	"\n" +
-	"\bOutdated\"\x1c\n" +
+	"\bOutdated\"\t\n" +
+	"\aLoading\"\x1c\n" +
 	"\x06Misled\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
@@ -960,45 +998,46 @@ func file_leasekeeper_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescData
 }
 
-var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*Done)(nil),            // 0: leasekeeper.peer.v1.Done
 	(*Outdated)(nil),        // 1: leasekeeper.peer.v1.Outdated
-	(*Misled)(nil),          // 2: leasekeeper.peer.v1.Misled
-	(*Chunk)(nil),           // 3: leasekeeper.peer.v1.Chunk
-	(*Candidate)(nil),       // 4: leasekeeper.peer.v1.Candidate
-	(*HelloRequest)(nil),    // 5: leasekeeper.peer.v1.HelloRequest
-	(*HelloResponse)(nil),   // 6: leasekeeper.peer.v1.HelloResponse
-	(*Plan)(nil),            // 7: leasekeeper.peer.v1.Plan
-	(*OfferRequest)(nil),    // 8: leasekeeper.peer.v1.OfferRequest
-	(*OfferResponse)(nil),   // 9: leasekeeper.peer.v1.OfferResponse
-	(*BeginRequest)(nil),    // 10: leasekeeper.peer.v1.BeginRequest
-	(*JoinRequest)(nil),     // 11: leasekeeper.peer.v1.JoinRequest
-	(*JoinResponse)(nil),    // 12: leasekeeper.peer.v1.JoinResponse
-	(*GossipRequest)(nil),   // 13: leasekeeper.peer.v1.GossipRequest
-	(*GossipResponse)(nil),  // 14: leasekeeper.peer.v1.GossipResponse
-	(*api.NodeAddress)(nil), // 15: leasekeeper.v1.NodeAddress
+	(*Loading)(nil),         // 2: leasekeeper.peer.v1.Loading
+	(*Misled)(nil),          // 3: leasekeeper.peer.v1.Misled
+	(*Chunk)(nil),           // 4: leasekeeper.peer.v1.Chunk
+	(*Candidate)(nil),       // 5: leasekeeper.peer.v1.Candidate
+	(*HelloRequest)(nil),    // 6: leasekeeper.peer.v1.HelloRequest
+	(*HelloResponse)(nil),   // 7: leasekeeper.peer.v1.HelloResponse
+	(*Plan)(nil),            // 8: leasekeeper.peer.v1.Plan
+	(*OfferRequest)(nil),    // 9: leasekeeper.peer.v1.OfferRequest
+	(*OfferResponse)(nil),   // 10: leasekeeper.peer.v1.OfferResponse
+	(*BeginRequest)(nil),    // 11: leasekeeper.peer.v1.BeginRequest
+	(*JoinRequest)(nil),     // 12: leasekeeper.peer.v1.JoinRequest
+	(*JoinResponse)(nil),    // 13: leasekeeper.peer.v1.JoinResponse
+	(*GossipRequest)(nil),   // 14: leasekeeper.peer.v1.GossipRequest
+	(*GossipResponse)(nil),  // 15: leasekeeper.peer.v1.GossipResponse
+	(*api.NodeAddress)(nil), // 16: leasekeeper.v1.NodeAddress
 }
 var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
-	4,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
-	4,  // 1: leasekeeper.peer.v1.Plan.nodes:type_name -> leasekeeper.peer.v1.Candidate
-	7,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
-	7,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
-	4,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
-	15, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
-	15, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
-	3,  // 7: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
-	5,  // 8: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
-	8,  // 9: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
-	10, // 10: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
-	11, // 11: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
-	13, // 12: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
+	5,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
+	5,  // 1: leasekeeper.peer.v1.Plan.nodes:type_name -> leasekeeper.peer.v1.Candidate
+	8,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
+	8,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
+	5,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
+	16, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
+	16, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
+	4,  // 7: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
+	6,  // 8: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
+	9,  // 9: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
+	11, // 10: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
+	12, // 11: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
+	14, // 12: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
 	0,  // 13: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
-	6,  // 14: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
-	9,  // 15: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
+	7,  // 14: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
+	10, // 15: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
 	0,  // 16: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
-	12, // 17: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
-	14, // 18: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
+	13, // 17: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
+	15, // 18: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
 	13, // [13:19] is the sub-list for method output_type
 	7,  // [7:13] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1017,7 +1056,7 @@ func file_leasekeeper_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_peer_v1_peer_proto_rawDesc), len(file_leasekeeper_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -142,6 +142,11 @@ func (t *Transport) provedOld(proof string) {
 	t.cfg.ProvedOld(proof)
 }
 
+// Remember has the port speak for a node that has been proved old, as it was then.
+func (e *Endpoint) Remember(cluster string, node ranges.NodeID, was health.Party) {
+	e.former.Store(&Config{Cluster: cluster, Node: node, Party: func(ranges.NodeID) health.Party { return was }})
+}
+
 // warn adds to a refusal that this node has misled the caller, if it has. cfg may be nil.
 func (cfg *Config) warn(h handshake, refused error) error {
 	if cfg == nil || h.cluster != cfg.Cluster || h.to != cfg.Node || !h.caller.MisledBy(cfg.Party(h.from)) {

@@ -39,6 +39,8 @@ type frameSender struct {
 	wanted chan struct{}
 	// tried means that an attempt to connect has ended, and its outcome has been heeded.
 	tried atomic.Bool
+	// loading is the destination's.
+	loading loading
 
 	mu   sync.Mutex
 	conn *frameConn
@@ -61,17 +63,20 @@ func (t *Transport) SendHeartbeat(to ranges.NodeID, frame []byte) {
 // Tried reports whether an attempt to connect for Send has ended, in a handshake or in failure.
 // If the node answered with proof that this one is old, ProvedOld has been told.
 func (t *Transport) Tried(to ranges.NodeID) bool {
+	s := t.senderFor(to)
+	return s != nil && s.tried.Load()
+}
+
+// senderFor returns the one that Send uses, or nil.
+func (t *Transport) senderFor(to ranges.NodeID) *frameSender {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.senders[destination{to, frameLane}]
-	return s != nil && s.tried.Load()
+	return t.senders[destination{to, frameLane}]
 }
 
 // Counts returns the kernel's for the present connection of Send, or nothing.
 func (t *Transport) Counts(to ranges.NodeID) meter.Counts {
-	t.mu.Lock()
-	s := t.senders[destination{to, frameLane}]
-	t.mu.Unlock()
+	s := t.senderFor(to)
 	if s == nil {
 		return meter.Counts{}
 	}
@@ -198,7 +203,10 @@ func (s *frameSender) run() {
 		case <-s.wanted:
 			// A moved directory has forgotten the addresses, and is asking its --join nodes for them.
 			counts := s.t.cfg.Resolve(s.to) != "" || time.Since(began) > openTimeout
-			if err = s.t.Heed(s.redial()); counts {
+			if err = s.t.Heed(s.redial()); saysLoading(err) {
+				s.loading.renew()
+			}
+			if counts {
 				s.tried.Store(true)
 			}
 		}

@@ -41,3 +41,23 @@ func TestAPeerWhoseNameGetsNoAnswerIsTriedWithinTheTimeForALease(t *testing.T) {
 		}
 	}
 }
+
+func TestAPeerIsLoadingUntilItStopsSayingSo(t *testing.T) {
+	t.Parallel()
+	a, b := pair(t)
+	b.servers.Stop(0)
+	b.servers = b.endpoint.NewServers(func(string, string) {})
+	b.servers.Start()
+	began := time.Now()
+	await := func(loading bool, meanwhile func()) {
+		for ; a.Loading(2) != loading; time.Sleep(10 * time.Millisecond) {
+			if time.Since(began) > time.Minute {
+				t.Fatalf("Loading never reported %t", loading)
+			}
+			meanwhile()
+			a.Send(2, []byte("frame"))
+		}
+	}
+	await(true, b.endpoint.StillLoading)
+	await(false, func() {})
+}

@@ -38,7 +38,7 @@ func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...g
 		if !h.dismissed {
 			called(h.cluster, h.addr)
 		}
-		return e.former.Load().warn(h, errNotServing)
+		return e.former.Load().warn(h, e.notServing())
 	}
 	s := e.newServers(peerpb.UnimplementedPeerServer{}, refuse, clientOpts)
 	s.receiver = func() *frameReceiver { return &frameReceiver{member: refuse} }

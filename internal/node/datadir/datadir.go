@@ -122,8 +122,8 @@ func (d *Dir) start(opts Options) error {
 		}
 	}
 	id.Process = nextProcess(id.Process, opts.Now)
-	if opts.Moved {
-		id.Old = ""
+	if opts.Moved && id.Old != "" {
+		id.Old, id.Former = "", Former{}
 	}
 	// A name stands for one set of votes, so two directories must never be admitted
 	// under the same. One that has no node keeps its name only for a plan's sake.
@@ -199,9 +199,21 @@ func (d *Dir) RecordStart(position ranges.LogPosition) error {
 
 // MarkOld records a peer's proof that the directory has lost what its node
 // acknowledged. Without it, a restart with that peer out of reach would vote again.
-func (d *Dir) MarkOld(proof string) error {
+// voting says whether this process had begun to take part.
+func (d *Dir) MarkOld(proof string, voting bool) error {
 	return d.change(func(id *Identity) error {
-		id.Old = proof
+		id.Old, id.Former = proof, Former{id.Node, id.History, voting}
+		return nil
+	})
+}
+
+// MarkMisled adds a peer to MisledBy, unless it is there.
+func (d *Dir) MarkMisled(peer ranges.NodeID) error {
+	if slices.Contains(d.Identity().MisledBy, peer) {
+		return nil
+	}
+	return d.change(func(id *Identity) error {
+		id.MisledBy = append(slices.Clip(id.MisledBy), peer)
 		return nil
 	})
 }

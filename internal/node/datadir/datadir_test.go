@@ -119,7 +119,7 @@ func TestAWaitingDirectoryHasANewNameAtEachStart(t *testing.T) {
 
 func TestOnlyAnOperatorUndoesAProofOfAge(t *testing.T) {
 	opts := options(t.TempDir())
-	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("proof") })
+	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("proof", false) })
 	restarted := visit(t, opts)
 	opts.Moved = true
 	if moved := visit(t, opts); restarted.Old != "proof" || moved.Old != "" {

@@ -1,0 +1,95 @@
+//go:build faults
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
+)
+
+// All five start together, and the two that saw the raise are the slowest to read their files.
+func TestAWitnessThatIsStillLoadingStopsARolledBackDisk(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	c.raiseAfterCopy(t)
+	c.killAll(t, 1, 2, 3)
+	check(t, c.RollBackDisk(c.ctx, 3))
+	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.SlowDisk, Nodes: []lab.NodeID{1, 2}, By: 200 * time.Millisecond}))
+	c.startAll(t, 1, 2, 3, 4, 5)
+	c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
+	check(t, c.Heal(c.ctx))
+	c.awaitValue(t, raisedKey, "1000")
+	c.awaitNewID(t, c.Nodes[2])
+	c.awaitCheck(t) // It would report a conflict if the old disk had voted.
+}
+
+// No survivor knows that the raise was committed, so only the word that node 3 has voted keeps it.
+func TestWordOfARollbackOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	const told = "took part after it had lost writes"
+	for name, restart := range map[string]func(*testing.T, estate){
+		"of the old node": func(t *testing.T, c estate) {
+			c.killAll(t, 1, 3)
+			c.startAll(t, 3)
+			c.startAll(t, 2)
+			c.awaitOutput(t, c.Nodes[1], told)
+		},
+		"of the node that was told": func(t *testing.T, c estate) {
+			c.awaitOutput(t, c.Nodes[0], told)
+			c.letFollowersHear(t)
+			c.killAll(t, 1, 3)
+			c.startAll(t, 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newEstate(t, 5, 3)
+			must(c.runCLI("put", raisedKey, "100"))(t)
+			c.letFollowersHear(t)
+			c.killAll(t, 4, 5)
+			c.writeEverywhere(t, firstHistory)
+			check(t, c.CopyDisk(c.ctx, 3))
+			c.letFollowersHear(t)
+			must(c.runCLI("put", raisedKey, "1000"))(t)
+			c.killAll(t, 1, 2, 3)
+			check(t, c.RollBackDisk(c.ctx, 3))
+			c.startAll(t, 3, 4, 5)
+			c.awaitValue(t, raisedKey, "100")
+			must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
+			c.killAll(t, 4, 5)
+			c.startAll(t, 1)
+			c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
+
+			restart(t, c)
+			c.startAll(t, 4, 5)
+			c.within(t, 30*time.Second, func(context.Context) error {
+				both, err := c.runCLI("scan", "--prefix", raisedKey)
+				if err != nil {
+					return err
+				}
+				for _, node := range c.Nodes {
+					both += c.keptHistories(t, node)
+				}
+				if !strings.Contains(both, raisedKey+"\t1000\n") || !strings.Contains(both, raisedKey+"\t150\n") {
+					return fmt.Errorf("one balance is neither served nor kept: %s", both)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// keptHistories returns every key and value in the node's conflict files, apart from any that is still being written.
+func (c estate) keptHistories(t *testing.T, node lab.Node) (kept string) {
+	for _, path := range must(filepath.Glob(filepath.Join(node.Dir, "conflicts", "*")))(t) {
+		out, _ := c.runCLI("recover", "show", path)
+		kept += out
+	}
+	return kept
+}
