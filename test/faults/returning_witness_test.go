@@ -50,39 +50,57 @@ func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newEstate(t, 5, 3)
-			must(c.runCLI("put", raisedKey, "100"))(t)
-			c.letFollowersHear(t)
-			c.killAll(t, 4, 5)
-			c.writeEverywhere(t, firstHistory)
-			check(t, c.CopyDisk(c.ctx, 3))
-			c.letFollowersHear(t)
-			must(c.runCLI("put", raisedKey, "1000"))(t)
-			c.killAll(t, 1, 2, 3)
-			check(t, c.RollBackDisk(c.ctx, 3))
-			c.startAll(t, 3, 4, 5)
-			c.awaitValue(t, raisedKey, "100")
-			must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
+			c.forkAfterTheRaise(t)
 			c.killAll(t, 4, 5)
 			c.startAll(t, 1)
 			c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
 
 			restart(t, c)
 			c.startAll(t, 4, 5)
-			c.within(t, 30*time.Second, func(context.Context) error {
-				both, err := c.runCLI("scan", "--prefix", raisedKey)
-				if err != nil {
-					return err
-				}
-				for _, node := range c.Nodes {
-					both += c.keptHistories(t, node)
-				}
-				if !strings.Contains(both, raisedKey+"\t1000\n") || !strings.Contains(both, raisedKey+"\t150\n") {
-					return fmt.Errorf("one balance is neither served nor kept: %s", both)
-				}
-				return nil
-			})
+			c.awaitBothBalances(t)
 		})
 	}
+}
+
+func TestASurvivorTellsOfARollbackWhoseNodeHasGone(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	c.forkAfterTheRaise(t)
+	c.killAll(t, 3)
+	c.startAll(t, 1, 2)
+	c.awaitBothBalances(t)
+}
+
+// forkAfterTheRaise leaves machines 3, 4 and 5 running on a balance of 150, where 1 and 2 have logged 1000.
+func (c estate) forkAfterTheRaise(t *testing.T) {
+	must(c.runCLI("put", raisedKey, "100"))(t)
+	c.letFollowersHear(t)
+	c.killAll(t, 4, 5)
+	c.writeEverywhere(t, firstHistory)
+	check(t, c.CopyDisk(c.ctx, 3))
+	c.letFollowersHear(t)
+	must(c.runCLI("put", raisedKey, "1000"))(t)
+	c.killAll(t, 1, 2, 3)
+	check(t, c.RollBackDisk(c.ctx, 3))
+	c.startAll(t, 3, 4, 5)
+	c.awaitValue(t, raisedKey, "100")
+	must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
+}
+
+func (c estate) awaitBothBalances(t *testing.T) {
+	c.within(t, 30*time.Second, func(context.Context) error {
+		both, err := c.runCLI("scan", "--prefix", raisedKey)
+		if err != nil {
+			return err
+		}
+		for _, node := range c.Nodes {
+			both += c.keptHistories(t, node)
+		}
+		if !strings.Contains(both, raisedKey+"\t1000\n") || !strings.Contains(both, raisedKey+"\t150\n") {
+			return fmt.Errorf("one balance is neither served nor kept: %s", both)
+		}
+		return nil
+	})
 }
 
 // keptHistories returns every key and value in the node's conflict files, apart from any that is still being written.

@@ -70,7 +70,11 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, conn.Close)
-	if err = introduceOn(conn, t.handshake(to.to)); !stop() {
+	h := t.handshake(to.to)
+	if to.lane == frameLane {
+		h.others = t.hearsayFor(to.to)
+	}
+	if err = introduceOn(conn, h); !stop() {
 		err = errors.New("the node does not answer a new connection")
 	}
 	if err != nil {

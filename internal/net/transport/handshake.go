@@ -47,6 +47,8 @@ type handshake struct {
 	caller   health.Party
 	// dismissed means that the caller's cluster has told the node that it calls to leave.
 	dismissed bool
+	// others is sent only on a connection for Raft's frames.
+	others []hearsay
 }
 
 func (h handshake) attach(ctx context.Context) context.Context {
@@ -59,7 +61,11 @@ func (h handshake) encode(v versions) []byte {
 	if h.dismissed {
 		dismissed = 1
 	}
-	return h.caller.Encode(wire.Append(wire.Append(wire.Append(buf, h.from), h.to), dismissed))
+	buf = h.caller.Encode(wire.Append(wire.Append(wire.Append(buf, h.from), h.to), dismissed))
+	for _, said := range h.others {
+		buf = said.party.Encode(wire.Append(buf, said.node))
+	}
+	return buf
 }
 
 func readVersions(r *wire.Reader) (v versions) {
@@ -85,7 +91,14 @@ func decodeHandshake(opening []byte) (handshake, error) {
 	var dismissed uint8
 	wire.Read(&r, &dismissed)
 	h.dismissed = dismissed != 0
-	if err := h.caller.Decode(&r); err != nil {
+	err := h.caller.Decode(&r)
+	for err == nil && r.More() {
+		var said hearsay
+		wire.Read(&r, &said.node)
+		err = said.party.Decode(&r)
+		h.others = append(h.others, said)
+	}
+	if err != nil {
 		return handshake{}, refusal("handshake: %v", err)
 	}
 	return h, nil
@@ -122,6 +135,7 @@ func (t *Transport) checkMember(h handshake) error {
 	}
 	self := t.cfg.Party(h.from)
 	if self.Trusts(h.caller) && h.caller.Trusts(self) {
+		t.accept(h)
 		return nil
 	}
 	if self.MisledBy(h.caller) {
@@ -172,10 +186,7 @@ func (t *Transport) Heed(refused error) error {
 		case *peerpb.Outdated:
 			t.provedOld(s.Message())
 		case *peerpb.Misled:
-			// It says so at every redial, and only the first is news.
-			if _, told := t.misledBy.LoadOrStore(detail.Node, true); !told {
-				t.cfg.MisledBy(ranges.NodeID(detail.Node))
-			}
+			t.noteMisled(ranges.NodeID(detail.Node))
 		}
 	}
 	return refused

@@ -39,3 +39,30 @@ func TestAMisledPeerIsToldAfterTheOldNodeHasGone(t *testing.T) {
 		}
 	}
 }
+
+func TestACallerTellsOfAThirdNodeThatWentBack(t *testing.T) {
+	saw := ranges.Witness{Process: 2, Position: 20}
+	for name, c := range map[string]struct {
+		third   rules.History
+		written ranges.ProcessID
+		want    bool
+	}{
+		"it lost writes, and took part":          {rules.History{{Process: 2}, {Process: 3, Position: 19}}, 3, true},
+		"it lost writes, and has yet to":         {rules.History{{Process: 2}, {Process: 3, Position: 19}}, 2, false},
+		"it lost nothing":                        {rules.History{{Process: 2}, {Process: 3, Position: 20}}, 3, false},
+		"the caller knows only an earlier start": {rules.History{{Process: 1}}, 1, false},
+	} {
+		a, b := pair(t)
+		a.cfg.Party = func(of ranges.NodeID) rules.Party {
+			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: {Process: c.written}}[of]}
+		}
+		b.cfg.Party = func(of ranges.NodeID) rules.Party {
+			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: saw}[of]}
+		}
+		must(t, a.checkMember(handshake{cluster: "c", from: 3, to: 1, caller: rules.Party{History: c.third}}))
+		a.Send(2, []byte("frame"))
+		if b.expect(t, []byte("frame")); b.misled.Load() != c.want {
+			t.Errorf("%s: the callee should be told: %t", name, c.want)
+		}
+	}
+}

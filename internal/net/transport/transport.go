@@ -55,8 +55,10 @@ type Transport struct {
 
 	snapshots    *rpc.Pool
 	snapshotRate *rate.Limiter
-	// misledBy has the IDs of the peers that have said that they misled this node.
+	// misledBy has the IDs of the peers that are said to have misled this node.
 	misledBy sync.Map
+	// histories has, by ID, the latest that each member has shown in a call that was accepted.
+	histories sync.Map
 
 	// mu guards senders. It is taken before any sender's own.
 	mu      sync.Mutex
