@@ -19,10 +19,11 @@ A parent that leads, and hears a majority, holds back its descendants' snapshots
 That made the real case pass, and left the unit test stuck with both copies intact: the winner's snapshot was from just before the split, in the same term, so the
 halves took it for a delayed one. They now also give way to a snapshot whose lease is a rival of the parent's.
 
-## What is left
+## A parent that does not lead
 
-A parent that does not lead can still be replaced. Holding back there too would undo the fix for a node that has missed a split, so it was not tried. It is part of the open
-`unseen-rollback`, and no run has shown a write lost to it since.
+That could still be replaced, and a test on a simulated clock lost the second history's put that way. Holding back there too would undo the fix for a node that has missed a split.
+Instead a snapshot says whether its sender knows that one of the range's voters ran on an old disk. If it does, or the parent does, the parent gives way first, and so is kept.
+The same covers a replica that its own range's snapshot replaces. Until the range has removed the old disk, a replica that was only behind can then leave a needless conflict file.
 
 ## Cost
 
@@ -31,3 +32,4 @@ A leader that has been cut off across a split takes its halves' snapshots one ro
 ## Test
 
 `TestBothHistoriesAreKeptWhenOneHasSplitAgainAndAgain`. The finder's script passes on real processes.
+`TestAParentThatDoesNotLeadIsKeptBeforeAnotherHistorysHalvesReplaceIt` has the other case, which has not been shown on real processes.

@@ -20,11 +20,11 @@ Otherwise each redial would have cast doubt on entries of the winning history, a
 
 Carrying the word in the list of nodes was rejected on paper: a returning node's entries are overwritten before it has read that list.
 
-If the old node's process ends before a peer returns, that peer is still not told. That is part of the open `unseen-rollback`.
+[A later fix](word-of-a-rollback-is-lost.md) tells a peer that returns after the old node's process has ended.
 
 ## Cost
 
-The closed store's memory is kept until the process ends. It was not measured.
+The closed store's memory was kept until the process ended. Since the later fix, only its history is.
 
 ## Test
 
