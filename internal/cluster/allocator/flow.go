@@ -125,7 +125,7 @@ func (f *flow) end(id ranges.ID, now clock.Mono) {
 func (f *flow) evens(move placement.Move, c *cluster) bool {
 	from, to := c.nodes[move.Remove], c.nodes[move.Add.ID]
 	gap := f.correct(move.Remove, from).Replicas - f.correct(move.Add.ID, to).Replicas
-	return placement.Lopsided(from.Replicas, to.Replicas) && min(gap, from.Replicas-to.Replicas) > f.margin
+	return c.topology.Lopsided(move.Add.Region, from.Replicas, to.Replicas) && min(gap, from.Replicas-to.Replicas) > f.margin
 }
 
 // correct returns a node's standing as it is likely to be.

@@ -1,12 +1,9 @@
 package placement
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestARegionStaysEvenAsNodesComeAndGo(t *testing.T) {
@@ -29,9 +26,7 @@ func TestARegionStaysEvenAsNodesComeAndGo(t *testing.T) {
 			worst = f
 		}
 	}
-	var err error
-	if Lopsided(worst.fullest, worst.fullest-worst.spread) {
-		err = fmt.Errorf("one node has %d replicas and another of its region %d, which is over 4%% fewer", worst.fullest, worst.fullest-worst.spread)
+	if worst.spread > worst.fullest/25 {
+		t.Errorf("one node has %d replicas and another of its region %d, which is over 4%% fewer", worst.fullest, worst.fullest-worst.spread)
 	}
-	known.Failure(t, "uneven-after-churn", err)
 }

@@ -292,7 +292,7 @@ func (l *layout) tidy() (best Move, found bool) {
 		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)
 		move := Move{Add: to.Node, Remove: s.ID, Reason: Stretched}
 		if slack <= 0 {
-			if slack < 0 || !Lopsided(l.replicas(s.ID), l.replicas(to.ID)) {
+			if slack < 0 || !l.Lopsided(s.Region, l.replicas(s.ID), l.replicas(to.ID)) {
 				continue
 			}
 			move.Reason = Uneven
@@ -304,9 +304,14 @@ func (l *layout) tidy() (best Move, found bool) {
 	return best, found
 }
 
-// Lopsided reports whether two nodes' counts of replicas are worth a move from the
-// one to the other. Counts within 4% are not.
-func Lopsided(from, to int) bool { return from-to > max(1, from/25) }
+// Lopsided reports whether the counts of replicas on two neighbours in region are worth a move
+// from the one to the other. A region's counts may be 4% apart. Replicas move only within a
+// window, and the gaps that are left add up around the ring, so each hop gets its part of that.
+func (t *Topology) Lopsided(region string, from, to int) bool {
+	farthest, hop := len(t.rings[region])/2, t.window-1
+	hops := max(1, (farthest+hop-1)/hop)
+	return from-to > max(1, from/25/hops)
+}
 
 // presentOrder ranks t's regions by how many voters the range has in each.
 func (t *Topology) presentOrder(desc *ranges.Descriptor) []string {
