@@ -26,6 +26,7 @@ const (
 	minHeadroom, maxHeadroom = 32 << 10 / sectorSize, 1 << 20 / sectorSize
 	// A large write goes to the kernel in pieces, through a buffer that stays in the processor's cache.
 	pieceSectors = 128 << 10 / sectorSize
+	pageSectors  = 4 << 10 / sectorSize
 )
 
 // directory names the log's files. It never changes, so any goroutine may use it.
@@ -78,6 +79,8 @@ type files struct {
 	first  segmentID
 	// named is the manifest's last segment. It may be read without the lock.
 	named atomic.Uint32
+	// reached is the last segment that a write has started or is waiting for. No lock covers it.
+	reached atomic.Uint32
 	// namingErr means that the manifest is not known, or is no longer this process's to change.
 	namingErr error
 }
@@ -176,8 +179,10 @@ func (f *files) roomAfter(end, n int) int {
 // rotate starts the next segment, whose first write has n sectors and comes after the
 // given position.
 func (f *files) rotate(after ranges.LogPosition, n int) error {
-	if f.last++; f.lastNamed() < f.last {
-		if err := f.addSpare(f.last, f.roomAfter(1+n, n)); err != nil {
+	f.last++
+	f.reached.Store(uint32(f.last))
+	if f.lastNamed() < f.last {
+		if err := f.addSpare(f.last, f.roomAfter(1+n, n), hurryFor(n)); err != nil {
 			return err
 		}
 	}
@@ -197,7 +202,7 @@ func (f *files) write(payload []byte, index int, p ranges.LogPosition) error {
 	n := sectorsFor(len(payload))
 	end, room := index+n, f.roomAfter(index+n, n)
 	if outruns := end >= f.capacity; outruns || 2*(f.capacity-end) < room-end {
-		if err := writeBlanks(f.tail, f.capacity, room); err != nil {
+		if err := writeBlanks(f.tail, f.capacity, room, hurryFor(n)); err != nil {
 			return err
 		}
 		f.capacity = room
@@ -217,14 +222,26 @@ func (f *files) write(payload []byte, index int, p ranges.LogPosition) error {
 	return f.tail.SyncData()
 }
 
+// hurry reports whether blank sectors are needed too soon to be written a page at a time.
+type hurry func() bool
+
+// hurryFor is the hurry of a write of n sectors that makes its own room.
+func hurryFor(n int) hurry { return func() bool { return n >= pieceSectors } }
+
 // writeBlanks writes the sectors from index from up to index to, and does not sync. It writes a page
 // at a time: Linux caches one large write as one large page, all of which each later write would dirty.
-func writeBlanks(file vfs.File, from, to int) error {
-	const page = 4096 / sectorSize
-	buf := make([]byte, 0, page*sectorSize)
+// But on a saturated disk each write waits behind a compaction's, and a segment would take many
+// seconds. So in a hurry it writes whole pieces.
+func writeBlanks(file vfs.File, from, to int, hurried hurry) error {
+	var buf []byte
 	for from < to {
-		next := min((from/page+1)*page, to)
-		if _, err := file.WriteAt(appendBlanks(buf, from, next), int64(from)*sectorSize); err != nil {
+		step := pageSectors
+		if hurried() {
+			step = pieceSectors
+		}
+		next := min((from/step+1)*step, to)
+		buf = appendBlanks(buf[:0], from, next)
+		if _, err := file.WriteAt(buf, int64(from)*sectorSize); err != nil {
 			return err
 		}
 		from = next

@@ -34,6 +34,8 @@ var errNoSpare = errors.New("cannot make a new segment")
 type Sweep struct {
 	files   *files
 	dropped []segmentID
+	// active is the log's segment when the sweep was started.
+	active segmentID
 	// There must be spares up to needed, which are made with so many sectors, and may be up to allowed.
 	needed, allowed segmentID
 	sectors         int
@@ -55,7 +57,7 @@ func (l *Log) StartSweep(diskFull bool) *Sweep {
 		return nil
 	}
 	s := &Sweep{
-		files: f, dropped: l.dropped, needed: needed, allowed: needed + segmentID(cmp.Or(l.opts.Spares, defaultSpares)),
+		files: f, dropped: l.dropped, active: active.id, needed: needed, allowed: needed + segmentID(cmp.Or(l.opts.Spares, defaultSpares)),
 		sectors: f.roomAfter(max(f.segmentSectors-1, 1), l.lastSectors), frugal: diskFull,
 	}
 	l.dropped = nil
@@ -85,7 +87,7 @@ func (s *Sweep) run() error {
 		}
 	}
 	for err == nil && f.lastNamed() < s.needed {
-		err = f.addSpare(f.lastNamed()+1, s.sectors)
+		err = f.addSpare(f.lastNamed()+1, s.sectors, s.outrun)
 	}
 	// The log can go on without them, in less space, until the node has noticed that its disk is full.
 	if errors.Is(err, errNoSpare) {
@@ -93,6 +95,9 @@ func (s *Sweep) run() error {
 	}
 	return err
 }
+
+// outrun reports whether the log has moved on to another segment, and so uses spares faster than they come.
+func (s *Sweep) outrun() bool { return segmentID(s.files.reached.Load()) > s.active }
 
 // recycle takes the dropped segments out of the manifest, and makes spares of as many as
 // it may. It returns the others.
@@ -118,7 +123,7 @@ func (s *Sweep) recycle() (useless []segmentID, err error) {
 			return nil, err
 		}
 		last++
-		if err := f.labelSpare(last, 0); err != nil {
+		if err := f.labelSpare(last, 0, s.outrun); err != nil {
 			return nil, err
 		}
 	}
@@ -130,13 +135,13 @@ func (s *Sweep) recycle() (useless []segmentID, err error) {
 
 // addSpare makes the given segment a blank spare, unless the manifest has come to name it, or
 // no longer names the one before it.
-func (f *files) addSpare(id segmentID, sectors int) error {
+func (f *files) addSpare(id segmentID, sectors int, hurried hurry) error {
 	f.naming.Lock()
 	defer f.naming.Unlock()
 	if f.namingErr != nil || f.lastNamed()+1 != id {
 		return f.namingErr
 	}
-	if err := f.labelSpare(id, sectors); err != nil {
+	if err := f.labelSpare(id, sectors, hurried); err != nil {
 		if removed := f.fs.Remove(f.segment(id)); removed != nil && !errors.Is(removed, os.ErrNotExist) {
 			return errors.Join(err, removed)
 		}
@@ -147,13 +152,13 @@ func (f *files) addSpare(id segmentID, sectors int) error {
 
 // labelSpare opens or creates a file that the manifest does not name, and durably gives it a
 // spare's label, and then blanks up to the given number of sectors.
-func (f *files) labelSpare(id segmentID, sectors int) error {
+func (f *files) labelSpare(id segmentID, sectors int, hurried hurry) error {
 	file, err := f.fs.OpenReadWrite(f.segment(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	if _, err = file.WriteAt(labelSector(id, notStarted), 0); err == nil {
-		err = writeBlanks(file, 1, sectors)
+		err = writeBlanks(file, 1, sectors, hurried)
 	}
 	if err == nil {
 		err = file.Sync()

@@ -135,3 +135,42 @@ func TestTheLogGoesOnWithNoRoomForASpare(t *testing.T) {
 		t.Errorf("%d entries in the files %v: %v", last, ids, err)
 	}
 }
+
+// On a saturated disk every write waits its turn, however small it is.
+func TestBlanksGoAPageAtATimeUnlessTheLogIsWaitingForThem(t *testing.T) {
+	const segmentBytes, pages = 1 << 20, 1 << 20 / 4096
+	writes := 0
+	l := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWriteAt {
+			writes++
+		}
+		return nil
+	})), Options{SegmentBytes: segmentBytes})
+	count := func(run func() error) int {
+		writes = 0
+		must(t, run())
+		return writes
+	}
+	// write returns how many writes to the disk it took to log so many bytes.
+	write := func(bytes int) int {
+		add(l.Group(one), 1, bytes)
+		w := l.StartWrite()
+		defer l.FinishWrite(w)
+		return count(w.Run)
+	}
+
+	if got := write(segmentBytes); got > pages/8 {
+		t.Errorf("a large write made its room in %d writes", got)
+	}
+	write(1)
+	if got := count(l.StartSweep(false).Run); got < pages {
+		t.Errorf("spares that nothing waits for took only %d writes", got)
+	}
+	write(segmentBytes)
+	sweep := l.StartSweep(false)
+	write(segmentBytes)
+	write(1)
+	if got := count(sweep.Run); got >= pages {
+		t.Errorf("a sweep that the log had outrun took %d writes", got)
+	}
+}
