@@ -142,7 +142,7 @@ func (s *Store) compareLateness() {
 		}
 	}
 	was := s.self.degradation.Degraded(now)
-	if s.self.degradation.Judge(2*accusers > len(peers), now); !was && s.self.degradation.Degraded(now) {
+	if s.self.degradation.Judge(2*accusers > len(peers), s.self.leases > 0, now); !was && s.self.degradation.Degraded(now) {
 		s.cfg.Logger.Error("most peers find this node slower than the rest of its region: giving its leases away")
 	}
 }

@@ -13,7 +13,7 @@ const (
 	lateMemory = 2 * time.Second
 
 	// A node is degraded once most of its peers have found it late for degradedAfter. It stays
-	// so for minDegraded after they last did, and for twice as long each time that it relapses.
+	// so for minDegraded after they last did, and for twice as long each time that it relapses under leases.
 	degradedAfter            = 2 * time.Second
 	minDegraded, maxDegraded = 15 * time.Second, 8 * time.Minute
 )
@@ -48,10 +48,14 @@ type Degradation struct {
 	accusedSince clock.Mono
 	until        clock.Mono
 	length       time.Duration
+	// tried means that the node has held a lease since its last wait ended. A node that is late
+	// in spells while it catches up delays no request, and earns no longer wait for its leases.
+	tried bool
 }
 
-// Judge takes whether most peers find the node an outlier at now.
-func (d *Degradation) Judge(accused bool, now clock.Mono) {
+// Judge takes whether most peers find the node an outlier at now, and whether it holds any lease.
+func (d *Degradation) Judge(accused, holding bool, now clock.Mono) {
+	d.tried = d.tried || holding && !d.Degraded(now)
 	switch {
 	case !accused:
 		d.accusedSince = 0
@@ -61,8 +65,10 @@ func (d *Degradation) Judge(accused bool, now clock.Mono) {
 		if !d.Degraded(now) {
 			if since(d.until, now) > maxDegraded {
 				d.length = 0
+			} else if d.tried {
+				d.length *= 2
 			}
-			d.length = min(max(2*d.length, minDegraded), maxDegraded)
+			d.length, d.tried = min(max(d.length, minDegraded), maxDegraded), false
 		}
 		d.until = now.Add(d.length)
 	}

@@ -109,11 +109,11 @@ func TestOutlier(t *testing.T) {
 
 func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 	var d Degradation
-	now := start
+	now, holding := start, true
 	judge := func(accused bool, length time.Duration) bool {
 		for range length / Beat {
 			now = now.Add(Beat)
-			d.Judge(accused, now)
+			d.Judge(accused, holding, now)
 		}
 		return d.Degraded(now)
 	}
@@ -123,6 +123,12 @@ func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, 4 * minDegraded} {
 		if !judge(true, degradedAfter+Beat) || !judge(false, wait-Beat) || judge(false, Beat) {
 			t.Errorf("it is not degraded for exactly %v", wait)
+		}
+	}
+	d, holding = Degradation{}, false
+	for spell := range 3 {
+		if !judge(true, degradedAfter+Beat) || !judge(false, minDegraded-Beat) || judge(false, Beat) {
+			t.Errorf("with no leases, spell %d does not cost exactly %v", spell, minDegraded)
 		}
 	}
 }
