@@ -104,3 +104,20 @@ func TestFollowerThatLacksCommittedEntriesDoesNotCampaign(t *testing.T) {
 		t.Errorf("it campaigned %d times, and is %q", busy.counters.Campaigns-before, r.keeping.reason)
 	}
 }
+
+func TestFollowerDoesNotSayThatItHasCaughtUpAsItsStallEnds(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	away := c.other(holder)
+	fallBehind(c, holder, away)
+	away.stalled[LogLane] = true
+	c.advance(4 * followerCheck)
+	// The news takes a while to reach the holder, as it does from another region.
+	away.stalled[LogLane], away.muted = false, true
+	for range 3 * health.Beat / step {
+		if c.advance(step); away.Status().CaughtUp {
+			t.Fatalf("it says so at entry %d of %d", away.applied(), holder.applied())
+		}
+	}
+	away.muted = false
+	c.await("the follower to catch up", func() bool { return away.Status().CaughtUp })
+}

@@ -134,6 +134,13 @@ func (r *localReplica) followerStates() []consensus.Follower {
 }
 
 func (s *Store) checkFollowers() {
+	// A silent peer is sent no entries. Were it not told so, it would say that it has caught up
+	// from the moment that it hears us again until we have heard it.
+	for _, l := range s.links {
+		if l.Condition() == health.Silent && l.shared > 0 && s.self.leases > 0 {
+			l.behindAt = s.now.Mono
+		}
+	}
 	for len(s.repairs.watched) > 0 && s.repairs.watched[0].due <= s.now.Mono {
 		w := s.repairs.watched[0]
 		s.repairs.watched = s.repairs.watched[1:]
