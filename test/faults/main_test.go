@@ -3,6 +3,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -99,10 +100,7 @@ func newClusterWith(t *testing.T, opts lab.Options) cluster {
 		c.ctx, cancel = context.WithDeadline(suite, deadline.Add(-10*time.Second))
 		t.Cleanup(cancel)
 	}
-	first := *port
-	if first == 0 {
-		first = must(lab.FreePort(opts.Nodes))(t)
-	}
+	first := firstPort(t, opts.Nodes)
 	dir := must(os.MkdirTemp("", "leasekeeper-faults-"))(t)
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -111,11 +109,18 @@ func newClusterWith(t *testing.T, opts lab.Options) cluster {
 			check(t, os.RemoveAll(dir))
 		}
 	})
-	opts.Dir, opts.RTT, opts.Port = dir, &rtt, first
+	opts.Dir, opts.RTT, opts.Port = dir, cmp.Or(opts.RTT, &rtt), first
 	c.Lab = c.up(t, opts)
 	t.Cleanup(func() { check(t, c.Down(context.Background())) })
 	c.Cluster = must(c.Lab.Cluster())(t)
 	return c
+}
+
+func firstPort(t *testing.T, nodes int) int {
+	if *port != 0 {
+		return *port
+	}
+	return must(lab.FreePort(nodes))(t)
 }
 
 func (c cluster) up(t *testing.T, opts lab.Options) *lab.Lab {

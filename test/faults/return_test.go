@@ -148,7 +148,7 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 	stopped := time.Now()
 	check(t, c.Stop(c.ctx, victim.ID))
 	if *outage == 0 {
-		c.writeInBulk(t, missed)
+		check(t, c.writeInBulk(t, missed))
 	}
 	// The peers' own backlog is not the returning node's doing.
 	c.hold(t, max(*outage-time.Since(stopped), steadyFor))
@@ -169,7 +169,7 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 	ctx, cancel := context.WithTimeout(c.ctx, drill.HomeLimit)
 	defer cancel()
 	if err := c.AwaitHome(ctx, c.Ranges); err != nil {
-		known.Failure(t, "return-on-a-slow-disk", fmt.Errorf("%v after node %d had caught up: %w", drill.HomeLimit, victim.ID, err))
+		t.Errorf("%v after node %d had caught up: %v", drill.HomeLimit, victim.ID, err)
 	}
 	t.Logf("at %d MiB/s it caught up in %v, with %d snapshots, and the leases took %v more", diskRate>>20,
 		round(healthy.Sub(restarted)), c.metric(t, "snapshots_installed_total", victim), round(time.Since(healthy)))
@@ -187,7 +187,7 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 }
 
 // writeInBulk spreads values that do not compress over all ranges.
-func (c cluster) writeInBulk(t *testing.T, bytes int) {
+func (c cluster) writeInBulk(t *testing.T, bytes int) error {
 	kv := must(client.Dial(c.ctx, c.Addrs(), client.Options{}))(t)
 	defer kv.Close()
 	value := make([]byte, 25<<10)
@@ -199,5 +199,5 @@ func (c cluster) writeInBulk(t *testing.T, bytes int) {
 		m := ledger.Merchant{Region: lab.Regions[number*len(lab.Regions)/c.Merchants], Number: uint32(number)}
 		all.Go(func() error { return kv.Put(c.ctx, fmt.Sprintf("%v!bulk/%d", m, i), value) })
 	}
-	check(t, all.Wait())
+	return all.Wait()
 }

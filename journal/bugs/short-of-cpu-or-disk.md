@@ -1,0 +1,30 @@
+# Three open bugs of nodes that are short of CPU or disk
+
+**Found by** a review of the journal, by a model. **They are still open.** Each has a test in `test/faults/scarcity_test.go`, and the figures are from a busy 32-core machine.
+
+## `cold-start-on-few-cores`
+
+**How it shows.** Five nodes on one core won 4,299 leases of 24,000, and then lost them all. On two cores, 48,000 ranges had not settled after 150 s.
+
+**Cause.** In that longer run a node's allowance of elections was often at its least, and its syncs still took up to 1.4 s, which ended all its leases. By the measured cost of an idle node,
+so many ranges would need about all of those cores for renewals alone. That is an estimate: no profile was taken. A fix would have to stop acquiring, or renew less often, and none was tried.
+
+**Test.** `TestAColdStartOnOneCoreKeepsItsLeases`.
+
+## `catching-up-on-shared-cores`
+
+**How it shows.** Five nodes share two cores at 3,800 requests a second. While one caught up on 80 MiB, p99 rose from 320 to 870 ms, and the worst wait was 1.9 s. No request failed.
+
+**Cause.** It was not traced. A leader slows its catching up of a follower when either reports strain, and requests may be waiting for the CPU before that. No fix was tried.
+
+**Test.** `TestCatchingUpOnSharedCoresGivesWayToRequests`.
+
+## `new-node-disk`
+
+**How it shows.** A sixth node joined five with 6,000 ranges of 50 KiB. With 105 MiB of data it had 627 MiB of tables, and 139 MiB some 15 s later.
+With 4,500 ranges, or when the machine was too busy to compact quickly, it did not show.
+
+**Cause.** Each small snapshot waits for a flush, so compactions make dead tables faster than they are deleted. [Two cures were tried before](../snapshots-install.md#a-new-nodes-disk):
+one stalls syncs, and the other saves a third. Holding snapshots back would slow every repair.
+
+**Test.** `TestANewNodeNeedsLittleMoreDiskThanItsData`.
