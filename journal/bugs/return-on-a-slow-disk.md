@@ -12,7 +12,7 @@ had said that it had caught up, which it did after anything from 5 to 54 s. No r
 A build that logged syncs, flushes, compactions and its peers' flags each second showed three, in two runs.
 
 1. **It had not caught up.** It said so after 17 and 19 s, and was behind for over 50 s. Leaders did not check a silent follower, so they stopped telling it that it was behind.
-   As each stall of its disk ended it heard them again, and said that it had caught up until they had heard it. `node list` and the `caught_up` metric both showed that.
+   As each stall of its disk ended it heard them again, and said that it had caught up until they had heard it. The `caught_up` metric showed that.
 2. **Its log waited for blank segments.** Those are written 4 KiB at a time, and on the capped disk each of the 2,048 writes waited behind one of a flush or a compaction.
    One sync took 11.7 s. The lab's disk makes every write wait. How much a page cache hides of that on a real disk was not measured.
 3. **Its stalls counted as relapses.** Its peers twice found it late while it caught up, so it refused leases for 30 s and not 15, though it had held none. A third time would have cost 60 s.
@@ -27,8 +27,10 @@ The first guess was that it stalled after catching up, for compactions' sake. Be
 | 2 | Blanks go in pieces of 128 KiB for a write that large, and once the log has outrun the making of spares | `TestBlanksGoAPageAtATimeUnlessTheLogIsWaitingForThem` |
 | 3 | A degraded node's wait doubles only if it has held a lease since the last | `TestDegradedNodeWaitsLongerEachTime` |
 
-The fault test is no longer marked. On a busy machine the node caught up in 40 to 43 s, and its leases were home 2 to 4 s later, where the two together had taken 65 and 77 s.
+The fault test is no longer marked. On a busy machine the node caught up in 40 to 43 s, and its leases were home 2 to 6 s later, where the two together had taken 65 and 77 s.
 Its longest sync was 3.5 s in the two runs that were traced. The fixes were not timed one by one.
+
+The limit on p99 was missed in those two runs, with 420 and 460 ms, at a load average near 190 on 32 cores. Three later runs at about half that load passed, with 150 to 280 ms.
 
 ## Cost
 
