@@ -66,7 +66,7 @@ the rounds have begun. Rounds now stop when a write leaves 128 KiB of replies be
 
 In one run at 42,000 a second the host withheld CPU, and waits then grew to 9 s while nodes and client had cores to spare. Stopping
 the load generator for 0.8 s brings that about at will. The p99 of posts was then 11.0 and 6.5 s, and 5.7 s with no rounds. Allowing
-32,768 open calls on a connection, and not 4,096, gave 2.6 and 4.7 s. So neither is the whole cause, and it has not been found. Whether
+32,768 open calls on a connection, and not 4,096, gave 2.6 and 4.7 s. So neither is the whole cause, which [was found later](bugs/etcd-backlog.md). Whether
 etcd does the same was not measured.
 
 ## Not chosen

@@ -1,0 +1,90 @@
+package etcdkv_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
+)
+
+// listSized answers every call with a value of about a list's size.
+type listSized struct{ api.UnimplementedKVServer }
+
+func (listSized) Do(context.Context, *api.Request) (*api.Response, error) {
+	found := []*api.KeyValue{{Value: make([]byte, 32<<10)}}
+	return &api.Response{Result: &api.BatchResult{Results: []*api.OpResult{{Kvs: found}}}}, nil
+}
+
+// lateWriter is the connection of a client that has become busy, and so is late with its window updates.
+type lateWriter struct {
+	net.Conn
+	busy *atomic.Bool
+}
+
+func (c lateWriter) Write(p []byte) (int, error) {
+	if c.busy.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return c.Conn.Write(p)
+}
+
+func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
+	const calls = 200
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	node := rpc.NewServer(nil)
+	etcdkv.Register(node, listSized{}, admission.New(admission.Config{}), "cluster", 1)
+	go func() { _ = node.Serve(listener) }()
+	defer node.Stop()
+
+	drain := func(options ...grpc.DialOption) time.Duration {
+		var busy atomic.Bool
+		dial := func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+			return lateWriter{conn, &busy}, err
+		}
+		conn, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		send := func(atOnce int) time.Duration {
+			var group errgroup.Group
+			group.SetLimit(atOnce)
+			began := time.Now()
+			for range calls {
+				group.Go(func() error {
+					_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+					return err
+				})
+			}
+			if err := group.Wait(); err != nil {
+				t.Fatal(err)
+			}
+			return time.Since(began)
+		}
+		send(1)
+		busy.Store(true)
+		return send(calls)
+	}
+	usual, wide := drain(), drain(grpc.WithStaticConnWindowSize(16<<20), grpc.WithStaticStreamWindowSize(16<<20))
+	if usual > 2*wide {
+		err = fmt.Errorf("it took %v, and %v with the windows of docs/etcd.md", usual, wide)
+	}
+	known.Failure(t, "etcd-backlog", err)
+}
