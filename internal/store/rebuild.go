@@ -55,6 +55,9 @@ type Rebuilding struct {
 	Revision int64
 	// Seed, if set, writes over the copy. It must be safe to repeat.
 	Seed func(*state.Writer)
+	// Spares are in key order, and stand in for keys that the copy has lost. What Seed writes
+	// there is left out with the damage.
+	Spares []*api.KeyValue
 }
 
 // copyOf returns the state of the local keys that a range would be rebuilt from.
@@ -135,7 +138,7 @@ func (s *Store) Rebuild(ctx context.Context, source *Store, b Rebuilding) error 
 	for _, damaged := range b.Source.GetDamaged() {
 		listed = append(listed, keys.Span{Start: damaged.GetStart(), End: damaged.GetEnd()})
 	}
-	if err := staged.Rescue(snap, listed, s.Now(), ctx.Err); err != nil {
+	if err := staged.Rescue(snap, listed, b.Spares, s.Now(), ctx.Err); err != nil {
 		staged.Discard()
 		if errors.Is(err, state.ErrCorrupt) {
 			source.ReportDamage(b.Desc.Space, b.Desc.Span, err) // So that the next plan knows.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -250,6 +252,49 @@ type onlyTo struct {
 func (n onlyTo) Send(to ranges.NodeID, frame []byte) {
 	if to == n.peer.cfg.Node {
 		n.courier.Send(to, frame)
+	}
+}
+
+func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
+	for name, tc := range map[string]struct {
+		lost keys.Span
+		want string
+	}{
+		"some keys": {keys.Span{Start: []byte("b"), End: []byte("d")}, "kept,spare,,kept"},
+		"every key": {keys.Span{}, "spare,spare,,spare"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, survivor := newSite(t, voters(3)...)
+			all := []string{"a", "b", "c", "d"}
+			for _, key := range all {
+				c.result(survivor.write(key, "kept"))
+			}
+			c.halt(c.around(survivor)...)
+			c.advance(15 * time.Second)
+			c.call(func(ctx context.Context) error {
+				err := survivor.cfg.Engine.NoteLost(api.Space_SPACE_USER, tc.lost)
+				found, listErr := survivor.Inventory(ctx)
+				if err := errors.Join(err, listErr); err != nil {
+					return err
+				}
+				held := found.Copies[0]
+				b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32}
+				b.Desc.Generation, b.Desc.NextReplica = 100, 101
+				b.Desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
+				for _, key := range []string{"a", "b", "d"} {
+					b.Spares = append(b.Spares, &api.KeyValue{Key: []byte(key), Value: []byte("spare"), CreateRevision: 1, ModRevision: 1, Version: 1})
+				}
+				return errors.Join(survivor.Prepare(ctx, []Rebuilding{b}), survivor.Rebuild(ctx, survivor.Store, b))
+			})
+			c.await("the lease", func() bool { return len(survivor.Leases()) == 1 })
+			var got []string
+			for _, key := range all {
+				got = append(got, survivor.valueOf(key))
+			}
+			if got := strings.Join(got, ","); got != tc.want {
+				t.Errorf("the keys read %q, want %q", got, tc.want)
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -43,5 +44,21 @@ func TestARebuiltPlacementRangeHasOnlyTheLatestPolicies(t *testing.T) {
 	check(err)
 	if kvs := resp.GetResult().GetResults()[0].GetKvs(); len(kvs) != 1 || !strings.HasSuffix(string(kvs[0].Key), "new/") {
 		t.Errorf("the policies are %v", kvs)
+	}
+}
+
+func TestEverySeededRecordHasASpare(t *testing.T) {
+	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
+	view := &membership.View{Version: 1, Nodes: []membership.Node{{ID: 1, Version: 1}}}
+	b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, view, 9)
+	var want, got []string
+	seeding := view.Reseed(func(key, _ []byte) { want = append(want, string(key)) }, 9, generationLeap)
+	for _, kv := range b.Spares {
+		if kv.Version == 1 && kv.ModRevision == 7 {
+			got = append(got, string(kv.Key))
+		}
+	}
+	if slices.Sort(want); err != nil || seeding != nil || !slices.Equal(got, want) {
+		t.Errorf("got %q, %v and %v, want %q", got, err, seeding, want)
 	}
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -290,9 +291,11 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 	// The generation leaps further in each recovery, and so must the counters.
 	err := view.Reseed(func(key, value []byte) {
 		if desc.Span.Contains(key) {
-			records = append(records, &api.KeyValue{Key: key, Value: value})
+			records = append(records, &api.KeyValue{Key: key, Value: value, CreateRevision: b.Revision, ModRevision: b.Revision, Version: 1})
 		}
 	}, lastRange, desc.Generation)
+	slices.SortFunc(records, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	b.Spares = records
 	b.Seed = func(w *state.Writer) {
 		policies := membership.Policies()
 		replaces := desc.Span.Covers(policies) && view.HasLaterRules(func(key []byte) []byte { return w.Value(desc.Space, key) })

@@ -9,22 +9,25 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // Rescue stages all that can be read of snap, which may be of another engine, in place of
 // Add. It leaves out the keys that are known to be lost, and values that fail their checksum,
 // but only inside the spans in dispensable. It gives up as soon as stop returns an error.
+// Each of spares, which are in key order, stands in for its key if that is left out.
 //
 // If request IDs are lost, it raises the copy's mark past them, so that their retries are
 // refused and do not apply twice. now is the cluster's time.
-func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, now clock.Wall, stop func() error) error {
+func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*api.KeyValue, now clock.Wall, stop func() error) error {
 	for p := (Piece{}); !p.last; {
 		from := p.Next
 		var err error
 		if p, err = snap.Piece(from); err == nil && p.Empty() {
 			p.From = from
 			err = in.skipDamage(snap, &p, dispensable, now)
+			p.fill(snap.State.Desc.Space, spares)
 		}
 		if err == nil {
 			err = stop()
@@ -37,6 +40,15 @@ func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, now clock.Wa
 		}
 	}
 	return nil
+}
+
+// fill gives a piece that has no records those of kvs that belong in it.
+func (p *Piece) fill(space api.Space, kvs []*api.KeyValue) {
+	for _, kv := range kvs {
+		if key := dataKey(nil, space, kv.Key); (extent{p.From, p.Next}).contains(key) {
+			p.records = wire.AppendBytes(wire.AppendBytes(p.records, key), appendRecord(nil, kv.Key, importedRecord(kv)))
+		}
+	}
 }
 
 // skipDamage makes an empty piece reach past the damage that stopped it.

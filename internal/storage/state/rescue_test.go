@@ -21,7 +21,7 @@ func (c copyOf) rescued() copyOf {
 	n := newNode(c.t)
 	in := n.Assemble(*c.st, 7)
 	defer in.Discard()
-	must(c.t, in.Rescue(snap, []keys.Span{c.st.Desc.Span}, now, func() error { return nil }))
+	must(c.t, in.Rescue(snap, []keys.Span{c.st.Desc.Span}, nil, now, func() error { return nil }))
 	must(c.t, in.Install())
 	return copyOf{n, &in.State}
 }
