@@ -26,19 +26,31 @@ func (p *process) recoveryWhileWaiting(l *lobby) *recovery.Service {
 		if err := await(ctx, l.opened); err != nil {
 			return err
 		}
-		p.files.Lock()
-		defer p.files.Unlock()
-		if !p.waiting {
-			return status.Errorf(codes.Unavailable, "the node is %s", *p.phase.Load())
-		}
-		stores, err := datadir.Stores(p.cfg.FS, p.cfg.Dir)
-		if err != nil {
+		enlisted, err := p.holdWhileWaiting(l.formation, use)
+		if err != nil || !enlisted {
 			return err
 		}
-		dir := p.forRecovery(p.cachedView(p.dir.Identity().Cluster), stores)
-		dir.Enlist = func(view *membership.View) (*membership.View, error) { return p.enlist(l.formation, view) }
-		return use(dir)
+		// The caller passes the new record on, and every later recovery would wait for that
+		// node. So it must not hear of an ID that a restart could make the directory forget.
+		return await(ctx, l.serving)
 	}}
+}
+
+// holdWhileWaiting calls use with the directory, and reports whether that gave it an ID.
+func (p *process) holdWhileWaiting(f *formation.Node, use func(recovery.Directory) error) (enlisted bool, _ error) {
+	p.files.Lock()
+	defer p.files.Unlock()
+	if !p.waiting {
+		return false, status.Errorf(codes.Unavailable, "the node is %s", *p.phase.Load())
+	}
+	stores, err := datadir.Stores(p.cfg.FS, p.cfg.Dir)
+	if err != nil {
+		return false, err
+	}
+	dir := p.forRecovery(p.cachedView(p.dir.Identity().Cluster), stores)
+	dir.Enlist = func(view *membership.View) (*membership.View, error) { return p.enlist(f, view) }
+	err = use(dir)
+	return !p.waiting, err
 }
 
 func (m *member) recovery() *recovery.Service {
@@ -69,7 +81,7 @@ func (p *process) forRecovery(view *membership.View, unused []datadir.Store) rec
 	return dir
 }
 
-// enlist admits the directory as the successor of the node that it was.
+// enlist admits the directory as the successor of the node that it was. The caller holds p.files.
 func (p *process) enlist(f *formation.Node, view *membership.View) (*membership.View, error) {
 	id, self := p.dir.Identity(), f.Candidate()
 	replaces := id.Node
@@ -81,6 +93,8 @@ func (p *process) enlist(f *formation.Node, view *membership.View) (*membership.
 	if !f.Admit(&peerpb.JoinResponse{Node: uint32(node), View: view.Encode()}) {
 		return nil, status.Error(codes.Unavailable, "the node has just been given an ID")
 	}
+	// The cached view lacks the new ID, and a census of it would give that to another node.
+	p.waiting = false
 	return view, nil
 }
 

@@ -86,8 +86,6 @@ type Node struct {
 	started  clock.Mono
 	// entered is closed when member is first set.
 	entered chan struct{}
-	// admitted carries a place in cfg.Cluster that did not come from Join.
-	admitted chan *peerpb.JoinResponse
 
 	// promising is held while Promise waits on the disk, and is taken before mu.
 	promising sync.Mutex
@@ -95,6 +93,8 @@ type Node struct {
 	mu       sync.Mutex
 	member   Member
 	promised *peerpb.Plan
+	// joined is the place that the directory has been given in a running cluster. It is set once.
+	joined *peerpb.JoinResponse
 	// callers are waiting nodes. members are nodes of any cluster, with its ID.
 	callers, members recent[string]
 	// answers has the latest from each address, which is nil if it gave none.
@@ -106,7 +106,7 @@ type Node struct {
 // New returns a node that is ready to answer.
 func New(cfg Config) *Node {
 	n := &Node{
-		cfg: cfg, instance: rand.Text(), started: cfg.Clock.Now().Mono, entered: make(chan struct{}), admitted: make(chan *peerpb.JoinResponse, 1),
+		cfg: cfg, instance: rand.Text(), started: cfg.Clock.Now().Mono, entered: make(chan struct{}),
 		callers: recent[string]{}, members: recent[string]{}, answers: recent[*peerpb.HelloResponse]{}, greeting: map[string]bool{},
 	}
 	if slices.ContainsFunc(cfg.Promised.GetNodes(), func(c *peerpb.Candidate) bool { return c.Directory == cfg.Self.Directory }) {

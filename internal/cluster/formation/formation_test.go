@@ -29,6 +29,8 @@ type world struct {
 	promises int // how many more the disks will save
 	// noMajority makes every Join fail.
 	noMajority atomic.Bool
+	// joinsHang makes every Join last until its caller gives up.
+	joinsHang atomic.Bool
 	// balanced are the nodes behind the address "balancer".
 	balanced []string
 }
@@ -119,6 +121,10 @@ func (l link) Invoke(ctx context.Context, _ string, req, reply any, _ ...grpc.Ca
 	case *peerpb.BeginRequest:
 		resp, err = p.Begin(ctx, req)
 	case *peerpb.JoinRequest:
+		if l.w.joinsHang.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		if resp = (&peerpb.JoinResponse{Node: 99}); l.w.noMajority.Load() {
 			err = errors.New("no majority")
 		}
@@ -265,6 +271,26 @@ func TestInitThroughABalancerMakesOneClusterOrNone(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnAdmissionDoesNotWaitForAJoin(t *testing.T) {
+	inWorld(t, func(w *world) {
+		nodes := w.three()
+		cluster, _, _ := w.init(nodes[0], 0)
+		w.expectFounders(cluster, nodes)
+		w.joinsHang.Store(true)
+		w.disks["c"] = &Config{Self: &peerpb.Candidate{Addr: "c", Directory: "successor"}, Cluster: cluster, Replaces: 3}
+		waiting := w.start("c", "a")
+		time.Sleep(time.Second)
+
+		began := time.Now()
+		if !waiting.Admit(&peerpb.JoinResponse{Node: 4}) || waiting.Admit(&peerpb.JoinResponse{Node: 5}) {
+			t.Error("it must take the first ID, and no other")
+		}
+		if got := <-waiting.outcome; got.Joined.GetNode() != 4 || time.Since(began) > helloEvery {
+			t.Errorf("it ended with %+v after %v", got, time.Since(began))
+		}
+	})
 }
 
 func TestNodesEmptiedInTurnForgetTheirCluster(t *testing.T) {

@@ -38,6 +38,15 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 	var hellos sync.WaitGroup
 	defer hellos.Wait()
 	defer cancel()
+	// A member with no majority holds a Join for seconds, and a recovery's admission must not wait for that.
+	joining, entered := context.WithCancel(ctx)
+	hellos.Go(func() {
+		defer entered()
+		select {
+		case <-n.entered:
+		case <-ctx.Done():
+		}
+	})
 
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	for {
@@ -52,28 +61,24 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 		case <-ctx.Done():
 			return Outcome{}, ctx.Err()
 		case <-n.entered:
-			cluster, promised := n.state()
-			return Outcome{Cluster: cluster, Plan: promised}, nil
-		case joined := <-n.admitted:
-			n.Become(Member{Cluster: n.cfg.Cluster})
-			return Outcome{Cluster: n.cfg.Cluster, Joined: joined}, nil
+			return n.outcome(), nil
 		case <-time.After(helloEvery):
 		}
 		member, err := n.choose(len(leads))
 		if member != nil {
 			var joined *peerpb.JoinResponse
-			joined, err = call(ctx, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
+			joined, err = call(joining, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
 				&peerpb.JoinRequest{Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces, Summoned: n.cfg.Cluster == "" && len(n.named()) == 0})
 			switch status.Code(err) {
 			case codes.OK:
-				n.Become(Member{Cluster: member.Cluster})
-				return Outcome{Cluster: member.Cluster, Joined: joined}, nil
+				n.enter(member.Cluster, joined)
+				return n.outcome(), nil
 			case codes.AlreadyExists:
 				return Outcome{}, fmt.Errorf("cluster %s refused this node: %s", member.Cluster, status.Convert(err).Message())
 			}
 			err = fmt.Errorf("through %s: %s", member.Self.GetAddr(), status.Convert(err).Message())
 		}
-		if err != nil && ctx.Err() == nil {
+		if err != nil && joining.Err() == nil {
 			complain.Do(func() { n.cfg.Held(err) })
 		}
 	}
@@ -86,15 +91,28 @@ func (n *Node) Candidate() *peerpb.Candidate { return n.cfg.Self }
 // cluster that has no majority left to admit anyone, and reports false if the
 // directory was never in a cluster, or has been admitted already.
 func (n *Node) Admit(joined *peerpb.JoinResponse) bool {
-	if cluster, _ := n.state(); cluster != "" || n.cfg.Cluster == "" {
+	return n.cfg.Cluster != "" && n.enter(n.cfg.Cluster, joined)
+}
+
+// enter takes a place in a running cluster, unless the directory has one already.
+func (n *Node) enter(cluster string, joined *peerpb.JoinResponse) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.member.Cluster != "" {
 		return false
 	}
-	select {
-	case n.admitted <- joined:
-		return true
-	default:
-		return false
+	n.joined = joined
+	n.become(Member{Cluster: cluster})
+	return true
+}
+
+func (n *Node) outcome() Outcome {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.joined != nil {
+		return Outcome{Cluster: n.member.Cluster, Joined: n.joined}
 	}
+	return Outcome{Cluster: n.member.Cluster, Plan: n.promised}
 }
 
 // mayGreet reports false while an address that answered the last hello has another

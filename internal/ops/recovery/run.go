@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -189,9 +190,12 @@ func (r *round) bar(ctx context.Context) error {
 }
 
 // enlist goes from one host to the next, so that each takes an ID that the others have not.
+// The order is fixed, so that of two runs at once, one stops at the first host that the other has reached.
 func (r *round) enlist(ctx context.Context) error {
 	req := &api.EnlistRequest{ClusterId: r.View.Cluster, View: r.View.Encode()}
-	for _, h := range r.Hosts[:len(r.Hosts)-len(r.members())] {
+	waiting := slices.Clone(r.Hosts[:len(r.Hosts)-len(r.members())])
+	slices.SortFunc(waiting, func(a, b *Host) int { return cmp.Compare(a.Addr, b.Addr) })
+	for _, h := range waiting {
 		err := r.call(h, func(node api.RecoveryClient) error {
 			ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
 			defer cancel()
