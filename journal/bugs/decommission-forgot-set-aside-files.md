@@ -16,6 +16,7 @@ that `conflicts/` could not be checked. The same mistake was in these places:
 | `node decommission` of an old ID whose successor was leaving too | Waits for the successor, whose directory the answer is about |
 | `node list` | Shows `decommissioned` by the same rule as the command |
 | `node safe-to-stop` | Says no to a node with a predecessor while any range lacks a holder |
+| `recover`, which took a silent node that is being decommissioned for one that has left | Refuses if a lost range names its predecessor. A node's record now has the ID that its directory had before |
 | The manual, on a full disk, a dead disk and a rollback | Says how long to keep the files |
 
 **Not chosen.** Asking the node what it has set aside fails when it is stopped, and the list of nodes knows its predecessors anyway. Counting only the
@@ -24,4 +25,4 @@ ranges that name a predecessor misses a range whose every copy is set aside, whi
 **Cost.** A decommission does not report success while any range is down, even one that the node never had. Its replicas still move.
 An empty disk at a dead node's address counts as its successor, so it too waits for the dead node's ranges.
 
-**Test.** `TestADirectoryIsNeededForAllThatItKeeps` in `internal/ops/admin`, and `TestCommandsReportWhatCameOfThem` in `internal/cli`.
+**Test.** `TestADirectoryIsNeededForAllThatItKeeps` in `internal/ops/admin`, `TestALeavingSuccessorMayHaveAMembersFiles` in `internal/ops/recovery`, and `TestCommandsReportWhatCameOfThem` in `internal/cli`.

@@ -37,6 +37,9 @@ type Node struct {
 	// replicas. It bars nothing: a node that returns clears it, and is still a member
 	// of each range that has not removed it.
 	ReplacedBy ranges.NodeID `json:"replaced_by,omitempty"`
+	// Former is the node that the directory was before, whose files it has set aside. That
+	// one's ReplacedBy names another node if an empty directory took its address first.
+	Former ranges.NodeID `json:"former,omitempty"`
 	// Joined is the liveness clock's reading when the node registered.
 	Joined time.Duration `json:"joined,omitempty"`
 	// Version counts changes to the whole list. It is zero for a node that is so

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -93,6 +94,7 @@ func (v *View) checkSpelling(region string) error {
 // seat returns the record of a node that is new or has returned, and then those of
 // the nodes that it succeeds.
 func (v *View) seat(node Node, replaces ranges.NodeID) []Node {
+	node.Former = cmp.Or(replaces, node.Former)
 	var replaced []Node
 	taken := map[uint32]bool{}
 	for _, old := range v.Nodes {

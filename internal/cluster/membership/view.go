@@ -71,13 +71,14 @@ func (v *View) Successor(node Node) Node {
 	return node
 }
 
-// Predecessors returns the nodes that are gone, and whose place the given one has taken, at
-// first hand or not. Its directory may keep their files.
+// Predecessors returns the nodes that are gone, and whose place or directory the given one has
+// taken, at first hand or not. Its directory may keep their files.
 func (v *View) Predecessors(id ranges.NodeID) []ranges.NodeID {
 	line := []ranges.NodeID{id}
 	for i := 0; i < len(line); i++ {
+		next, _ := v.Node(line[i])
 		for _, old := range v.Nodes {
-			if old.Gone() && old.ReplacedBy == line[i] && !slices.Contains(line, old.ID) {
+			if old.Gone() && (old.ReplacedBy == line[i] || old.ID == next.Former) && !slices.Contains(line, old.ID) {
 				line = append(line, old.ID)
 			}
 		}

@@ -113,7 +113,9 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		r.noteMembers(named)
 	}
 	for _, node := range c.View.Nodes {
-		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && len(p.Missing) == 0
+		// A successor's directory may have the files of a member, set aside.
+		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && len(p.Missing) == 0 &&
+			!slices.ContainsFunc(c.View.Predecessors(node.ID), func(id ranges.NodeID) bool { return named[id] })
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -268,6 +269,29 @@ func TestARecoveryIsRefusedUntilEveryNodeIsAccountedFor(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.want)
 			}
 		})
+	}
+}
+
+func TestALeavingSuccessorMayHaveAMembersFiles(t *testing.T) {
+	for name, applicants := range map[string][]membership.Applicant{
+		"it took the member's place":           {{Addr: "b", Replaces: 5}},
+		"an empty directory took that earlier": {{Addr: "a"}, {Addr: "b", Replaces: 5}},
+	} {
+		census := censusOf([]uint32{1, 2, 6}, []held{{node: 1, id: 9, generation: 1}})
+		census.View.Nodes[4].Addr = "a"
+		lost, successor := []ranges.NodeID{3, 4, 5}, ranges.NodeID(0)
+		for _, a := range applicants {
+			census.View.Version++
+			census.View, successor = census.View.Enlist(a, time.Time{})
+			if a.Replaces == 0 {
+				lost = append(lost, successor)
+			}
+		}
+		census.View.Nodes[successor-1].Decommissioning = true
+		plan, err := NewPlan(census, Options{Lost: lost})
+		if err != nil || !strings.HasPrefix(fmt.Sprint(plan.Refusal()), fmt.Sprintf("node %d does not answer", successor)) {
+			t.Errorf("when %s: got %v and %v", name, err, plan.Refusal())
+		}
 	}
 }
 
