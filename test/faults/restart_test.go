@@ -4,6 +4,7 @@ package faults
 
 import (
 	"bytes"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,4 +35,22 @@ func TestEveryAcknowledgedPostSurvivesKillingAllNodes(t *testing.T) {
 		check(t, found.Err())
 		t.Logf("all %d acknowledged posts are there, and their %d merchants reconcile", found.Posts, found.Merchants)
 	}
+}
+
+// The limit is the one that deploy/leasekeeper.service states. A node that overruns its own
+// deadline exits without logging that it has stopped, so time alone would not show that.
+func TestALoadedNodeStopsCleanlyInTime(t *testing.T) {
+	const limit = 8 * time.Second
+	c := newCluster(t)
+	traffic, _ := c.load(t, workload.Night, nil)
+	c.hold(t, 5*time.Second)
+	began := time.Now()
+	check(t, c.Stop(c.ctx, 1))
+	took, logged := time.Since(began), must(must(c.Node(1))(t).Output())(t)
+	t.Logf("the node stopped in %v", round(took))
+	if took > limit || !strings.Contains(logged, "msg=stopped") || strings.Contains(logged, "no peer has taken") {
+		t.Errorf("it must hand over every lease and stop cleanly within %v. It logged:\n%s", limit, logged)
+	}
+	traffic.Stop()
+	check(t, traffic.Wait().Err())
 }

@@ -1,0 +1,13 @@
+# Service can be slow for over 10 s after a flood
+
+**Found by** an independent check of overload, by a model. **Still open.**
+
+**How it shows.** Nodes that share two cores are flooded, and then offered a rate that they held before. Service was normal after 11 to 17 s, and once not within 25 s,
+where 10 s is promised. Disk pauses during a flood can also move more leases than the test allows. No answer was wrong.
+
+**Cause.** The slow return has not been profiled. The leases move because [other leaders' writes keep reaching a starved node](../refusing-requests.md#what-is-left),
+whose turns then outlast the timeout.
+
+**What was tried.** That page lists three fixes for the leases and the risk of each. None was built.
+
+**Test.** Those two assertions of `TestOverload`, marked as `flood-aftermath`.
