@@ -83,9 +83,8 @@ func (s *Store) hear(l *link, h *health.Header, a arrival) bool {
 	}
 	s.witness(l, h)
 	if h.EchoProcess == s.cfg.Process {
-		l.out.echoed(h.Echo, a.at)
 		l.measureLag()
-		l.out.parcels.echoed(h.Echo, l.RoundTrip, l.bestTrip)
+		l.out.echoed(h.Echo, a.at, l.RoundTrip, l.bestTrip)
 	}
 	if earlier != 0 && earlier != h.Process {
 		s.peerRestarted(l)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
@@ -15,10 +16,12 @@ const (
 	maxQueuedBytes = 8 << 20
 
 	// The window grows while the peer echoes frames within slowEcho, and shrinks
-	// when it does not. That is a beat and the longest round trip, with slack.
+	// when it does not. That is a beat and the usual longest round trip, with slack.
 	startWindow = 256 << 10
 	maxWindow   = 8 << 20
 	slowEcho    = 350 * time.Millisecond
+	// However far away the peer is, a window may add leastLag to the round trip.
+	leastLag = 50 * time.Millisecond
 
 	// soon is how long a message may wait that no write is yet waiting for.
 	soon = 3*minRound - minRound/2
@@ -50,6 +53,9 @@ type outbox struct {
 	// sent counts the bytes that have left full and filling.
 	sent    uint64
 	parcels parcels
+	// bareTrip is the shortest round trip since both windows last had only their floors in flight.
+	// Shrinking them cannot shorten it.
+	bareTrip time.Duration
 }
 
 // flights is what a window has let through, oldest first.
@@ -159,12 +165,20 @@ func (o *outbox) frame(header []byte, now clock.Mono) []byte {
 	return frame
 }
 
-// echoed notes that the peer has had, or never will have, the frames sent up to then.
-func (o *outbox) echoed(sent, now clock.Mono) {
+// echoed notes that the peer has had, or never will have, the frames sent up to then. trip is
+// the round trip that the echo shows, and best the link's with no queue.
+func (o *outbox) echoed(sent, now clock.Mono, trip, best time.Duration) {
+	atFloor := min(o.window, o.flying) <= chunkBytes && min(o.parcels.window, o.parcels.pieces.flying) <= minParcelWindow
+	if atFloor || trip < o.bareTrip {
+		o.bareTrip = trip
+	}
+	// Distance must not pass for a queue, or a far peer would be sent one floor's worth in each round trip.
+	harmless := min(o.bareTrip+leastLag, health.UsableTrip)
+	o.parcels.echoed(sent, trip, max(min(best+parcelLag, parcelTrip), harmless))
 	if len(o.list) == 0 || o.list[0].sent > sent {
 		return
 	}
-	late, limited := now.Sub(o.list[0].sent) > slowEcho, 2*o.flying >= o.window
+	late, limited := now.Sub(o.list[0].sent) > slowEcho && trip >= harmless, 2*o.flying >= o.window
 	landed := o.land(sent)
 	switch {
 	case late:

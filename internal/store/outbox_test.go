@@ -103,7 +103,7 @@ func TestWindow(t *testing.T) {
 		{"and a floor", chunkBytes, chunkBytes, then, time.Hour, chunkBytes},
 	} {
 		o := outbox{window: c.window, flights: flights{[]flight{{then, c.flying}}, c.flying}}
-		o.echoed(c.echo, then.Add(c.after))
+		o.echoed(c.echo, then.Add(c.after), c.after, 0)
 		if o.window != c.want || (o.flying == 0) != (c.echo == then) {
 			t.Errorf("%s: it is %d, with %d flying", c.name, o.window, o.flying)
 		}
@@ -126,7 +126,7 @@ func TestOutboxKeepsOrderAndNeverHoldsBackASystemRange(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"send": send,
-			"echo": func(t *rapid.T) { o.echoed(now-clock.Mono(rapid.IntRange(0, 8).Draw(t, "frames ago")), now) },
+			"echo": func(t *rapid.T) { o.echoed(now-clock.Mono(rapid.IntRange(0, 8).Draw(t, "frames ago")), now, 0, 0) },
 			"system": func(*rapid.T) {
 				id, system = id+1, append(system, id+1)
 				o.add(bulky(id, 10, consensus.Lazy), true)
@@ -139,10 +139,10 @@ func TestOutboxKeepsOrderAndNeverHoldsBackASystemRange(t *testing.T) {
 			},
 		})
 		for range len(user) + 1 {
-			o.echoed(now, now)
+			o.echoed(now, now, 0, 0)
 			send(t)
 		}
-		o.echoed(now, now)
+		o.echoed(now, now, 0, 0)
 		if len(user) > 0 || o.queued != 0 || o.flying != 0 {
 			t.Fatalf("%v never went, and %d bytes are queued and %d flying", user, o.queued, o.flying)
 		}

@@ -28,7 +28,7 @@ const (
 	minParcelWindow, startParcelWindow, maxParcelWindow = 32 << 10, 64 << 10, 2 << 20
 	parcelsIdle                                         = time.Second
 	// The window settles where pieces add parcelLag to the round trip, or make it parcelTrip.
-	// That is short of the round trip at which a peer gets no more leases.
+	// That is short of the round trip at which a near peer gets no more leases.
 	parcelLag  = 100 * time.Millisecond
 	parcelTrip = 250 * time.Millisecond
 	// pieceGap gives each piece a time of its own, by which the peer's echo names it.
@@ -156,10 +156,10 @@ func (q *parcels) cut(sent uint64, now clock.Mono) piece {
 }
 
 // echoed notes that the peer has had the frames sent up to then. trip is the round trip that the
-// echo shows, and best the link's with no queue. In one round trip the window at most doubles or halves.
-func (q *parcels) echoed(sent clock.Mono, trip, best time.Duration) {
+// echo shows, and aim the one to settle at. In one round trip the window at most doubles or halves.
+func (q *parcels) echoed(sent clock.Mono, trip, aim time.Duration) {
 	landed := q.pieces.land(sent)
-	spare := min(max(min(best+parcelLag, parcelTrip)-trip, -parcelLag/2), parcelLag)
+	spare := min(max(aim-trip, -parcelLag/2), parcelLag)
 	if landed > 0 && (spare < 0 || q.queued > 0) {
 		q.window = min(max(q.window+int(int64(landed)*int64(spare)/int64(parcelLag)), minParcelWindow), maxParcelWindow)
 	}

@@ -39,10 +39,7 @@ func TestEachRangesMessagesArriveWholeAndInOrder(t *testing.T) {
 			}
 			arrive(o.frame(nil, now))
 		}
-		echo := func(*rapid.T) {
-			o.echoed(now, now)
-			o.parcels.echoed(now, 0, 0)
-		}
+		echo := func(*rapid.T) { o.echoed(now, now, 0, 0) }
 		t.Repeat(map[string]func(*rapid.T){"send": send, "echo": echo, "add": func(t *rapid.T) {
 			m := bulky(ranges.ID(rapid.IntRange(1, 3).Draw(t, "range")), rapid.SampledFrom([]int{10, 10, startWindow, largeMessage}).Draw(t, "size"), consensus.Lazy)
 			terms++
@@ -104,35 +101,63 @@ func TestOnlyTheWholeOfOneParcelIsDelivered(t *testing.T) {
 	}
 }
 
+// modelLink carries frames at a fixed rate, and echoes each of them.
+type modelLink struct {
+	bytesPerSecond int
+	trip           time.Duration
+}
+
+func (l modelLink) carry(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(l.bytesPerSecond)
+}
+
+// drain sends all that o has, and returns how long that took and the longest round trip. best is what the sender takes for the shortest.
+func (l modelLink) drain(o *outbox, best time.Duration) (took, worst time.Duration) {
+	type echo struct{ sent, arrives clock.Mono }
+	var echoes []echo
+	now, free := then, then
+	send := func(bytes int) {
+		free = max(free, now).Add(l.carry(bytes))
+		echoes = append(echoes, echo{now, free.Add(l.trip)})
+	}
+	for ; o.queued+o.flying+o.parcels.queued+o.parcels.pieces.flying > 0; now = now.Add(pieceGap) {
+		for ; len(echoes) > 0 && echoes[0].arrives <= now; echoes = slices.Delete(echoes, 0, 1) {
+			worst = max(worst, now.Sub(echoes[0].sent))
+			o.echoed(echoes[0].sent, now, now.Sub(echoes[0].sent), best)
+		}
+		if o.pieceDue(now) <= now {
+			send(len(o.parcels.cut(o.sent, now).data))
+		} else if o.messagesDue(now) <= now {
+			send(len(o.frame(nil, now)))
+		}
+	}
+	return now.Sub(then), worst
+}
+
 func TestAParcelFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	const size = 14 << 20
-	for _, c := range []struct {
-		bytesPerSecond int
-		trip           time.Duration
-	}{{250e3, 75 * time.Millisecond}, {1e6, 30 * time.Millisecond}, {1e6, 150 * time.Millisecond}, {10e6, 75 * time.Millisecond}} {
-		type echo struct{ sent, arrives clock.Mono }
-		var (
-			q      parcels
-			echoes []echo
-			worst  time.Duration
-		)
-		carry := func(bytes int) time.Duration {
-			return time.Duration(bytes) * time.Second / time.Duration(c.bytesPerSecond)
+	for _, l := range []modelLink{{250e3, 75 * time.Millisecond}, {1e6, 30 * time.Millisecond}, {1e6, 150 * time.Millisecond}, {10e6, 75 * time.Millisecond}} {
+		o := outbox{window: startWindow}
+		o.parcels.add(1, make([]byte, size), 0)
+		if took, worst := l.drain(&o, l.trip); worst > 375*time.Millisecond || took > l.carry(size)*11/10+8*l.trip {
+			t.Errorf("%+v: it took %v where the link needs %v, and round trips up to %v", l, took, l.carry(size), worst)
 		}
-		q.add(1, make([]byte, size), 0)
-		now, free := then, then
-		for ; q.queued+q.pieces.flying > 0; now = now.Add(pieceGap) {
-			for ; len(echoes) > 0 && echoes[0].arrives <= now; echoes = slices.Delete(echoes, 0, 1) {
-				worst = max(worst, now.Sub(echoes[0].sent))
-				q.echoed(echoes[0].sent, now.Sub(echoes[0].sent), c.trip)
+	}
+}
+
+// At one floor's worth in each round trip, each of these would take over 60 of them.
+func TestDistanceIsNotTakenForAQueue(t *testing.T) {
+	// The peer was near until just now.
+	const total, near = 4 << 20, 30 * time.Millisecond
+	for _, trip := range []time.Duration{280 * time.Millisecond, 360 * time.Millisecond} {
+		for _, size := range []int{total, 16 << 10} {
+			o := outbox{window: startWindow, bareTrip: near}
+			for range total / size {
+				o.add(bulky(1, size, consensus.Urgent), false)
 			}
-			if q.due(0, now) <= now {
-				free = max(free, now).Add(carry(len(q.cut(0, now).data)))
-				echoes = append(echoes, echo{now, free.Add(c.trip)})
+			if took, _ := (modelLink{100e6, trip}).drain(&o, near); took > 16*trip {
+				t.Errorf("messages of %d bytes took %v over a round trip of %v", size, took, trip)
 			}
-		}
-		if took := now.Sub(then); worst > 375*time.Millisecond || took > carry(size)*11/10+8*c.trip {
-			t.Errorf("%+v: it took %v where the link needs %v, and round trips up to %v", c, took, carry(size), worst)
 		}
 	}
 }
