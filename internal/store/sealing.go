@@ -36,6 +36,14 @@ type sealing struct {
 	matched []*ranges.Descriptor
 	notedAt clock.Mono
 	busy    bool
+	// roomy means that the disk was last found to have room for old records beside their copies.
+	roomy bool
+}
+
+// full reports whether another user range must wait to be matched. Without room they go one
+// at a time, or each compaction that frees old records would rewrite the tables of them all.
+func (q *sealing) full() bool {
+	return len(q.comparing) >= maxMatching || !q.roomy && slices.ContainsFunc(q.comparing, (*localReplica).needsSealing)
 }
 
 // sealingPlace is how far one replica's records have been rewritten.
@@ -122,7 +130,7 @@ func (s *Store) startMatching() {
 	for _, w := range waiting {
 		switch r := w.replica; {
 		case r.closed || r.tenure == nil || r.damaged() || !r.unmatched():
-		case s.now.Mono < w.due || len(q.comparing) >= maxMatching && !r.state.Desc.System():
+		case s.now.Mono < w.due || q.full() && !r.state.Desc.System():
 			q.waiting = append(q.waiting, w)
 		default:
 			q.comparing = append(q.comparing, r)
@@ -169,9 +177,25 @@ func (r *localReplica) needsSealing() bool {
 	return r.upkeep.sealing.endedAt == 0 && !r.closed && !r.damaged()
 }
 
-// sealStep goes through the applier, as a task of the replica. No write or snapshot can then come
-// between the reading of a record and its rewriting.
+// sealStep rewrites some records, once the disk has room for them.
 func (r *localReplica) sealStep(done func(error)) {
+	var roomy bool
+	var err error
+	r.store.work(ChoreLane, func() error {
+		roomy, err = r.store.cfg.Engine.MakeRoomToSeal()
+		return nil
+	}, func() {
+		if r.store.sealing.roomy = roomy; err == nil && r.needsSealing() {
+			r.seal(done)
+		} else {
+			done(err)
+		}
+	})
+}
+
+// seal goes through the applier, as a task of the replica. No write or snapshot can then come
+// between the reading of a record and its rewriting.
+func (r *localReplica) seal(done func(error)) {
 	s, place, desc := r.store, &r.upkeep.sealing, r.state.Desc
 	from := place.from
 	if !desc.Span.Contains(from) {

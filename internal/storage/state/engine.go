@@ -60,6 +60,7 @@ type Engine struct {
 	options *pebble.Options
 	fs      vfs.FS
 	dir     string
+	spare   uint64
 	log     *slog.Logger
 	rows    rows
 	exports exports
@@ -99,7 +100,7 @@ func Open(opts Options) (*Engine, error) {
 	slots := make([]atomic.Int64, min(max(opts.CacheBytes/horizonShare, 1), maxHorizonSlots))
 	opts.CacheBytes -= int64(len(table)) * rowBytes
 	e := &Engine{
-		fs: opts.FS, dir: opts.Dir, log: opts.Logger, rows: rows{table: table}, horizon: horizon{slots: slots},
+		fs: opts.FS, dir: opts.Dir, spare: opts.SpareBytes, log: opts.Logger, rows: rows{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)

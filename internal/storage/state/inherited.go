@@ -25,6 +25,8 @@ type inherited struct {
 	// saving is held while the list is changed and saved.
 	saving sync.Mutex
 	list   atomic.Pointer[[]loss]
+
+	superseded superseded
 }
 
 // LoadInherited reads the list, and adds the replicas whose progress is still of format 1. It must
@@ -98,11 +100,13 @@ func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []b
 	e, rest := w.engine, desc.Span
 	rest.Start = from
 	x, losses := dataExtent(extent{}, desc.Space, rest), e.watchLosses()
+	read := x
 	var records []byte
 	err = withCursor(e.db, func(c *cursor) error {
 		return c.walk(x, false, func(key, value []byte) (bool, error) {
 			if limit <= 0 {
-				next = bytes.Clone(key[dataPrefixLen:])
+				read.hi = bytes.Clone(key)
+				next = read.hi[dataPrefixLen:]
 				return false, nil
 			}
 			if limit -= len(key) + len(value); !hasChecksum(value) {
@@ -113,6 +117,9 @@ func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []b
 	})
 	if err = cmp.Or(err, losses.intact(x)); err != nil {
 		return nil, fmt.Errorf("giving checksums to the records of range %d: %w", desc.ID, err)
+	}
+	if len(records) > 0 {
+		e.inherited.superseded.add(garbageHeap{read, uint64(len(records))}, e.options.MemTableSize)
 	}
 	err = eachRecord(records, func(key, value []byte) error {
 		w.set(key, value)

@@ -1,0 +1,81 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+)
+
+// sparesToSeal is the free space below which sealing waits for its old records to go, in
+// multiples of SpareBytes. For a node that is twice its reserve.
+const sparesToSeal = 6
+
+// superseded lists, oldest first, where Seal has left old records beneath their rewritten copies.
+// Pebble counts only deletions as garbage, so neither Tidy nor Reclaim would free those.
+type superseded struct {
+	// freeing is held during a compaction, so that all who seal wait for it.
+	freeing sync.Mutex
+
+	mu    sync.Mutex
+	heaps []garbageHeap
+	bytes uint64
+}
+
+// add joins heap to the one that ends where it starts, unless that has grown to limit.
+func (s *superseded) add(heap garbageHeap, limit uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytes += heap.bytes
+	for i, before := range slices.Backward(s.heaps) {
+		if before.bytes < limit && bytes.Equal(before.hi, heap.lo) {
+			s.heaps[i] = garbageHeap{before.with(heap.extent), before.bytes + heap.bytes}
+			return
+		}
+	}
+	s.heaps = append(s.heaps, heap)
+}
+
+// take removes the oldest heap, unless all of them together have fewer than least bytes.
+func (s *superseded) take(least uint64) (heap garbageHeap, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.bytes < least {
+		return heap, false
+	}
+	heap, s.heaps = s.heaps[0], s.heaps[1:]
+	s.bytes -= heap.bytes
+	return heap, true
+}
+
+// MakeRoomToSeal must precede each Seal, or sealing would need as much free space as there is data.
+// While space is short, it compacts away all but a write buffer's worth of the old records.
+// It reports whether space is ample.
+func (e *Engine) MakeRoomToSeal() (roomy bool, err error) {
+	s, buffer := &e.inherited.superseded, e.options.MemTableSize
+	s.freeing.Lock()
+	defer s.freeing.Unlock()
+	for e.spare > 0 {
+		usage, err := e.fs.GetDiskUsage(e.dir)
+		if err != nil {
+			return false, err
+		} else if usage.AvailBytes >= sparesToSeal*e.spare {
+			break
+		}
+		heap, ok := s.take(buffer)
+		if !ok {
+			return false, nil
+		}
+		if err := e.db.Compact(context.Background(), heap.lo, heap.hi, true); err != nil {
+			// Only a lack of room is worth another try. A bad block would hold up every range for good.
+			if errors.Is(err, syscall.ENOSPC) {
+				s.add(heap, buffer)
+			}
+			return false, fmt.Errorf("freeing the records that have been given checksums: %w", err)
+		}
+	}
+	return true, nil
+}
