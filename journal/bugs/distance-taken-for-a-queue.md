@@ -5,7 +5,8 @@
 ## How it showed
 
 With west 280 ms from the other regions and no fault, one batch of 2 MB to a west merchant failed at 15 s, and its range had no lease for 10 s.
-After twenty puts of 1 MiB in east, losing east left that range with no lease for 24 to 27 s, since west's replica was far behind. No answer was wrong.
+After twenty puts of 1 MiB in east, losing east left that range with no lease for 24 to 27 s, since west's replica was far behind. At 360 ms, plain ledger traffic of 3,000 requests a second
+left west so far behind that losing east cost 11 s. No answer was wrong.
 
 ## Cause
 
@@ -20,7 +21,7 @@ a peer can hold no lease.
 The link's best round trip was the obvious measure. But it creeps up under any lasting queue, so a slow link's queue would have grown with it. The first
 version still used it as a ceiling. That passed the finder's scripts, and failed when the route became longer just before the puts.
 
-The same batch now takes 3.0 s, and the lease is back 1.1 s after east is lost, in one run each.
+The same batch now takes 3.0 s, and the lease is back 1.1 s after east is lost, or 1.5 s under that traffic, in one run each.
 
 ## Cost
 
