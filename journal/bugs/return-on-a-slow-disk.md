@@ -27,10 +27,12 @@ The first guess was that it stalled after catching up, for compactions' sake. Be
 | 2 | Blanks go in pieces of 128 KiB for a write that large, and once the log has outrun the making of spares | `TestBlanksGoAPageAtATimeUnlessTheLogIsWaitingForThem` |
 | 3 | A degraded node's wait doubles only if it has held a lease since the last | `TestDegradedNodeWaitsLongerEachTime` |
 
-The fault test is no longer marked. On a busy machine the node caught up in 40 to 43 s, and its leases were home 2 to 6 s later, where the two together had taken 65 and 77 s.
+The fault test is no longer marked. On a busy machine the node caught up in 40 to 43 s, and its leases were home 2 to 12 s later, where the two together had taken 65 and 77 s.
 Its longest sync was 3.5 s in the two runs that were traced. The fixes were not timed one by one.
 
-The limit on p99 was missed in those two runs, with 420 and 460 ms, at a load average near 190 on 32 cores. Three later runs at about half that load passed, with 150 to 280 ms.
+The limit on p99 was missed in those two runs, with 420 and 460 ms, at a load average near 190 on 32 cores. Of six later runs at about half that load, five passed, with 150 to 380 ms.
+In the other it took 56 s to catch up, the other nodes refused requests as overloaded for half a minute, and 3,832 failed. Its cores were shared with other tests. That looks like
+[`catching-up-on-shared-cores`](short-of-cpu-or-disk.md), but was not traced. No run had a quiet machine.
 
 ## Cost
 
