@@ -155,13 +155,28 @@ func (in *incoming) checkForks() (err error) {
 func (in *incoming) keepDoubted() (err error) {
 	desc := in.State.Desc
 	for _, e := range in.store.index.current.overlapping(desc) {
-		// A doubted replica has judged its own range's snapshot in checkForks, and must outlast a recovery's.
-		half := e.desc.ID != desc.ID && in.State.Born.Term != 0
-		if r := e.replica; r.doubted() && half || !r.doubted() && in.Doubted {
+		// A doubted replica has judged its own snapshot in checkForks. It must outlast a recovery's, which is never accepted.
+		r := e.replica
+		another := in.accepted && (e.desc.ID != desc.ID || r.self != in.To)
+		if r.doubted() && another || !r.doubted() && in.Doubted {
 			err = in.oust(r)
 		}
 	}
 	return err
+}
+
+// keepRemoved has the doubted replicas give way that proof shows to have been removed, and
+// reports whether there were any. No append or snapshot would ever show their conflict.
+func (s *Store) keepRemoved(proof *ranges.Descriptor) (some bool) {
+	for _, e := range s.index.current.overlapping(proof) {
+		// Ranges never merge, so one that a later range covers was split off in another history.
+		meant := e.desc.ID == proof.ID || proof.Generation > e.desc.Generation && proof.Span.Covers(e.desc.Span)
+		if r := e.replica; meant && r.doubted() && proof.Removed(r.self) {
+			r.giveWay(0)
+			some = true
+		}
+	}
+	return some
 }
 
 // oust has r give way, and returns why the snapshot must wait.

@@ -161,3 +161,21 @@ func (c *site) keptAndServed(key string, nodes ...*node) (values []string) {
 	slices.Sort(values)
 	return values
 }
+
+// The witness stays away until the other history has removed it, so no append or snapshot shows the conflict.
+func TestAHistoryIsKeptBeforeTheOtherOnesRemovalDeletesIt(t *testing.T) {
+	c, first, second := forkWithSplits(t, true, nil, "second")
+	c.halt(second)
+	first.Doubt(c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.muted && n != second })].cfg.Node)
+	proof := *second.replicas[theRange].state.Desc
+	proof.Generation++
+	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.cfg.Node })
+	for range 3 {
+		c.advance(2 * time.Second)
+		first.Forget(&proof)
+	}
+	c.advance(time.Second)
+	if kept := first.keptValues("z"); !slices.Equal(kept, []string{"lost"}) || len(first.replicas)+first.leftovers.count() > 0 {
+		t.Errorf("the kept histories have %v, and %d replicas and %d leftovers remain", kept, len(first.replicas), first.leftovers.count())
+	}
+}

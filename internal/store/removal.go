@@ -235,7 +235,7 @@ func (s *Store) hearRemoved(a *aside) {
 	if err != nil || proof.ID != a.sender.envelope.Range {
 		a.body.Fail()
 	}
-	if !a.malformed() {
+	if !a.malformed() && !s.keepRemoved(proof) {
 		s.release(proof, births)
 	}
 }
@@ -256,7 +256,7 @@ func (s *Store) Forget(proofs ...*ranges.Descriptor) {
 			}
 		}
 		for _, proof := range proofs {
-			if r := s.replicas[proof.ID]; r == nil || len(r.loggedSplits()) == 0 {
+			if r := s.replicas[proof.ID]; !s.keepRemoved(proof) && (r == nil || len(r.loggedSplits()) == 0) {
 				s.release(proof, nil)
 			}
 		}
