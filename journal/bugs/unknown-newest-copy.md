@@ -21,6 +21,8 @@ Whenever the liveness range is to be rebuilt, the plan says which node is the la
 
 The test first passed without the fix. It had killed 6 and 7, and after a crash they did call 4 and 5, probably because they replayed the change that had removed those. It now stops them cleanly.
 
+The wait for callers first came out of the command's `--timeout`. On a busy machine a node took 4.6 s to load and then listened for 6, and the command gave up at 10. A process that has taken the call now gets a second timeout.
+
 ## What is left
 
 If 6 and 7 are down, no fix is possible. Everything that `recover` can reach is then the same, byte for byte, as if they had never existed. To refuse would be to refuse every recovery of the liveness range.

@@ -140,18 +140,27 @@ func askAll(ctx context.Context, opts Options, addrs []string) []answer {
 	asking.SetLimit(maxCalling)
 	for i, addr := range addrs {
 		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, opts.Timeout)
-			defer cancel()
-			for answers[i] = ask(ctx, opts, addr); answers[i].busy && system.Pause(ctx, lookEvery); {
-				answers[i] = ask(ctx, opts, addr)
-				// A call that the timeout cuts short at its start shows nothing new.
-				answers[i].busy = answers[i].busy || answers[i].silence != "" && ctx.Err() != nil
+			// A node that has just started first loads its files, and then listens for callers. Each gets a timeout.
+			if answers[i] = askWhileBusy(ctx, opts, addr); answers[i].busy {
+				answers[i] = askWhileBusy(ctx, opts, addr)
 			}
 			return nil
 		})
 	}
 	_ = asking.Wait() // Failures are in the answers.
 	return answers
+}
+
+func askWhileBusy(ctx context.Context, opts Options, addr string) answer {
+	ctx, cancel := context.WithTimeout(ctx, opts.Timeout)
+	defer cancel()
+	a := ask(ctx, opts, addr)
+	for a.busy && system.Pause(ctx, lookEvery) {
+		a = ask(ctx, opts, addr)
+		// A call that the timeout cuts short at its start shows nothing new.
+		a.busy = a.busy || a.silence != "" && ctx.Err() != nil
+	}
+	return a
 }
 
 func ask(ctx context.Context, opts Options, addr string) answer {
