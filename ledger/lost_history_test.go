@@ -145,3 +145,19 @@ func TestACheckThatARecoveryInterruptsFindsNoDamage(t *testing.T) {
 		}
 	}
 }
+
+// A partial backup can have a merchant's archive and not its key group.
+func TestAMerchantThatHasLostItsWholeGroupStartsAfresh(t *testing.T) {
+	c := newTwoRanges(t)
+	postEach(t, c.ledger(), 1000, "a", "b", "c", "d")
+	archiveAll(t, c.ledger())
+	c.recover(&c.archive, len(c.archive.writes))
+	c.recover(&c.group, 0)
+	for range 2 {
+		postEach(t, c.ledger(), 1000, "c", "new", "a")
+		archiveAll(t, c.ledger())
+		wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 3000})
+	}
+	postEach(t, c.ledger(), 1000, "b")
+	wantStatement(t, c.ledger(), Statement{Entries: 4, Balance: 4000})
+}
