@@ -116,7 +116,7 @@ type ListCopiesResponse struct {
 	Unproved bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
 	// The addresses of members that have lately called, and that the view lacks.
 	Callers []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
-	// The address of each directory that has asked this process for a new ID, by the node that it was.
+	// The address of each directory that has told this one that it waits for a new ID, by the node that it was.
 	Applicants    map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -148,6 +148,10 @@ type memberFormation struct {
 	*member
 }
 
+func (f memberFormation) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
+	return f.lobby.Hello(ctx, req)
+}
+
 func (f memberFormation) Gossip(_ context.Context, req *peerpb.GossipRequest) (*peerpb.GossipResponse, error) {
 	f.book.heard(ranges.NodeID(req.Self.GetId()), req.Self.GetAddr())
 	view := *f.tracker.View()
@@ -173,9 +177,6 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 	replaces := ranges.NodeID(req.Replaces)
 	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(replaces)); err != nil {
 		return nil, err
-	}
-	if _, known := f.tracker.View().Node(replaces); known {
-		f.applicants.note(req.Replaces, req.Self.GetAddr())
 	}
 	node, err := f.tracker.Register(ctx, membership.Applicant{
 		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: replaces,

@@ -1,29 +1,74 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
+	"io/fs"
 	"maps"
 	"sync"
+
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
 )
 
-// applicants remembers the directories that have asked to succeed the node that they were.
-// A recovery must not go on without their files just because one is down for a moment.
+// applicants remembers the directories that wait to succeed the node that they were. A recovery must
+// not go on without their files just because one is down for a moment, even if every node has restarted.
 type applicants struct {
+	// mu is held while the file is read or written.
 	mu sync.Mutex
-	// addrs is by the node that each directory was.
+	// addrs is by the node that each directory was. It is nil until the file has been read.
 	addrs map[uint32]string
 }
 
-func (a *applicants) note(was uint32, addr string) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	if a.addrs == nil {
-		a.addrs = map[uint32]string{}
-	}
-	a.addrs[was] = addr
+// savedApplicants is the file's content.
+type savedApplicants struct {
+	// At is the address of the node that wrote it. A copy elsewhere must not lead a recovery to its original's peers.
+	At    string            `json:"at"`
+	Addrs map[uint32]string `json:"addrs"`
 }
 
-func (a *applicants) list() map[uint32]string {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return maps.Clone(a.addrs)
+// noteApplicant remembers the caller, if it waits for a new ID in this directory's cluster.
+func (p *process) noteApplicant(hello *peerpb.HelloRequest) {
+	if hello.GetReplaces() == 0 || hello.GetCluster() != p.dir.Identity().Cluster {
+		return
+	}
+	p.applicants.mu.Lock()
+	defer p.applicants.mu.Unlock()
+	addrs := p.loadApplicants()
+	if addrs[hello.GetReplaces()] == hello.GetAddr() {
+		return
+	}
+	addrs[hello.GetReplaces()] = hello.GetAddr()
+	data, err := json.Marshal(savedApplicants{p.advertise, addrs})
+	if err == nil {
+		err = p.dir.Write(datadir.ApplicantsFile, data)
+	}
+	if err != nil {
+		p.log.Warn("cannot save which nodes wait for a new ID", "error", err)
+	}
+}
+
+func (p *process) listApplicants() map[uint32]string {
+	p.applicants.mu.Lock()
+	defer p.applicants.mu.Unlock()
+	return maps.Clone(p.loadApplicants())
+}
+
+// loadApplicants needs the applicants' mutex.
+func (p *process) loadApplicants() map[uint32]string {
+	if p.applicants.addrs != nil {
+		return p.applicants.addrs
+	}
+	p.applicants.addrs = map[uint32]string{}
+	var saved savedApplicants
+	data, err := p.dir.Read(datadir.ApplicantsFile)
+	if err == nil {
+		err = json.Unmarshal(data, &saved)
+	}
+	if err == nil && saved.At == p.advertise {
+		maps.Copy(p.applicants.addrs, saved.Addrs)
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		p.log.Warn("cannot read which nodes waited for a new ID", "error", err)
+	}
+	return p.applicants.addrs
 }

@@ -97,6 +97,7 @@ func (l *lobby) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.He
 	if err := await(ctx, l.opened); err != nil {
 		return nil, err
 	}
+	l.process.noteApplicant(req)
 	return l.formation.Hello(ctx, req)
 }
 

@@ -46,8 +46,6 @@ type member struct {
 
 	// fail ends run with its first non-nil argument.
 	fail context.CancelCauseFunc
-
-	applicants applicants
 	// misleaders has the IDs of the peers that misledBy has been told of.
 	misleaders sync.Map
 }

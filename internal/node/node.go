@@ -50,6 +50,8 @@ type process struct {
 	waiting bool
 	// voted means that the last member took part in its ranges.
 	voted bool
+	// applicants outlast each of the node's identities.
+	applicants applicants
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 	// aborted takes a failure after which the node cannot stop cleanly.

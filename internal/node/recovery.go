@@ -58,7 +58,7 @@ func (m *member) recovery() *recovery.Service {
 		Clock: m.cfg.Clock,
 		Member: &recovery.Member{
 			Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do,
-			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts), Applicants: m.applicants.list,
+			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts),
 		},
 		Hold: func(_ context.Context, use func(recovery.Directory) error) error {
 			m.files.Lock()
@@ -74,7 +74,7 @@ func (m *member) recovery() *recovery.Service {
 
 func (p *process) forRecovery(view *membership.View, unused []datadir.Store) recovery.Directory {
 	id := p.dir.Identity()
-	dir := recovery.Directory{Cluster: id.Cluster, Region: id.Region, View: view}
+	dir := recovery.Directory{Cluster: id.Cluster, Region: id.Region, View: view, Applicants: p.listApplicants()}
 	for _, s := range unused {
 		dir.Old = append(dir.Old, store.OldFiles{Node: s.Node, FS: p.cfg.FS, LogDir: s.Log, StateDir: s.State})
 	}

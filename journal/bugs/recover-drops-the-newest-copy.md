@@ -28,7 +28,7 @@ A test of that fix, by another model, kept the waiting node down until the comma
 A waiting node keeps asking members for an ID, so each member now remembers who has asked, and lists them. A plan is refused while one of those is absent, unless the
 operator gives `--abandon-old-files`. That also covers a node that goes down between the plan and its confirmation. Printing a flag for the operator to pass on was rejected, since leaving it out would be unsafe.
 
-That memory is not on disk. It is gone if every member that was asked has restarted, and there is none if all nodes wait.
+That memory was not on disk, and there was none if all nodes waited. [A later fix](recover-forgets-a-waiting-node.md) closed both gaps.
 
 ## Cost
 

@@ -20,7 +20,7 @@ Following `--join` as well was considered. It can name a balancer, or a node und
 ## What is left
 
 A newer node that has not called any node in the census cannot be found: its `--join` may name only lost nodes, or the old ones may have started a moment ago.
-So the runbook now says to name every running node.
+So the runbook now says to name every running node. [A later fix](unknown-newest-copy.md) has such a node call the others.
 
 ## Cost
 

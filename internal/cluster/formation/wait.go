@@ -128,7 +128,7 @@ func (n *Node) mayGreet(addr string) bool {
 // greet records what the node at addr says.
 func (n *Node) greet(ctx context.Context, addr string) {
 	n.mu.Lock()
-	last, req := n.answers[addr].what, &peerpb.HelloRequest{Addr: n.cfg.Self.Addr}
+	last, req := n.answers[addr].what, &peerpb.HelloRequest{Addr: n.cfg.Self.Addr, Replaces: n.cfg.Replaces, Cluster: n.cfg.Cluster}
 	if last.GetCluster() != "" {
 		silent := n.evidence().silent
 		req.Doubted = slices.Concat(silent[:min(len(silent), maxHellos)], []string{n.cfg.Self.Addr})

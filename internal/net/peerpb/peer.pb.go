@@ -290,7 +290,10 @@ type HelloRequest struct {
 	// The caller's address, if it is waiting for a cluster.
 	Addr string `protobuf:"bytes,1,opt,name=addr,proto3" json:"addr,omitempty"`
 	// Addresses that the caller hopes to find in a member's list of nodes.
-	Doubted       []string `protobuf:"bytes,2,rep,name=doubted,proto3" json:"doubted,omitempty"`
+	Doubted []string `protobuf:"bytes,2,rep,name=doubted,proto3" json:"doubted,omitempty"`
+	// If the caller's directory waits for a new ID: the node that it was, and of which cluster.
+	Replaces      uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +340,20 @@ func (x *HelloRequest) GetDoubted() []string {
 		return x.Doubted
 	}
 	return nil
+}
+
+func (x *HelloRequest) GetReplaces() uint32 {
+	if x != nil {
+		return x.Replaces
+	}
+	return 0
+}
+
+func (x *HelloRequest) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type HelloResponse struct {
@@ -934,10 +951,12 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\tCandidate\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\"<\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\"r\n" +
 	"\fHelloRequest\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
-	"\adoubted\x18\x02 \x03(\tR\adoubted\"\xb5\x02\n" +
+	"\adoubted\x18\x02 \x03(\tR\adoubted\x12\x1a\n" +
+	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"\xb5\x02\n" +
 	"\rHelloResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\x04self\x18\x02 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x1a\n" +

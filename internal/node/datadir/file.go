@@ -18,6 +18,8 @@ const (
 	PlanFile File = "plan"
 	// CacheFile is the node's last view of the system ranges.
 	CacheFile File = "cache"
+	// ApplicantsFile lists the directories that have waited for a new ID, and whose files a recovery may need.
+	ApplicantsFile File = "applicants"
 
 	identityFile File = "identity"
 	// spareFile is a second copy of the identity. It is written first, so it is never the older.

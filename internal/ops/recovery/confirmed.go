@@ -32,11 +32,12 @@ func (w waiters) allIn(p *Plan) error {
 }
 
 // absentApplicants is what outlasts a run of its waiters. It leaves out a directory whose
-// successor is on record, since a plan misses that one, and those that a recovery has given up.
+// successor is on record, since a plan misses that one, those that a recovery has given up, and old
+// copies of a node that is running.
 func (c *Census) absentApplicants() (addrs []string) {
 	for _, h := range c.Hosts {
 		for was, addr := range h.GetApplicants() {
-			if node, _ := c.View.Node(ranges.NodeID(was)); !node.Gone() && !node.Lost && !slices.Contains(c.answered, addr) {
+			if node, _ := c.View.Node(ranges.NodeID(was)); !node.Gone() && !node.Lost && c.host(ranges.NodeID(was)) == nil && !slices.Contains(c.answered, addr) {
 				addrs = append(addrs, addr)
 			}
 		}

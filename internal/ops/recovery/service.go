@@ -31,6 +31,8 @@ const (
 type Directory struct {
 	Cluster, Region string
 	View            *membership.View
+	// Applicants is as in api.ListCopiesResponse.
+	Applicants map[uint32]string
 	// Old lists the files that no running store is using.
 	Old []store.OldFiles
 	// Enlist ends the node's wait for an ID, and returns view with its record.
@@ -47,8 +49,6 @@ type Member struct {
 	Callers func() []*api.NodeAddress
 	// CalledBy is when the node will have run for long enough to have been called by those.
 	CalledBy time.Time
-	// Applicants is as in api.ListCopiesResponse.
-	Applicants func() map[uint32]string
 }
 
 // Service is a node's part in a recovery.
@@ -74,7 +74,7 @@ func (s *Service) ListCopies(ctx context.Context, _ *api.ListCopiesRequest) (*ap
 	}
 	resp := &api.ListCopiesResponse{}
 	return resp, s.Hold(ctx, func(dir Directory) error {
-		resp.ClusterId, resp.Region, resp.View = dir.Cluster, dir.Region, dir.View.Encode()
+		resp.ClusterId, resp.Region, resp.View, resp.Applicants = dir.Cluster, dir.Region, dir.View.Encode(), dir.Applicants
 		for _, files := range dir.Old {
 			copies, err := s.copiesIn(ctx, files)
 			if resp.Copies = append(resp.Copies, copies...); err != nil {
@@ -129,7 +129,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		return err
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
-	resp.LogStarts, resp.Unproved, resp.Applicants = found.LogStarts, found.Unproved, m.Applicants()
+	resp.LogStarts, resp.Unproved = found.LogStarts, found.Unproved
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
