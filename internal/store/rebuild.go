@@ -135,6 +135,9 @@ func (s *Store) Rebuild(ctx context.Context, source *Store, b Rebuilding) error 
 	staged := s.cfg.Engine.Assemble(snap.State, self.ID)
 	staged.Urgent = true
 	var listed []keys.Span
+	if b.Source == nil {
+		listed = append(listed, b.Desc.Span) // The range starts empty, whatever the engine has lost there.
+	}
 	for _, damaged := range b.Source.GetDamaged() {
 		listed = append(listed, keys.Span{Start: damaged.GetStart(), End: damaged.GetEnd()})
 	}

@@ -298,6 +298,21 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 	}
 }
 
+func TestARangeStartsEmptyWhereTheEngineHasLostKeys(t *testing.T) {
+	c, survivor := newSite(t, voters(3)...)
+	b := Rebuilding{Term: 1 << 16, Revision: 1 << 32, Desc: &ranges.Descriptor{
+		ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100, NextReplica: 101,
+		Replicas: []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}},
+	}}
+	c.call(func(ctx context.Context) error {
+		return errors.Join(survivor.cfg.Engine.NoteLost(b.Desc.Space, keys.Span{Start: []byte("b"), End: []byte("d")}),
+			survivor.Prepare(ctx, []Rebuilding{b}), survivor.Rebuild(ctx, survivor.Store, b))
+	})
+	if lost, _ := survivor.cfg.Engine.LossesIn(b.Desc.Space, b.Desc.Span); survivor.replicas[b.Desc.ID] == nil || len(lost) > 0 {
+		t.Errorf("the replica is %v, and %v is lost", survivor.replicas[b.Desc.ID], lost)
+	}
+}
+
 // The survivor's log has two writes and a split, none committed.
 func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 	c, survivor := newSite(t, voters(3)...)

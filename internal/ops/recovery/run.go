@@ -138,7 +138,7 @@ func (r *round) run(ctx context.Context) error {
 		return r.rebuild(ctx)
 	}
 	if r.starting > 0 {
-		return fmt.Errorf("waiting for holders, which %d of the rebuilt ranges lack", r.starting)
+		return fmt.Errorf("waiting for holders, which %d of the rebuilt ranges lack. A nearly full disk takes no replica: 'leasekeeper node list' shows any", r.starting)
 	}
 	return r.settle(ctx)
 }
