@@ -112,6 +112,11 @@ func runScrub(cmd *cobra.Command, cluster *cluster, opts scrub.Options) (*scrub.
 	if cmd.Context().Err() != nil {
 		return nil, errors.New("interrupted: whatever was found will still be repaired")
 	}
+	if err != nil || opts.Range != 0 || !report.Sound() {
+		return report, err
+	}
+	status, err := ask(cmd, cluster, api.AdminClient.Status, &api.StatusRequest{})
+	report.MissingSpans = status.GetMissingCount()
 	return report, err
 }
 
@@ -138,6 +143,9 @@ func printScrub(w io.Writer, r *scrub.Report) {
 	}
 	if more := len(r.Findings) - maxFindingsShown; more > 0 {
 		fmt.Fprintf(w, "and %s: --json lists them all\n", count(more, "more range"))
+	}
+	if r.MissingSpans > 0 {
+		fmt.Fprintf(w, "no node that answered has a copy of %s of keys: see 'leasekeeper status'\n", count(r.MissingSpans, "span"))
 	}
 	fmt.Fprintf(w, "checked %s of tables, and the replicas of %s agree\n", megabytes(r.Bytes), count(r.Ranges, "range"))
 }

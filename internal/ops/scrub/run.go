@@ -54,6 +54,8 @@ type Report struct {
 	Nodes []NodeFinding `json:"nodes"`
 	// Findings lists the ranges whose replicas differed, or could not be compared.
 	Findings []RangeFinding `json:"findings"`
+	// MissingSpans counts the spans of keys that have no replica. No node lists those, so it is for the caller to set.
+	MissingSpans uint64 `json:"missing_spans,omitempty"`
 }
 
 // NodeFinding is what came of checking one node's tables.
@@ -75,7 +77,7 @@ type RangeFinding struct {
 
 // Sound reports whether everything was checked, and all damage has been repaired.
 func (r *Report) Sound() bool {
-	return !slices.ContainsFunc(r.Nodes, func(n NodeFinding) bool { return n.Problem != "" }) &&
+	return r.MissingSpans == 0 && !slices.ContainsFunc(r.Nodes, func(n NodeFinding) bool { return n.Problem != "" }) &&
 		!slices.ContainsFunc(r.Findings, func(f RangeFinding) bool { return f.Problem != "" })
 }
 
