@@ -21,7 +21,8 @@ a peer can hold no lease.
 The link's best round trip was the obvious measure. But it creeps up under any lasting queue, so a slow link's queue would have grown with it. The first
 version still used it as a ceiling. That passed the finder's scripts, and failed when the route became longer just before the puts.
 
-The same batch now takes 3.0 s, and the lease is back 1.1 s after east is lost, or 1.5 s under that traffic, in one run each.
+The same batch now takes 3.7 s, and after the large puts the lease is back in 1.2 s, in one run each. Under the plain traffic it was back in 2.2 s,
+and in 4.4 and 7.4 s in two runs on cores that were starved.
 
 ## Cost
 

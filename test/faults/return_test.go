@@ -148,7 +148,7 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 	stopped := time.Now()
 	check(t, c.Stop(c.ctx, victim.ID))
 	if *outage == 0 {
-		check(t, c.writeInBulk(t, missed))
+		c.writeInBulk(t, missed, client.Options{})
 	}
 	// The peers' own backlog is not the returning node's doing.
 	c.hold(t, max(*outage-time.Since(stopped), steadyFor))
@@ -187,8 +187,8 @@ func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 }
 
 // writeInBulk spreads values that do not compress over all ranges.
-func (c cluster) writeInBulk(t *testing.T, bytes int) error {
-	kv := must(client.Dial(c.ctx, c.Addrs(), client.Options{}))(t)
+func (c cluster) writeInBulk(t *testing.T, bytes int, opts client.Options) {
+	kv := must(client.Dial(c.ctx, c.Addrs(), opts))(t)
 	defer kv.Close()
 	value := make([]byte, 25<<10)
 	rand.Read(value)
@@ -199,5 +199,5 @@ func (c cluster) writeInBulk(t *testing.T, bytes int) error {
 		m := ledger.Merchant{Region: lab.Regions[number*len(lab.Regions)/c.Merchants], Number: uint32(number)}
 		all.Go(func() error { return kv.Put(c.ctx, fmt.Sprintf("%v!bulk/%d", m, i), value) })
 	}
-	return all.Wait()
+	check(t, all.Wait())
 }

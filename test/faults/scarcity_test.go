@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
@@ -20,6 +21,9 @@ import (
 
 // firstCores is held by a parallel test that confines its nodes, since labs all choose the same cores.
 var firstCores sync.Mutex
+
+// patient is for the writes that only set the scene.
+var patient = client.Options{Timeout: 5 * time.Minute}
 
 // One core has as much to do here as each of five has with 120,000 ranges.
 func TestAColdStartOnOneCoreKeepsItsLeases(t *testing.T) {
@@ -62,7 +66,7 @@ func TestCatchingUpOnSharedCoresGivesWayToRequests(t *testing.T) {
 	c := newClusterWith(t, lab.Options{Nodes: lab.MinNodes, Ranges: 1200, SharedCores: 2})
 	victim := must(c.InRegion("west"))(t)[0]
 	check(t, c.Stop(c.ctx, victim))
-	c.writeInBulkOrSkip(t, missed)
+	c.writeInBulk(t, missed, patient)
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.SlowDisk, Nodes: []lab.NodeID{victim}, By: 5 * time.Millisecond, Rate: missed / 5}))
 	began := time.Now()
 	traffic := c.offer(t, c.ledger(t), workload.Config{Rate: load})
@@ -93,7 +97,7 @@ func TestANewNodeNeedsLittleMoreDiskThanItsData(t *testing.T) {
 	const ranges, rangeBytes, slack, watchFor = 6000, 50 << 10, 32 << 20, 30 * time.Second
 	// With no delay between regions, the data is written and moved sooner.
 	c := newClusterWith(t, lab.Options{Nodes: lab.MinNodes, Ranges: ranges, RTT: new(lab.RTT)})
-	c.writeInBulkOrSkip(t, ranges*rangeBytes)
+	c.writeInBulk(t, ranges*rangeBytes, patient)
 	added := must(c.Add(c.ctx, "west"))(t)
 	ctx, cancel := context.WithTimeout(c.ctx, watchFor)
 	defer cancel()
@@ -111,12 +115,4 @@ func TestANewNodeNeedsLittleMoreDiskThanItsData(t *testing.T) {
 		}
 	}
 	known.Failure(t, "new-node-disk", swollen)
-}
-
-func (c cluster) writeInBulkOrSkip(t *testing.T, bytes int) {
-	err := c.writeInBulk(t, bytes)
-	if retryable(err) {
-		t.Skipf("the machine is too busy to set the scene: %v", err)
-	}
-	check(t, err)
 }
