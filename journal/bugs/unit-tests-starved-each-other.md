@@ -18,3 +18,10 @@ in one process and in real time, with a timeout of 250 ms between them. The fail
 ## Fix
 
 `.ci/run` tests four packages at a time, each with a quarter of the cores. No test changed.
+
+## What a starved process does to that test
+
+Later the test's process was stopped and continued at random, for up to 3 s at a time. With no let-up it failed in 8 runs of 8, and with calm spells on starved cores in 12 of 16.
+Each time it could not give some replica the lease within its minute, as a rule because a node that has just been silent or slow is given none. That is as designed.
+No answer differed, and no request was left with an error. `TestStoredDirectoriesAreServed` and `TestNoOddRequestEndsANode` passed four such runs each. So the
+test needs nodes that are mostly running, and its first failure's three timeouts are still not reproduced.
