@@ -10,5 +10,5 @@
 
 **Cost.** One more call of `Status`.
 
-**Test.** `TestAScrubDoesNotPassKeysThatHaveNoCopy` in `internal/cli`, against a stand-in for the cluster. One try on node processes did not reach
-the case: other ranges had lost their majority too, and the scrub reported those.
+**Test.** `TestAScrubDoesNotPassKeysThatHaveNoCopy` in `internal/cli`. On twelve node processes, after one range's five disks were emptied and the
+other ranges recovered, the command exited with 0 before the fix and with 3 after it.
