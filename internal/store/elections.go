@@ -117,11 +117,12 @@ func (r *localReplica) campaign(rank int) {
 // holdBack gives an election that is under way time to finish.
 func (r *localReplica) holdBack() {
 	r.keeping.restraint = max(r.keeping.restraint, r.store.now.Mono.Add(keeper.ElectionTime+r.store.self.lag.patience()))
+	r.keeping.heldBackAt = r.store.now.Mono
 }
 
 // reclaim has a leader campaign at once, when a later term has deposed it and brought no
 // rival. That term is usually of a campaign that was cut off. The followers may not have
 // heard of it, and would back nobody else until the lease had lapsed.
 func (r *localReplica) reclaim() {
-	r.keeping.restraint, r.keeping.reclaiming = 0, true
+	r.keeping.restraint, r.keeping.heldBackAt, r.keeping.reclaiming = 0, 0, true
 }

@@ -135,7 +135,7 @@ func (s *Store) sendFrames() (next clock.Mono) {
 
 func (s *Store) sendFrame(l *link) {
 	h := health.Header{
-		Process: s.cfg.Process, Sent: s.now, Progress: s.self.disk.Progress(),
+		Process: s.cfg.Process, Sent: s.now, Progress: s.self.disk.Progress(), Pace: s.self.disk.Latest(),
 		Started: s.self.startPosition, Synced: s.log.Position(), Witness: s.log.Witness(l.node),
 		Strain: s.strain(), Work: health.Work{Leases: s.self.leases, Load: s.self.load.rate},
 	}

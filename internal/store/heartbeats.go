@@ -32,7 +32,7 @@ func (s *Store) newHeartbeats() *heartbeat.Set {
 
 // stalled returns how long the node's disk or loop has been overdue. It is safe from any goroutine.
 func (s *Store) stalled(now clock.Mono) time.Duration {
-	return max(s.syncWait(now), now.Sub(clock.Mono(s.board.progress.Load()))-loopSlack-time.Duration(s.board.patience.Load()))
+	return max(s.syncOverdue(now), now.Sub(clock.Mono(s.board.progress.Load()))-loopSlack-time.Duration(s.board.patience.Load()))
 }
 
 // syncWait returns how long the present sync of the log has taken, or zero.
@@ -41,6 +41,11 @@ func (s *Store) syncWait(now clock.Mono) time.Duration {
 		return max(now.Sub(since), 0)
 	}
 	return 0
+}
+
+// syncOverdue returns how much longer that is than a slow disk has lately needed.
+func (s *Store) syncOverdue(now clock.Mono) time.Duration {
+	return max(s.syncWait(now)-s.heartbeats.Pace(), 0)
 }
 
 // startHeartbeats runs on each beat.

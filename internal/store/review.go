@@ -42,6 +42,8 @@ type keeping struct {
 	// earliest time for the next.
 	campaigns int
 	restraint clock.Mono
+	// heldBackAt is when it last learned of an election that is under way, or zero.
+	heldBackAt clock.Mono
 	// reclaiming puts it first in the order of candidates, until a leader is known.
 	reclaiming bool
 	// No move starts before movesResumeAt, unless the last one's target, sentTo, has had the
@@ -177,6 +179,7 @@ func (r *localReplica) facts() *keeper.Range {
 	*facts = keeper.Range{
 		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.keeping.load.rate,
 		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint, Damaged: r.damaged(),
+		Pace: r.pace(), HeldBackAt: r.keeping.heldBackAt,
 	}
 	if r.keeping.reclaiming {
 		facts.Heir = r.self

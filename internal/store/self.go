@@ -46,10 +46,14 @@ type self struct {
 	steppedAt clock.Mono
 
 	draining, diskFull bool
+	// slowDisks means that this node's disk is slow, or that of a peer which it hears.
+	slowDisks bool
 	// leaving means that the node should give its leases away, and willing that it
 	// would take more.
 	leaving, willing bool
-	restUntil        clock.Mono
+	// ailing means that its slow disk is its only reason to be leaving.
+	ailing    bool
+	restUntil clock.Mono
 
 	lag lag
 
@@ -112,9 +116,10 @@ func (s *Store) examineSelf() {
 	}
 
 	s.compareLateness()
-	leaving := me.draining || me.diskFull || me.time.Astray || me.disk.Ailing() || me.degradation.Degraded(now)
-	if leaving != me.leaving {
-		me.leaving = leaving
+	unfit := me.draining || me.diskFull || me.time.Astray || me.degradation.Degraded(now)
+	leaving, ailing := unfit || me.disk.Ailing(), !unfit && me.disk.Ailing()
+	if leaving != me.leaving || ailing != me.ailing {
+		me.leaving, me.ailing = leaving, ailing
 		s.pokeAll()
 	}
 	s.gaugeLag()
@@ -129,6 +134,8 @@ func (s *Store) examineSelf() {
 // change for lack of news.
 func (s *Store) judge() (next clock.Mono) {
 	me, now := &s.self, s.now.Mono
+	me.disk.Advance(now)
+	s.heartbeats.NotePace(me.disk.Pace())
 	condition := health.Healthy
 	if me.disk.Quiet(now)-me.lag.patience() >= health.Silence {
 		condition = health.Silent
@@ -145,6 +152,7 @@ func (s *Store) judge() (next clock.Mono) {
 
 	next = clock.Never
 	var heard clock.Mono
+	me.slowDisks = me.disk.Latest() > 0
 	for _, l := range s.links {
 		timesOut := s.hearQuickly(l)
 		if was := l.Judge(now); was != l.Condition() {
@@ -152,6 +160,7 @@ func (s *Store) judge() (next clock.Mono) {
 		}
 		if l.Condition() != health.Silent {
 			next, heard = min(next, l.SilentAt(timesOut)), max(heard, now.Add(-l.Quiet(now)))
+			me.slowDisks = me.slowDisks || l.Latest.Pace > 0
 		}
 	}
 	next = min(next, s.spreadNews())
@@ -166,8 +175,8 @@ func (s *Store) node(id ranges.NodeID) keeper.Node {
 	me, now := &s.self, s.now.Mono
 	if id == s.cfg.Node {
 		return keeper.Node{
-			Condition: me.condition, Quiet: me.disk.Quiet(now) - me.lag.patience(), Stalled: s.syncWait(now) >= stalledSync, Leaving: me.leaving,
-			Work: health.Work{Leases: me.leases, Load: me.load.rate - s.schedule.givenLoad},
+			Condition: me.condition, Quiet: me.disk.Quiet(now) - me.lag.patience(), Stalled: s.syncOverdue(now) >= stalledSync,
+			Leaving: me.leaving, Ailing: me.ailing, Work: health.Work{Leases: me.leases, Load: me.load.rate - s.schedule.givenLoad},
 		}
 	}
 	l := s.links.find(id)

@@ -14,7 +14,7 @@ const stalledSync = 200 * time.Millisecond
 // Raft would go on sending them, though the holder could not apply them. One that reached a voter
 // just after the successor had stood would leave the successor's log too short to win that vote.
 func (s *Store) proposeWrites(writes []*evaluated) {
-	if s.syncWait(s.now.Mono) < stalledSync {
+	if s.syncOverdue(s.now.Mono) < stalledSync {
 		for _, e := range s.stalledWrites {
 			s.proposeWrite(e)
 		}

@@ -216,7 +216,7 @@ func (s *Store) Status() Status { return *s.board.status.Load() }
 // loop turns, the disk makes progress and some peer is heard.
 func (s *Store) Working() bool {
 	now := s.cfg.Clock.Now().Mono
-	return now.Sub(clock.Mono(s.board.progress.Load())) < workingDisk && s.syncWait(now) < stalledSync &&
+	return now.Sub(clock.Mono(s.board.progress.Load())) < workingDisk && s.syncOverdue(now) < stalledSync &&
 		now.Sub(clock.Mono(s.board.heard.Load())) < workingPeer
 }
 

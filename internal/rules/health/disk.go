@@ -13,12 +13,20 @@ const (
 	// lasts, and as well again after wellAfter without a slow one.
 	ailingAfter = 10 * time.Second
 	wellAfter   = 2 * time.Second
+	// maxPace bounds how much later a slow disk is found to have stopped than a quick one.
+	maxPace = 2 * time.Second
 )
 
 // Disk watches this node's own storage. There is no stall timeout: a disk that
 // stops simply stops making progress, and the node's frames stop counting.
 type Disk struct {
-	syncedAt clock.Mono
+	// workedAt is when the log last counted as working, which is up to pace after syncedAt.
+	syncedAt, workedAt clock.Mono
+	// pace is how long the slowest recent sync took, and pacedAt when it ended.
+	pace    time.Duration
+	pacedAt clock.Mono
+	// latest is how long the last sync took, if it was slow.
+	latest time.Duration
 	// applyingSince and readingSince are zero unless work is pending, and then
 	// say how long it has been since any finished.
 	applyingSince, readingSince clock.Mono
@@ -32,17 +40,37 @@ type Disk struct {
 
 // Synced records a finished sync of the log.
 func (d *Disk) Synced(started, now clock.Mono) {
-	d.syncedAt = now
-	if now.Sub(started) < slowSync {
+	d.syncedAt, d.workedAt = now, now
+	took := now.Sub(started)
+	if took >= d.pace || since(d.pacedAt, now) >= wellAfter {
+		d.pace, d.pacedAt = min(took, maxPace), now
+	}
+	if took < slowSync {
+		d.latest = 0
 		d.slowSince, d.ailing = 0, d.ailing && d.Slow(now)
 		return
 	}
-	d.slowAt = now
+	d.slowAt, d.latest = now, min(took, maxPace)
 	if d.slowSince == 0 {
 		d.slowSince = started
 	}
 	d.ailing = d.ailing || now.Sub(d.slowSince) >= ailingAfter
 }
+
+// Pace returns how long a sync may be expected to take if the disk is slow, and otherwise zero.
+// A sync is overdue only after that: a disk that is slow has not stopped.
+func (d *Disk) Pace() time.Duration {
+	if d.pace < slowSync {
+		return 0
+	}
+	return d.pace
+}
+
+// Latest is Pace by the last sync alone. Elections go by it, since a stall that is over must not delay them.
+func (d *Disk) Latest() time.Duration { return d.latest }
+
+// Advance counts the log as working up to now, unless its next sync is overdue.
+func (d *Disk) Advance(now clock.Mono) { d.workedAt = min(now, d.syncedAt.Add(d.Pace())) }
 
 // Applying records that a batch of writes began to apply at since. Zero means
 // that none is applying.
@@ -61,7 +89,7 @@ func (d *Disk) Reading(started, finished uint64, now clock.Mono) {
 
 // Progress returns when the disk was last seen to do all that is asked of it.
 func (d *Disk) Progress() clock.Mono {
-	progress := d.syncedAt
+	progress := d.workedAt
 	for _, pending := range [...]clock.Mono{d.applyingSince, d.readingSince} {
 		if pending != 0 {
 			progress = min(progress, pending)

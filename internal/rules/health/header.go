@@ -47,6 +47,8 @@ type Header struct {
 	Sent clock.Time
 	// Progress is when the sender's disk was last seen to work.
 	Progress clock.Mono
+	// Pace is that disk's Disk.Latest.
+	Pace time.Duration
 
 	// Echo is the Sent of the latest frame that the sender has from the receiver's
 	// process EchoProcess. It had been with the sender for EchoHeld.
@@ -74,7 +76,7 @@ type Work struct {
 // Encode appends h to buf.
 func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, h.Process), h.Sent.Wall), h.Sent.Mono)
-	buf = wire.Append(buf, h.Progress)
+	buf = wire.Append(wire.Append(buf, h.Progress), h.Pace)
 	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
 	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
 	buf = wire.Append(wire.Append(buf, h.Witness.Process), h.Witness.Position)
@@ -88,6 +90,7 @@ func (h *Header) Decode(r *wire.Reader) error {
 	wire.Read(r, &h.Sent.Wall)
 	wire.Read(r, &h.Sent.Mono)
 	wire.Read(r, &h.Progress)
+	wire.Read(r, &h.Pace)
 	wire.Read(r, &h.EchoProcess)
 	wire.Read(r, &h.Echo)
 	wire.Read(r, &h.EchoHeld)

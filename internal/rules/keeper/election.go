@@ -12,7 +12,7 @@ import (
 )
 
 func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
-	grace := TimingOf(r.Desc).Grace
+	grace := r.grace()
 	// vacant is when the range was left without a working leader.
 	var vacant clock.Mono
 	var reason Reason
@@ -48,7 +48,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(NoMajority, clock.Never)
 	}
 	ahead := rank(r, nodes)
-	if turn := max(vacant, r.Restraint).Add(time.Duration(ahead) * stagger); now < turn {
+	if turn := max(vacant, r.restraint()).Add(time.Duration(ahead) * stagger); now < turn {
 		return wait(reason, turn)
 	}
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
@@ -64,7 +64,7 @@ func rank(r *Range, nodes Nodes) (ahead int) {
 	}
 	if r.Damaged {
 		ahead += 2 * len(r.Desc.Replicas)
-	} else if nodes(r.Self.Node).Leaving {
+	} else if r.leaving(nodes(r.Self.Node)) {
 		ahead += len(r.Desc.Replicas) // It is the holder of last resort.
 	}
 	return ahead
@@ -116,7 +116,7 @@ func MayDepose(r *Range, candidate ranges.ReplicaID, nodes Nodes, now clock.Mono
 	case r.Self.ID:
 		return false
 	}
-	return nodes(r.Leader.Node).Quiet >= deposeAfter || now >= max(r.Promised, r.Since).Add(TimingOf(r.Desc).Grace/2)
+	return nodes(r.Leader.Node).Quiet >= deposeAfter || now >= max(r.Promised, r.Since).Add(r.grace()/2)
 }
 
 // Shuns reports whether a follower should ignore its leader, which has been

@@ -23,6 +23,8 @@ type Range struct {
 	Preferred []string
 	// Load is in requests a second.
 	Load int
+	// Pace is how long a sync takes on the quickest majority, or zero if that is not slow.
+	Pace time.Duration
 
 	// Damaged means that the replica's data waits to be repaired. It leads only if no
 	// sound replica can, to bring the others' logs up to date, and never acquires.
@@ -43,6 +45,8 @@ type Range struct {
 	Heir ranges.ReplicaID
 	// Restraint is the earliest time for this replica's next campaign.
 	Restraint clock.Mono
+	// HeldBackAt is when it last learned of an election that is under way, or zero.
+	HeldBackAt clock.Mono
 
 	// The rest is for leaders.
 
@@ -66,6 +70,30 @@ type Range struct {
 	// CaughtUp reports whether a follower could take over at once.
 	CaughtUp func(ranges.ReplicaID) bool
 }
+
+// grace is Timing.Grace, with time for slow disks.
+func (r *Range) grace() time.Duration { return TimingOf(r.Desc).Grace + syncTime(r.Pace) }
+
+// recheck has a wait looked at on each beat of the time that slow disks may have added to it,
+// since they can recover at any moment.
+func (r *Range) recheck(d Decision, now clock.Mono) Decision {
+	if r.Pace > 0 && d.Action == Wait && d.Next != clock.Never {
+		d.Next = min(d.Next, max(d.Next.Add(-ElectionTime-syncTime(r.Pace)), onBeat(now+1)))
+	}
+	return d
+}
+
+// restraint is Restraint, with time for the syncs of an election that is under way.
+func (r *Range) restraint() clock.Mono {
+	if r.Pace == 0 || r.HeldBackAt == 0 {
+		return r.Restraint
+	}
+	return max(r.Restraint, r.HeldBackAt.Add(ElectionTime+syncTime(r.Pace)))
+}
+
+// leaving reports whether the node should give this range's lease away. A slow disk is no reason
+// if a majority's are slow too: the move would wait for them, and so would the next holder.
+func (r *Range) leaving(self Node) bool { return self.Leaving && (!self.Ailing || r.Pace == 0) }
 
 // Tenure is how far a leader has got with its range's lease, in this term.
 type Tenure uint8
@@ -92,6 +120,8 @@ type Node struct {
 	// Leaving means that it should give its leases away, and Stalled that its peers are about
 	// to time it out for its disk. Both are known only of this node.
 	Leaving, Stalled bool
+	// Ailing means that it is Leaving only because its disk is slow.
+	Ailing bool
 	// Work counts the moves that this node has started as made.
 	Work health.Work
 }
@@ -132,7 +162,7 @@ type Decision struct {
 // Decide says what the replica should do at now.
 func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
 	if r.Leader.ID != r.Self.ID {
-		return follow(r, nodes, now)
+		return r.recheck(follow(r, nodes, now), now)
 	}
 	d := lead(r, nodes, now)
 	if r.Desc.System() && !hearsMajority(r, nodes, health.Silence) {
@@ -143,7 +173,7 @@ func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
 }
 
 func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
-	timing, self := TimingOf(r.Desc), nodes(r.Self.Node)
+	grace, self := r.grace(), nodes(r.Self.Node)
 	switch {
 	case self.Quiet >= resignAfter:
 		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
@@ -151,7 +181,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
-	case r.Tenure < Holding && r.Waited >= resignAfter+timing.Grace && doubted(r, now):
+	case r.Tenure < Holding && r.Waited >= resignAfter+grace && doubted(r, now):
 		// A node that is heard may have no replica to answer with. The rival may have a
 		// majority all the same, but only with our vote, which a leader never gives.
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}
@@ -165,15 +195,15 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 		return Decision{Action: Acquire, Reason: Committing, Next: now.Add(resignAfter)}
 	case Moving:
-		if now < r.MoveDeadline {
-			return wait(HandingOver, r.MoveDeadline)
+		if deadline := r.MoveDeadline.Add(syncTime(r.Pace)); now < deadline {
+			return r.recheck(wait(HandingOver, deadline), now)
 		}
 		return Decision{Action: AbortMove, Reason: MoveFailed, Next: now}
 	case Holding:
 	}
 
 	switch {
-	case now >= r.Lapses.Add(timing.Grace):
+	case now >= r.Lapses.Add(grace):
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}
 	case self.Condition == health.Silent:
 		return wait(DiskStalled, onBeat(now.Add(retryEvery)))

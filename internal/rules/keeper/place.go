@@ -38,7 +38,7 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 	if r.Busy {
 		return wait(Committing, now.Add(health.Beat))
 	}
-	leaving := self.Leaving || r.Self.Role == api.Role_ROLE_OUTGOING
+	leaving := r.leaving(self) || r.Self.Role == api.Role_ROLE_OUTGOING
 	if leaving {
 		stay.Reason = LastResort
 		if served := r.AcquiredAt.Add(dwell); now < served {

@@ -154,7 +154,7 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 	if trip := now.Mono.Sub(m.echo) - m.held; m.echo != 0 && trip < health.UsableTrip {
 		// It shows that the peer worked when it last heard us, or last had its disk answer.
 		unheard := max(m.held-health.QuickBeat, 0)
-		age := max(unheard, m.stalled)
+		age := max(unheard, m.stalled-l.set.excuse(now.Mono))
 		l.set.touch(&l.detector, awake.Add(-unheard), awake)
 		l.detector.Hear(awake.Add(-age), awake, m.overloaded)
 		l.workedAt = max(l.workedAt, now.Mono.Add(-age))

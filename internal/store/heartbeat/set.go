@@ -52,6 +52,7 @@ type Set struct {
 	// links is sorted by node, and is replaced as a whole.
 	links                         atomic.Pointer[[]*Link]
 	servingUntil, overloadedUntil atomic.Int64
+	pace                          atomic.Int64
 
 	// mu guards the time that this process has lost. A process that was itself held up has not
 	// yet read the heartbeats that came meanwhile, so that time does not count against its peers.
@@ -103,6 +104,16 @@ func (s *Set) NoteRequests(now clock.Mono) { s.servingUntil.Store(int64(now.Add(
 // NoteOverload says that the node has lately refused requests for load. Its peers then give it the
 // longest timeout: taking its leases for a hiccup would add elections to the overload.
 func (s *Set) NoteOverload(now clock.Mono) { s.overloadedUntil.Store(int64(now.Add(overloadLinger))) }
+
+// NotePace takes the health.Disk.Pace of the node's own disk.
+func (s *Set) NotePace(pace time.Duration) { s.pace.Store(int64(pace)) }
+
+// Pace returns what NotePace was last given.
+func (s *Set) Pace() time.Duration { return time.Duration(s.pace.Load()) }
+
+// excuse returns how much of a peer's stall is not held against it, which is as long as this node
+// waits for its own disk. Where disks slow down together, a successor would be no better.
+func (s *Set) excuse(now clock.Mono) time.Duration { return s.cfg.Stalled(now) + s.Pace() }
 
 func (s *Set) serving(now clock.Mono) bool { return now < clock.Mono(s.servingUntil.Load()) }
 

@@ -28,6 +28,7 @@ var commands = map[string]func(s *script, args []string){
 	"drain":          func(s *script, args []string) { s.drain(s.some(args[0])...) },
 	"stall":          func(s *script, args []string) { s.stall(wholeDisk, s.some(args[0])...) },
 	"slow":           func(s *script, args []string) { s.slowDisk(duration(args[1]), s.some(args[0])...) },
+	"slow-syncs":     func(s *script, args []string) { s.slowSyncs(duration(args[1]), s.some(args[0])...) },
 	"starve":         func(s *script, args []string) { s.starve(duration(args[1]), s.some(args[0])...) },
 	"skew":           func(s *script, args []string) { s.skewClock(duration(args[1]), s.some(args[0])...) },
 	// These take NODES, one of -> <- <->, and NODES or "others".

@@ -144,6 +144,13 @@ func (w *world) slowDisk(by time.Duration, machines ...*machine) *fault {
 	})
 }
 
+func (w *world) slowSyncs(by time.Duration, machines ...*machine) *fault {
+	return w.inflict(fmt.Sprintf("slow by %v the syncs of", by), machines, func(m *machine) func() {
+		m.syncDelay += by
+		return func() { m.syncDelay -= by }
+	})
+}
+
 // loseSnapshots breaks the connection of each one that the machines send with any of the groups.
 func (w *world) loseSnapshots(of groupSet, machines ...*machine) *fault {
 	return w.inflict("break snapshots from", machines, func(m *machine) func() {

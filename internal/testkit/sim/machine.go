@@ -29,8 +29,10 @@ type machine struct {
 	// sampled is what clients know of its process's clock.
 	sampled sampledClock
 	// stalls counts the faults that hold each lane's jobs, and slowness is added to every job.
-	stalls          [store.EvaluateLane + 1]int
-	slowness        time.Duration
+	stalls   [store.EvaluateLane + 1]int
+	slowness time.Duration
+	// syncDelay is added to each of the log's jobs, in full.
+	syncDelay       time.Duration
 	draining        bool
 	losingSnapshots groupSet
 }

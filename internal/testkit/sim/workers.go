@@ -35,6 +35,9 @@ type doom struct {
 // Go implements store.Workers.
 func (p *process) Go(lane store.Lane, run func()) {
 	took := p.between(jobTimes[lane]/20, jobTimes[lane]) + p.between(p.slowness/2, p.slowness)
+	if lane == store.LogLane {
+		took += p.syncDelay
+	}
 	p.after(took, func() { p.do(func() { p.work(job{lane, run}) }) })
 }
 
