@@ -24,9 +24,9 @@ func (s Security) Config() *tls.Config {
 // Credentials are for either end of a connection.
 func (s Security) Credentials() credentials.TransportCredentials {
 	if s == nil {
-		return insecure.NewCredentials()
+		return audible{insecure.NewCredentials()}
 	}
-	return renewing{credentials.NewTLS(s()), s}
+	return audible{renewing{credentials.NewTLS(s()), s}}
 }
 
 // renewing is gRPC's TLS, made anew for each handshake.
