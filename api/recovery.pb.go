@@ -377,7 +377,9 @@ type RangeCopy struct {
 	// Some request IDs cannot be read. That by itself costs the copy no key.
 	LostRequestIds bool `protobuf:"varint,14,opt,name=lost_request_ids,json=lostRequestIds,proto3" json:"lost_request_ids,omitempty"`
 	// The last entry that has been applied.
-	AppliedIndex  uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The copy has had no write but a restore's, so it may not have had all of those.
+	Importing     bool `protobuf:"varint,16,opt,name=importing,proto3" json:"importing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -515,6 +517,13 @@ func (x *RangeCopy) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *RangeCopy) GetImporting() bool {
+	if x != nil {
+		return x.Importing
+	}
+	return false
 }
 
 type OldFiles struct {
@@ -1054,7 +1063,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf2\x04\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\x90\x05\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1071,7 +1080,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\adamaged\x18\f \x03(\v2\x17.leasekeeper.v1.KeySpanR\adamaged\x12\x1a\n" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12(\n" +
 	"\x10lost_request_ids\x18\x0e \x01(\bR\x0elostRequestIds\x12#\n" +
-	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\"7\n" +
+	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
+	"\timporting\x18\x10 \x01(\bR\timporting\"7\n" +
 	"\bOldFiles\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"B\n" +

@@ -137,10 +137,12 @@ type survivor struct {
 	Index     uint64    `json:"index"`
 	Unapplied uint32    `json:"unapplied_writes"`
 	Heard     time.Time `json:"heard,omitzero"`
+	// Importing means that the copy may have stopped part way through a restore.
+	Importing bool `json:"importing,omitempty"`
 }
 
 func newSurvivor(c *recovery.Copy) survivor {
-	s := survivor{Node: c.Host.GetNodeId(), Addr: c.Host.Addr, Term: c.GetLast().GetTerm(), Index: c.GetLast().GetIndex(), Unapplied: c.GetUnappliedWrites()}
+	s := survivor{Node: c.Host.GetNodeId(), Addr: c.Host.Addr, Term: c.GetLast().GetTerm(), Index: c.GetLast().GetIndex(), Unapplied: c.GetUnappliedWrites(), Importing: c.GetImporting()}
 	if old := c.GetOldFiles(); old != nil {
 		s.Node, s.OldFiles = old.GetNodeId(), old.GetPath()
 	}
@@ -196,6 +198,8 @@ func (r lostRange) loss() string {
 		return "everything: no copy is left"
 	case r.Complete:
 		loss = "no write"
+	case r.Newest.Importing:
+		loss = "any key of the backup that was restored, and any later write"
 	case r.Newest.Heard.IsZero():
 		loss = "any write"
 	default:

@@ -139,6 +139,7 @@ func (s *Store) describeCopy(st *replica.State, span keys.Span) *api.RangeCopy {
 	held := &api.RangeCopy{
 		Range: st.Desc.Proto(), Span: &api.KeySpan{Start: span.Start, End: span.End},
 		Last: positionProto(st.Applied), Head: positionProto(st.Head), Revision: st.Revision, HeardUnixMilli: heardAt(st),
+		Importing: st.Importing,
 	}
 	var unreadable []keys.Span
 	unreadable, held.LostRequestIds = s.cfg.Engine.LossesIn(st.Desc.Space, span)

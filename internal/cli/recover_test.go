@@ -1,0 +1,19 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ops/recovery"
+)
+
+// The backup's keys are older than any time that the plan could name.
+func TestAPlanDoesNotDateTheLossOfAHalfRestoredCopy(t *testing.T) {
+	for importing, want := range map[bool]string{false: "writes after", true: "any key of the backup"} {
+		held := &recovery.Copy{Host: &recovery.Host{}, RangeCopy: &api.RangeCopy{HeardUnixMilli: 1, Importing: importing}}
+		if got := (lostRange{Newest: new(newSurvivor(held))}).loss(); !strings.HasPrefix(got, want) {
+			t.Errorf("a copy that is importing (%t) may lose %q", importing, got)
+		}
+	}
+}
