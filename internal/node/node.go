@@ -52,6 +52,8 @@ type process struct {
 	voted bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
+	// loading means that the log and state are being opened.
+	loading atomic.Bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 	// aborted takes a failure after which the node cannot stop cleanly.
@@ -68,7 +70,10 @@ func Run(ctx context.Context, cfg Config) error {
 	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
 	p.web = web.New(p.log)
 	defer p.web.Close()
-	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
+	p.cfg.FS = disk.Observe(cfg.FS, func() {
+		p.web.CountSync()
+		p.noteDiskUse()
+	}, p.noteDiskUse)
 	if err := p.fitLimits(); err != nil {
 		return err
 	}
@@ -208,7 +213,7 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	if err != nil {
 		return err
 	}
-	m, err := p.load(ctx, view, lobby)
+	m, err := p.load(view, lobby)
 	if damaged(err) {
 		return fmt.Errorf("%w: %w", errUnusable, err)
 	} else if err != nil {
@@ -218,22 +223,20 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	return m.run(ctx)
 }
 
+// noteDiskUse follows each read and sync.
+func (p *process) noteDiskUse() {
+	if p.loading.Load() {
+		p.endpoint.StillLoading()
+	}
+}
+
 // load opens the log and state. Starting peers wait meanwhile, since those may prove them
-// old, but only for as long as the disk answers.
-func (p *process) load(ctx context.Context, view *membership.View, lobby *lobby) (*member, error) {
+// old, but only for as long as it gets on.
+func (p *process) load(view *membership.View, lobby *lobby) (*member, error) {
 	p.enter("loading replicas")
 	p.endpoint.StillLoading()
-	ctx, loaded := context.WithCancel(ctx)
-	var probing sync.WaitGroup
-	defer probing.Wait()
-	defer loaded()
-	probing.Go(func() {
-		for system.Pause(ctx, datadir.SaveReachEvery) {
-			if p.dir.SaveReach() == nil {
-				p.endpoint.StillLoading()
-			}
-		}
-	})
+	p.loading.Store(true)
+	defer p.loading.Store(false)
 	if err := p.dir.Check(); err != nil {
 		return nil, err
 	}

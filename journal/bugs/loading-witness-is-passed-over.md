@@ -16,7 +16,7 @@ A starting node [waits until an attempt to connect has ended](slow-witness-is-pa
 The refusal says that the peer is loading. The starting node then waits, if it and the peers that it has not heard are a majority of one of that peer's ranges.
 
 Waiting for every loading peer was rejected on paper, since the slowest node would hold up a whole cluster. So was waiting for as long as a peer says so: two stalled
-disks would stop a majority for good. A node says that it is loading only within 3 s of starting to, or of a write to its disk, which it makes once a second.
+disks would stop a majority for good. A node says that it is loading only within 3 s of starting to, or [of using its disk](loading-peer-holds-up-a-start.md).
 
 ## Cost
 

@@ -3,19 +3,20 @@ package disk
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // Observe returns a view of fs that calls onSync at the start of every Sync,
-// SyncData and SyncTo of a file or directory, on the goroutine that syncs.
-func Observe(fs vfs.FS, onSync func()) vfs.FS { return &observedFS{fs, onSync} }
+// SyncData and SyncTo of a file or directory, and onRead at the start of every read.
+// Both run on the caller's goroutine.
+func Observe(fs vfs.FS, onSync, onRead func()) vfs.FS { return &observedFS{fs, onSync, onRead} }
 
 type observedFS struct {
 	vfs.FS
-	onSync func()
+	onSync, onRead func()
 }
 
 func (o *observedFS) observe(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &observedFile{f, o.onSync}, nil
+	return &observedFile{f, o.onSync, o.onRead}, nil
 }
 
 func (o *observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -40,7 +41,17 @@ func (o *observedFS) Unwrap() vfs.FS { return o.FS }
 
 type observedFile struct {
 	vfs.File
-	onSync func()
+	onSync, onRead func()
+}
+
+func (f *observedFile) Read(p []byte) (int, error) {
+	f.onRead()
+	return f.File.Read(p)
+}
+
+func (f *observedFile) ReadAt(p []byte, offset int64) (int, error) {
+	f.onRead()
+	return f.File.ReadAt(p, offset)
 }
 
 func (f *observedFile) Sync() error {

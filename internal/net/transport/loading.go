@@ -17,6 +17,8 @@ type loading struct{ said atomic.Pointer[time.Time] }
 
 func (l *loading) renew() { l.said.Store(new(time.Now())) }
 
+func (l *loading) end() { l.said.Store(nil) }
+
 func (l *loading) holds() bool {
 	said := l.said.Load()
 	return said != nil && time.Since(*said) < openTimeout
@@ -26,7 +28,7 @@ func (l *loading) holds() bool {
 func (e *Endpoint) StillLoading() { e.loading.renew() }
 
 // NotLoading undoes StillLoading.
-func (e *Endpoint) NotLoading() { e.loading.said.Store(nil) }
+func (e *Endpoint) NotLoading() { e.loading.end() }
 
 func (e *Endpoint) notServing() error {
 	if e.loading.holds() {

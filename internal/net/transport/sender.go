@@ -1,9 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -205,6 +207,8 @@ func (s *frameSender) run() {
 			counts := s.t.cfg.Resolve(s.to) != "" || time.Since(began) > openTimeout
 			if err = s.t.Heed(s.redial()); saysLoading(err) {
 				s.loading.renew()
+			} else if errors.Is(err, syscall.ECONNREFUSED) {
+				s.loading.end() // Its process has gone. One that dies in every load would be awaited for ever.
 			}
 			if counts {
 				s.tried.Store(true)

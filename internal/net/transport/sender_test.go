@@ -61,3 +61,21 @@ func TestAPeerIsLoadingUntilItStopsSayingSo(t *testing.T) {
 	await(true, b.endpoint.StillLoading)
 	await(false, func() {})
 }
+
+func TestAPeerWhoseProcessHasGoneIsNoLongerLoading(t *testing.T) {
+	t.Parallel()
+	a := start(t, "c", 1)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	a.peer.Store(&member{addr: listener.Addr().String()})
+	must(t, listener.Close())
+	a.Send(2, []byte("frame"))
+	// Only the refusal can end this word, since it is dated an hour ahead.
+	a.senderFor(2).loading.said.Store(new(time.Now().Add(time.Hour)))
+	for began := time.Now(); a.Loading(2); time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("it is still awaited")
+		}
+		a.Send(2, []byte("frame"))
+	}
+}

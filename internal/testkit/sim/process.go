@@ -58,7 +58,7 @@ func (m *machine) start() {
 	p := &process{machine: m, engine: m.disk.openEngine(), origin: m.now - m.between(time.Millisecond, time.Second)}
 	var err error
 	p.store, err = store.New(store.Config{
-		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync), LogDir: logDir, Engine: p.engine,
+		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
 		Clock: p, Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
 	})
 	if err != nil {
