@@ -95,19 +95,25 @@ func (r *localReplica) signature() replica.Signature {
 }
 
 // bringsForeignEntries reports whether m would extend the log with entries that another holder
-// proposed in the term of its last lease. They must never get into it: they would be applied
-// over this history's keys, which are about to be kept.
+// proposed in the term of its last lease, or with the acquisition that followed them. They must never
+// get into it: they would be applied over this history's keys, which are about to be kept, or
+// overwrite acknowledged writes whose commit is not known here.
 func (r *localReplica) bringsForeignEntries(m *consensus.Message) (foreign bool) {
 	var held *lease.Lease
 	r.group.Inherited(m, func(term uint64, data []byte) bool {
 		if held == nil {
 			held = new(r.outlook().final.Lease)
 		}
-		if term == held.Term {
-			c, _ := replica.DecodeCommand(data)
-			foreign = c.Signature != 0 && c.Signature != replica.SignatureOf(held.Holder)
+		if term < held.Term {
+			return true
 		}
-		return !foreign && term <= held.Term
+		c, _ := replica.DecodeCommand(data)
+		if term == held.Term {
+			foreign = c.Signature != 0 && c.Signature != replica.SignatureOf(held.Holder)
+			return !foreign
+		}
+		foreign = c.Kind == replica.Acquire && !c.Format1 && rivals(c.Seen, *held)
+		return c.Kind != replica.Acquire
 	})
 	return foreign
 }
@@ -126,7 +132,7 @@ func (r *localReplica) checkSuccession(seen, held lease.Lease) {
 // checkForks says why a snapshot must wait, if it may be of another history than the local
 // replicas of its keys. It has those that have lost give way.
 func (in *incoming) checkForks() (err error) {
-	s, desc, at, born := in.store, in.State.Desc, in.State.Applied, in.State.Born
+	s, desc, at := in.store, in.State.Desc, in.State.Applied
 	undone := in.undoneSplits()
 	for _, e := range s.index.current.overlapping(desc) {
 		r, applied, doubt := e.replica, e.replica.state.Applied, s.forks.doubted[e.desc.ID]
@@ -137,9 +143,7 @@ func (in *incoming) checkForks() (err error) {
 			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
 		case desc.Span.Covers(e.desc.Span):
 			loses = slices.Contains(undone, r)
-		case e.desc.Generation < desc.Generation && (born.Term != 0 && !applied.Before(born) || r.group.Leading() && r.hearsMajority()):
-			// It would pass for a parent that is merely behind. The parent's election settles which history wins.
-			// Terms rise with each split, so only its followers can tell a leader which of the two it is.
+		case in.mayBeUndoneBy(r):
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
 		if loses {
@@ -149,8 +153,24 @@ func (in *incoming) checkForks() (err error) {
 	return err
 }
 
+// mayBeUndoneBy reports whether parent, which has the snapshot's keys and more, may have gone on without
+// the split. It would pass for one that is merely behind. The parent's election settles which history wins.
+func (in *incoming) mayBeUndoneBy(parent *localReplica) bool {
+	ours, theirs, born := parent.state.Desc.Generation, in.State.Desc.Generation, in.State.Born
+	if ours > theirs {
+		return false // checkOwners refuses it.
+	}
+	// A split raises the generation, so a true ancestor's is lower. Terms rise with each split, so a parent that
+	// is before it shows nothing. If it gave way on a doubt alone, the other history's parent might have too.
+	if born.Term != 0 && (ours == theirs || !parent.state.Applied.Before(born) || parent.doubted() || in.Doubted) {
+		return true
+	}
+	// Only its followers can tell a leader whether it is behind.
+	return ours < theirs && parent.group.Leading() && parent.hearsMajority()
+}
+
 // keepDoubted is the last check of a snapshot, which does not show whether it follows from the
-// replicas that it would replace. They give way if either side knows that it may not.
+// replicas that it would replace. They give way if either side knows that it may not, or if their bounds show it.
 // Each split raises the terms, so no position tells another history's parent from one that is behind.
 func (in *incoming) keepDoubted() (err error) {
 	desc := in.State.Desc
@@ -158,7 +178,9 @@ func (in *incoming) keepDoubted() (err error) {
 		// A doubted replica has judged its own snapshot in checkForks. It must outlast a recovery's, which is never accepted.
 		r := e.replica
 		another := in.accepted && (e.desc.ID != desc.ID || r.self != in.To)
-		if r.doubted() && another || !r.doubted() && in.Doubted {
+		// Ranges never merge, so in one history a later range has no keys that an earlier one lacks.
+		merges := in.accepted && !e.desc.Span.Covers(desc.Span)
+		if merges || r.doubted() && another || !r.doubted() && in.Doubted {
 			err = in.oust(r)
 		}
 	}

@@ -3,12 +3,15 @@ package store
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // forkWithSplits gives the key "z" two histories. In the first it is "lost", and is split off again
@@ -177,5 +180,163 @@ func TestAHistoryIsKeptBeforeTheOtherOnesRemovalDeletesIt(t *testing.T) {
 	c.advance(time.Second)
 	if kept := first.keptValues("z"); !slices.Equal(kept, []string{"lost"}) || len(first.replicas)+first.leftovers.count() > 0 {
 		t.Errorf("the kept histories have %v, and %d replicas and %d leftovers remain", kept, len(first.replicas), first.leftovers.count())
+	}
+}
+
+// urgentSnapshot returns the node's keys under the given state, as a range with no majority would send them to another node.
+func (n *node) urgentSnapshot(st replica.State, to *node) []byte {
+	member, _ := st.Desc.On(to.cfg.Node)
+	snap := n.cfg.Engine.Snapshot(st, member.ID)
+	defer snap.Close()
+	snap.Urgent = true
+	var stream bytes.Buffer
+	_, err := snap.WriteTo(&stream)
+	n.cluster.must(err)
+	return stream.Bytes()
+}
+
+// offer gives a node a snapshot three times, as its sender would, and returns the last outcome.
+func (c *site) offer(n *node, snapshot []byte) (err error) {
+	for range 3 {
+		n.ReceiveSnapshot(bytes.NewReader(snapshot), func(outcome error) { err = outcome })
+		c.advance(200 * time.Millisecond)
+	}
+	return err
+}
+
+// oldDisk returns the node that is none of the others.
+func (c *site) oldDisk(others ...*node) *node {
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(others, n) })]
+}
+
+// A node of the losing history returns late, and its last half looks for a majority.
+func TestAHalfThatLostDoesNotReplaceTheParentThatWon(t *testing.T) {
+	for name, tc := range map[string]struct {
+		splits []string
+		before func(c *site, holder, follower *node)
+	}{
+		"a change of members has brought the parent to its generation": {[]string{"m"}, func(c *site, holder, follower *node) {
+			c.reconfigure(holder, ranges.Step{Kind: ranges.EnterJoint, Outgoing: c.oldDisk(holder, follower).cfg.Node})
+		}},
+		"its splits have raised its terms above the parent's": {[]string{"c", "e", "g", "i", "k", "m"}, func(c *site, holder, follower *node) {
+			follower.Doubt(c.oldDisk(holder, follower).cfg.Node)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, first, second := forkWithSplits(t, false, tc.splits, "1", "2", "3", "4", "5", "6", "won")
+			half, late := first.replicas[theRange+ranges.ID(len(tc.splits))].state, map[*node][]byte{}
+			for _, n := range []*node{first, second} {
+				late[n] = first.urgentSnapshot(half, n)
+			}
+			c.advance(15 * time.Second)
+			holder, follower := first, second
+			if c.holderAmong(first, second) == second {
+				holder, follower = second, first
+			}
+			tc.before(c, holder, follower)
+			c.advance(time.Second)
+			for n, snapshot := range late {
+				if err := c.offer(n, snapshot); err == nil || n.replicas[theRange] == nil {
+					t.Fatalf("node %d has given up the parent, and answered %v", n.cfg.Node, err)
+				}
+			}
+			if got := c.holderAmong(first, second).valueOf("z"); got != "won" {
+				t.Errorf("the key has %q", got)
+			}
+		})
+	}
+}
+
+// The winner has removed the old disk and moved its lease, so only its bounds show that it is another history.
+func TestHalvesAreKeptBeforeAParentThatNeverSplitReplacesThem(t *testing.T) {
+	c, first, second := forkWithSplits(t, true, []string{"m"}, "second")
+	c.halt(second)
+	later := second.replicas[theRange].state
+	later.Desc = new(*later.Desc)
+	later.Desc.Generation += 2
+	later.Applied = replica.Position{Index: later.Applied.Index + 20, Term: later.Applied.Term + 5}
+	later.Lease.Term = later.Applied.Term
+	c.advance(2 * time.Second)
+	c.must(c.offer(first, second.urgentSnapshot(later, first)))
+	if kept := first.keptValues("z"); !slices.Equal(kept, []string{"lost"}) {
+		t.Errorf("the kept histories have %v", kept)
+	}
+}
+
+// keptOfLastWrite returns what the loser keeps of a key whose last write only the old disk knew to be committed.
+// Both histories have had a lease in one term. The winner's next term, which goOn starts, begins just at that write.
+func keptOfLastWrite(t *testing.T, goOn func(c *site, holder, other *node)) []string {
+	c, first := newSite(t, voters(3)...)
+	c.advance(time.Second)
+	second, forgetful := c.around(first)[0], c.around(first)[1]
+	c.halt(second)
+	missed, rolledBack := c.image(second), c.image(forgetful)
+	first.replicas[theRange].group.StepDown()
+	first.replicas[theRange].group.Stand()
+	c.advance(time.Second)
+	goOn(c, first, forgetful)
+	c.halt(first)
+
+	c.boot(second, missed)
+	c.boot(forgetful, rolledBack)
+	second.SetDraining(true)
+	c.advance(2 * time.Second)
+	for _, value := range []string{"1", "last"} {
+		c.result(c.holderAmong(forgetful).write("z", value))
+	}
+	c.halt(forgetful)
+	c.boot(first, c.image(first))
+	c.advance(15 * time.Second)
+	return second.keptValues("z")
+}
+
+func TestALosersLastWriteIsKeptBeforeALaterLeaseOverwritesIt(t *testing.T) {
+	kept := keptOfLastWrite(t, func(c *site, holder, other *node) {
+		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
+			move[0].Transfer(theRange, move[1].cfg.Node, func(error) {})
+			c.advance(time.Second)
+		}
+	})
+	if !slices.Equal(kept, []string{"last"}) {
+		t.Errorf("the kept histories have %v", kept)
+	}
+}
+
+func TestALosersLastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
+	kept := keptOfLastWrite(t, func(c *site, holder, other *node) {
+		c.result(holder.write("a", "first"))
+		r := holder.replicas[theRange]
+		r.group.StepDown()
+		r.markDamaged() // So that it does not acquire before the crash.
+		r.group.Stand()
+		c.await("a leader", r.group.Leading)
+		c.halt(other)
+		c.advance(100 * time.Millisecond)
+	})
+	var err error
+	if !slices.Equal(kept, []string{"last"}) {
+		err = fmt.Errorf("the kept histories have %v", kept)
+	}
+	known.Failure(t, "unseen-rollback", err)
+}
+
+// One history's parent has given way, and its last half reaches the other's before that has elected a leader.
+func TestTheParentsOfTwoHistoriesDoNotBothGiveWay(t *testing.T) {
+	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "second")
+	c.boot(second, c.image(second))
+	c.restrain(first, second)
+	second.Doubt(c.oldDisk(first, second).cfg.Node)
+	half := first.urgentSnapshot(first.replicas[theRange+3].state, second)
+	first.replicas[theRange].giveWay(0)
+	c.advance(2 * time.Second)
+	if c.offer(second, half) == nil {
+		t.Error("the half has replaced the last parent")
+	}
+	c.advance(20 * time.Second)
+	if both := c.keptAndServed("z", first, second); !slices.Contains(both, "lost") || !slices.Contains(both, "second") {
+		t.Errorf("the kept and the served values are %v", both)
+	}
+	if got := c.holderAmong(first, second).valueOf("a"); got != "" {
+		t.Errorf("a key that was never written has %q", got)
 	}
 }

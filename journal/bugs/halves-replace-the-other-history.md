@@ -24,6 +24,7 @@ halves took it for a delayed one. They now also give way to a snapshot whose lea
 That could still be replaced, and a test on a simulated clock lost the second history's put that way. Holding back there too would undo the fix for a node that has missed a split.
 Instead a snapshot says whether its sender knows that one of the range's voters ran on an old disk. If it does, or the parent does, the parent gives way first, and so is kept.
 The same covers a replica that its own range's snapshot replaces. Until the range has removed the old disk, a replica that was only behind can then leave a needless conflict file.
+Both parents could then give way, so such a parent [now holds the halves back](a-lost-half-replaces-the-winner.md) instead.
 
 ## Cost
 
