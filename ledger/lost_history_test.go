@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func postEach(t *testing.T, l *Ledger, amount int64, ids ...string) {
@@ -46,6 +48,31 @@ func TestNoRefusedPostAppliesAfterTheArchiveHasLostItsRecord(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestADeclineOfALostHistoryHidesNoOthersLoss(t *testing.T) {
+	s := archivedShop(t)
+	decline := func(id string) {
+		_, err := s.ledger().Post(t.Context(), shop, payout(id, 500))
+		wantError(t, err, ErrDeclined)
+	}
+	kept := len(s.group.writes)
+	decline("lost")
+	archiveAll(t, s.ledger())
+	s.recover(&s.group, kept)
+	decline("payout")
+	kept = len(s.archive.writes)
+	archiveAll(t, s.ledger())
+	postEach(t, s.ledger(), 1000, "deposit")
+	s.recover(&s.archive, kept)
+
+	var applied error
+	if r, err := s.ledger().Post(t.Context(), shop, payout("payout", 500)); err == nil {
+		applied = fmt.Errorf("the repeat of a declined payout got %+v", r)
+	} else if !isDamage(err) {
+		wantError(t, err, ErrDeclined)
+	}
+	known.Failure(t, "uncounted-decline", applied)
 }
 
 func TestNoReadGivesTheEntriesThatASecondRecoveryUncovers(t *testing.T) {

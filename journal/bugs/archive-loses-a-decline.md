@@ -21,6 +21,9 @@ Counting in the archiver's purges would have left posts alone, but a decline can
 
 The count is a lower bound. Records that were never counted can hide the loss of as many others: those from before this fix, those of a client that follows the earlier format page, and those of a lost history.
 
+A review found that this had no test, so `TestADeclineOfALostHistoryHidesNoOthersLoss` now shows it, marked as `uncounted-decline`. The check could raise the count to the records
+that it finds, but it must then count exactly while posts and late copies arrive. That has not been tried.
+
 ## Cost
 
 A post with a floor has one more operation, which runs only if it is declined. `PostAll` sends six batches of 100 posts at a time, not five of 110: with five of 100, `TestAnImportIsQuickAndInOrder` fell to 4,766 entries a second, under its 5,000.

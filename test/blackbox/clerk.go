@@ -116,7 +116,7 @@ func (c *clerk) posting(p ledger.Posting, copied int64) *api.Batch {
 		}
 		if bound.IsInt64() {
 			enter.Conditions = []*api.Condition{c.headIs(headBalance, api.Comparison_COMPARISON_GREATER, bound.Int64())}
-			enter.ElseOps = []*api.Op{put(id, "declined "+digest)}
+			enter.ElseOps = []*api.Op{put(id, "declined "+digest), add(c.live("refused"), 1)}
 		}
 	}
 	mark := &api.Batch{Conditions: []*api.Condition{{Key: []byte(c.live("balance"))}}, ThenOps: []*api.Op{put(c.live("archived"), "v2")}}

@@ -3,6 +3,11 @@
 package faults
 
 import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -30,7 +35,14 @@ func TestARecoveryRemembersAWaitingNodeThroughRestarts(t *testing.T) {
 			}
 			c.startAll(t, 3, 4, 5)
 			c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
-			c.hold(t, 3*time.Second)
+			c.within(t, 30*time.Second, func(context.Context) error {
+				for _, n := range c.Nodes[3:] {
+					if saved, _ := os.ReadFile(filepath.Join(n.Dir, "applicants")); bytes.Contains(saved, []byte(c.Nodes[2].Addr)) {
+						return nil
+					}
+				}
+				return errors.New("no survivor has saved that machine 3 waits")
+			})
 			c.killAll(t, 3, 4, 5)
 			c.startAll(t, 4, 5)
 

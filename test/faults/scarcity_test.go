@@ -17,7 +17,7 @@ import (
 )
 
 // These tests show open bugs of nodes that are short of CPU or disk. Each watches for a fixed
-// time and waits for no outcome, so a busy machine cannot fail it.
+// time, since the bug may keep an outcome from ever coming.
 
 // firstCores is held by a parallel test that confines its nodes, since labs all choose the same cores.
 var firstCores sync.Mutex
@@ -87,6 +87,9 @@ func TestCatchingUpOnSharedCoresGivesWayToRequests(t *testing.T) {
 	var slow error
 	if got.answered < len(got.waits) || got.waits.percentile(99) > plannedWait {
 		slow = fmt.Errorf("every request must be answered, and 99%% within %v", plannedWait)
+	}
+	if report.Unfinished != "" {
+		slow = errors.Join(slow, errors.New(report.Unfinished))
 	}
 	known.Failure(t, "catching-up-on-shared-cores", slow)
 }
