@@ -51,28 +51,38 @@ func TestNoRefusedPostAppliesAfterTheArchiveHasLostItsRecord(t *testing.T) {
 }
 
 func TestADeclineOfALostHistoryHidesNoOthersLoss(t *testing.T) {
-	s := archivedShop(t)
-	decline := func(id string) {
-		_, err := s.ledger().Post(t.Context(), shop, payout(id, 500))
+	for _, afterTheCheck := range []bool{false, true} {
+		s, p := archivedShop(t), payout("payout", 500)
+		arrive := loseWithLateCopies(t, s, payout("lost", 500))
+		if afterTheCheck {
+			fill(t, s.ledger(), 1) // A repeat, which runs the check.
+		}
+		arrive()
+		fill(t, s.ledger(), 1)
+		_, err := s.ledger().Post(t.Context(), shop, p)
 		wantError(t, err, ErrDeclined)
-	}
-	kept := len(s.group.writes)
-	decline("lost")
-	archiveAll(t, s.ledger())
-	s.recover(&s.group, kept)
-	decline("payout")
-	kept = len(s.archive.writes)
-	archiveAll(t, s.ledger())
-	postEach(t, s.ledger(), 1000, "deposit")
-	s.recover(&s.archive, kept)
+		kept := len(s.archive.writes)
+		archiveAll(t, s.ledger())
+		postEach(t, s.ledger(), 1000, "deposit")
+		s.recover(&s.archive, kept)
 
-	var applied error
-	if r, err := s.ledger().Post(t.Context(), shop, payout("payout", 500)); err == nil {
-		applied = fmt.Errorf("the repeat of a declined payout got %+v", r)
-	} else if !isDamage(err) {
-		wantError(t, err, ErrDeclined)
+		switch r, err := s.ledger().Post(t.Context(), shop, p); {
+		case afterTheCheck && err == nil:
+			known.Failure(t, "uncounted-decline", fmt.Errorf("the repeat of a declined payout got %+v", r))
+		case !isDamage(err):
+			t.Errorf("the repeat got %+v and %v", r, err)
+		}
 	}
-	known.Failure(t, "uncounted-decline", applied)
+}
+
+// Posts do not look in an archive to which, as far as the group knows, nothing has moved.
+func TestALostDeclineThatIsAnsweredAfreshIsNotMissed(t *testing.T) {
+	s := newTwoRanges(t)
+	fill(t, s.ledger(), 3)
+	loseWithLateCopies(t, s, payout("payout", 500))()
+	check(t, s.ledger().check(t.Context(), shop, math.MaxInt64/2))
+	postEach(t, s.ledger(), 1, "payout")
+	wantStatement(t, s.ledger(), Statement{Entries: 4, Balance: 7})
 }
 
 func TestNoReadGivesTheEntriesThatASecondRecoveryUncovers(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"math"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -16,30 +17,72 @@ func (a *attempt) refuse(id string, why refusal) []client.Op {
 	return []client.Op{client.Put(id, why.record(a.content)), client.Add(a.of(refusedKey), 1)}
 }
 
-// checkRefusals checks that a repeat of each of the refused posts would find its record. It reads the
-// group first, so a record that Archive moves meanwhile is seen in one place or in both.
+// checkRefusals checks that a repeat of each of the refused posts would find its record.
 func (l *Ledger) checkRefusals(ctx context.Context, m Merchant, refused int64) error {
-	k, live, found := m.keys(), map[string]bool{}, int64(0)
+	found, err := l.countRefusals(ctx, m, refused)
+	if err == nil && found < refused {
+		return m.damaged("the records of %d of its %d declines are missing", refused-found, refused)
+	}
+	return err
+}
+
+// adoptRefusals raises the count to the records that there are, as of c. Those of a lost history
+// stand, and would otherwise hide the loss of as many others.
+func (l *Ledger) adoptRefusals(ctx context.Context, m Merchant, c checkpoint) error {
+	// Until an ID has left the group no post looks in the archive, so a record there may yet be replaced.
+	if h, _, err := l.readHead(ctx, m); err != nil || h.purged == 0 {
+		return err
+	}
+	found, err := l.countRefusals(ctx, m, math.MaxInt64)
+	if err != nil || found == 0 {
+		return err
+	}
+	key := m.keys().of(refusedKey)
+	now, err := l.get(ctx, key)
+	if err != nil {
+		return err
+	} else if !c.covers(now) {
+		return errRecovered // Some of those found may have gone.
+	}
+	unchanged := client.Missing(key)
+	if kvs := now.Ops[0].Kvs; len(kvs) > 0 {
+		unchanged = client.ModRevision(key, client.Equal, kvs[0].ModRevision)
+	}
+	var counted int64
+	if _, err := m.parseNumbers(now.Ops[0], &counted); err != nil || counted >= found {
+		return err
+	}
+	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{unchanged}, Then: []client.Op{client.Add(key, found-counted)}})
+	return err
+}
+
+// countRefusals counts the IDs whose first answer was a refusal, and may stop once it has enough. It
+// reads the group first, so a record that Archive moves meanwhile is seen in one place or in both.
+func (l *Ledger) countRefusals(ctx context.Context, m Merchant, enough int64) (found int64, _ error) {
+	k, live := m.keys(), map[string]bool{}
 	for _, place := range []string{liveIDs, archiveIDs, stampedIDs} {
-		if found >= refused {
-			return nil
+		if found >= enough {
+			break
 		}
 		previous := ""
 		for kv, err := range l.kv.All(ctx, k.ids(place, "", ""), client.ScanOptions{}) {
 			if err != nil {
-				return err
+				return 0, err
+			}
+			id, counts := k.nameIn(place, kv.Key), true
+			if place == liveIDs {
+				live[id] = true
 			}
 			if !m.isRefusal(kv) {
 				continue
 			}
-			id, counts := k.nameIn(place, kv.Key), true
 			switch place {
 			case liveIDs:
-				live[id], found = true, found+1
+				found++
 				continue
 			case stampedIDs:
 				if id, counts, err = l.overwritten(ctx, m, kv); err != nil {
-					return err
+					return 0, err
 				}
 			}
 			if counts && !live[id] && id != previous {
@@ -48,10 +91,7 @@ func (l *Ledger) checkRefusals(ctx context.Context, m Merchant, refused int64) e
 			previous = id
 		}
 	}
-	if found < refused {
-		return m.damaged("the records of %d of its %d declines are missing", refused-found, refused)
-	}
-	return nil
+	return found, nil
 }
 
 func (m Merchant) isRefusal(kv *client.KeyValue) bool {

@@ -19,10 +19,14 @@ Counting in the archiver's purges would have left posts alone, but a decline can
 
 ## What is left
 
-The count is a lower bound. Records that were never counted can hide the loss of as many others: those from before this fix, those of a client that follows the earlier format page, and those of a lost history.
+The count is a lower bound, so a record that was never counted can hide the loss of another. A review pointed that out, and a test showed it: a decline that one recovery
+took from the group stood in the archive, and a payout whose decline a second recovery lost then applied.
 
-A review found that this had no test, so `TestADeclineOfALostHistoryHidesNoOthersLoss` now shows it, marked as `uncounted-decline`. The check could raise the count to the records
-that it finds, but it must then count exactly while posts and late copies arrive. That has not been tried.
+The check now raises the count to the records that it finds. It does not if no ID has left the group, since posts then ignore the archive and may replace such a record.
+That costs one more reading of the merchant's IDs in each check. It was tested on the ledger's model of two ranges, and not on node processes.
+
+A lost decline whose copy arrives only after the check is still not counted, since its archiver's count would go to the history that was lost. That case of
+`TestADeclineOfALostHistoryHidesNoOthersLoss` is marked as `uncounted-decline`.
 
 ## Cost
 
