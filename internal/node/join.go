@@ -59,6 +59,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	l.open(formation.New(cfg))
 	p.enter(phase)
 	p.log.Info(phase)
+	p.loading.Store(false)
 	p.endpoint.NotLoading()
 	p.setWaiting(true)
 	outcome, err := l.formation.Wait(ctx)

@@ -52,7 +52,7 @@ type process struct {
 	voted bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
-	// loading means that the log and state are being opened.
+	// loading means that the directory, the log or the state is being opened.
 	loading atomic.Bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
@@ -147,6 +147,7 @@ func (p *process) enter(phase string) {
 // run takes the directory through one identity after another.
 func (p *process) run(ctx context.Context) (err error) {
 	p.endpoint.StillLoading()
+	p.loading.Store(true)
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
 	p.dropBallast()
@@ -185,6 +186,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		default:
 			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}
+		p.loading.Store(true)
 		if err := p.dir.NextProcess(p.cfg.Clock.Now().Wall); err != nil {
 			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}

@@ -29,6 +29,22 @@ func TestAWitnessThatIsStillLoadingStopsARolledBackDisk(t *testing.T) {
 	c.awaitCheck(t) // It would report a conflict if the old disk had voted.
 }
 
+// The witnesses' syncs are so slow that they have not begun to load when a start would pass them over.
+func TestAWitnessThatIsStillOpeningItsDirectoryStopsARolledBackDisk(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	c.raiseAfterCopy(t)
+	c.killAll(t, 1, 2, 3)
+	check(t, c.RollBackDisk(c.ctx, 3))
+	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.SlowDisk, Nodes: []lab.NodeID{1, 2}, By: 1500 * time.Millisecond}))
+	c.startAll(t, 1, 2, 3, 4, 5)
+	c.hold(t, 12*time.Second)
+	check(t, c.Heal(c.ctx))
+	c.awaitValue(t, raisedKey, "1000")
+	c.awaitNewID(t, c.Nodes[2])
+	c.awaitCheck(t)
+}
+
 // No survivor knows that the raise was committed, so only the word that node 3 has voted keeps it.
 func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 	t.Parallel()
