@@ -13,6 +13,9 @@ const (
 	// lasts, and as well again after wellAfter without a slow one.
 	ailingAfter = 10 * time.Second
 	wellAfter   = 2 * time.Second
+	// Syncs of over cripplingSync cannot keep a system range's lease, so a disk that has been slow
+	// for wellAfter and has come to that is ailing at once.
+	cripplingSync = 500 * time.Millisecond
 	// maxPace bounds how much later a slow disk is found to have stopped than a quick one.
 	maxPace = 2 * time.Second
 )
@@ -51,10 +54,11 @@ func (d *Disk) Synced(started, now clock.Mono) {
 		return
 	}
 	d.slowAt, d.latest = now, min(took, maxPace)
+	crippled := took > cripplingSync && d.slowSince != 0 && now.Sub(d.slowSince) >= wellAfter
 	if d.slowSince == 0 {
 		d.slowSince = started
 	}
-	d.ailing = d.ailing || now.Sub(d.slowSince) >= ailingAfter
+	d.ailing = d.ailing || crippled || now.Sub(d.slowSince) >= ailingAfter
 }
 
 // Pace returns how long a sync may be expected to take if the disk is slow, and otherwise zero.
