@@ -14,14 +14,20 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// addFive sends a write whose request ID is the same for the same time.
+// addFive sends a write whose request ID is the same for the same time. As every caller must, it repeats
+// one whose outcome is unknown, which a lease that moves in a new cluster can cause.
 func addFive(t *testing.T, c cluster, at time.Time) *api.Response {
 	conn := must(rpc.Dial(c.addrs[0], nil))(t)
 	defer conn.Close()
-	return must(api.NewKVClient(conn).Do(t.Context(), &api.Request{
+	req := &api.Request{
 		Id:    &api.RequestID{UnixMilli: at.UnixMilli(), Nonce: make([]byte, batch.NonceBytes)},
 		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Add{Add: &api.Add{Key: []byte("balance"), Delta: 5}}}}},
-	}))(t)
+	}
+	resp := must(api.NewKVClient(conn).Do(t.Context(), req))(t)
+	if resp.Error.GetCode() == api.Code_CODE_OUTCOME_UNKNOWN {
+		return must(api.NewKVClient(conn).Do(t.Context(), req))(t)
+	}
+	return resp
 }
 
 func TestARestoredClusterRefusesRequestIDsFromBeforeIt(t *testing.T) {
