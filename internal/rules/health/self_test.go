@@ -48,6 +48,10 @@ func TestSlowAndAilingDisks(t *testing.T) {
 		{"slow for almost too long", []run{{toAil - 1, slowSync}}, true, false},
 		{"slow for too long", []run{{toAil, slowSync}}, true, true},
 		{"a quick one starts the count again", []run{{toAil - 1, slowSync}, {1, quick}, {toAil - 1, slowSync}}, true, false},
+		{"one long stall", []run{{1, ailingAfter - 1}}, true, false},
+		{"a stall soon after a slow sync", []run{{1, slowSync}, {1, 2 * cripplingSync}}, true, false},
+		{"slow, and almost crippled", []run{{toHeal, slowSync}, {1, cripplingSync}}, true, false},
+		{"slow, and then crippled", []run{{toHeal, slowSync}, {1, cripplingSync + 1}}, true, true},
 		{"almost well again", []run{{toAil, slowSync}, {toHeal - 1, quick}}, true, true},
 		{"well again", []run{{toAil, slowSync}, {toHeal, quick}}, false, false},
 	} {
