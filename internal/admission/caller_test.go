@@ -1,11 +1,13 @@
 package admission
 
 import (
+	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func from(caller uint32, req *api.Request) *api.Request {
@@ -64,4 +66,18 @@ func TestACallerThatFillsItsMemoryLeavesRoomForAnother(t *testing.T) {
 			t.Errorf("%s, the second caller was refused", name)
 		}
 	}
+}
+
+func TestManyCallersThatFillTheirMemoryLeaveRoomForAnother(t *testing.T) {
+	const floods = 16
+	n := newNode(t, 1<<20)
+	for id := range CallerID(floods) {
+		for new(n.Arrive(id)).Claim(100) {
+		}
+	}
+	var err error
+	if !new(n.Arrive(floods)).Claim(100) {
+		err = errors.New("a caller that holds no memory was refused")
+	}
+	known.Failure(t, "many-greedy-connections", err)
 }

@@ -34,10 +34,12 @@ the connection. It now also checks that the connection is open.
 On five real nodes at 280 kbit/s, in one run, both puts took 32 s. The Go client opened 5 connections, against 405 before.
 
 A connection carries at most one more frame of 9 bytes a second each way. Each write takes a lock, reads the clock and walks its frames' headers.
-That CPU was not measured. gRPC libraries other than Go's were not tried.
+That CPU was not measured.
 
 A long reply to a client that is not ours still depends on that client's window updates. With gRPC's default windows they are frequent. With large
-fixed ones, a reply that needs more than 40 s can lose its connection to the node's keepalive.
+fixed ones, a reply that needs more than 40 s can lose its connection to the node's keepalive. An independent test of this fix, by a model, found that
+grpc-js counts only a ping's answer, so its uploads are not spared. Both are open as `keepalive-on-slow-links`, and no fix was tried.
+`TestTheNodesKeepaliveSparesALongReplyToAClientWithWideWindows` shows the first.
 
 ## Test
 

@@ -26,3 +26,5 @@ On five node processes, a lone caller counted 1,300 keys through one node, besid
 
 **Tests.** `TestACallDoesNotWaitBehindAnotherConnectionsFlood` and `TestOnlyANodeMayNameARequestsCaller` in `internal/gateway/server`,
 `caller_test.go` in `internal/admission`, and `TestANodeHoldsBackOnlyTheCallersThatAreBeingRefused` in `internal/gateway/router`.
+
+**Still open.** Enough flooding connections fill the spare room too. No fix was tried. `TestManyCallersThatFillTheirMemoryLeaveRoomForAnother` is marked `many-greedy-connections`.

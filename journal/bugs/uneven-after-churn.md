@@ -9,6 +9,7 @@ With regions of 30 nodes the gap reached 15%.
 
 **Fix.** `Topology.Lopsided` divides the 4% by the number of hops to the far side of the ring. In a cluster of three regions, those of up to five nodes are one hop across, and behave as before.
 A gap of one replica is never worth a move, so a large region with few replicas can still be one apart for each hop.
+That is open, and `TestALargeRegionWithFewReplicasStaysEven` is marked `uneven-with-few-replicas`.
 
 **What was not kept.** A fixed step of 1% bounds nothing in a larger ring. Comparing each node with its region's mean was not built: a full node's neighbours may all be
 near the mean, so replicas would still have to pass through them.

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/http/httptest"
 	"slices"
@@ -17,6 +18,8 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/test/bufconn"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // trickle delivers 64 kbit/s. Like a socket, it takes a long message at once.
@@ -49,13 +52,13 @@ func echo(_ any, stream grpc.ServerStream) error {
 }
 
 // dialAsEtcd returns a stock client with the keepalive that docs/etcd.md recommends.
-func dialAsEtcd(addr string, security Security, connect Connector, _ ...grpc.DialOption) (*grpc.ClientConn, error) {
+func dialAsEtcd(addr string, security Security, connect Connector, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
 	creds := insecure.NewCredentials()
 	if security != nil {
 		creds = credentials.NewTLS(security())
 	}
-	return grpc.NewClient("passthrough:///"+addr, grpc.WithContextDialer(connect), grpc.WithTransportCredentials(creds),
-		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 2 * time.Second, PermitWithoutStream: true}))
+	return grpc.NewClient("passthrough:///"+addr, append(extra, grpc.WithContextDialer(connect), grpc.WithTransportCredentials(creds),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: 2 * time.Second, PermitWithoutStream: true}))...)
 }
 
 // The message needs two minutes each way, and is too short to bring about a window update.
@@ -66,7 +69,7 @@ func TestKeepalivesSpareALongMessageOnASlowLink(t *testing.T) {
 		return &tls.Config{Certificates: lender.TLS.Certificates, InsecureSkipVerify: true} //nolint:gosec // Both ends are this test.
 	}
 	for name, c := range map[string]struct {
-		dial     func(string, Security, Connector, ...grpc.DialOption) (*grpc.ClientConn, error)
+		dial     dialer
 		security Security
 	}{
 		"our client":             {DialPeer, nil},
@@ -76,30 +79,48 @@ func TestKeepalivesSpareALongMessageOnASlowLink(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				defer time.Sleep(time.Second) // A last read of the link may be asleep.
-				link, server := trickleListener{bufconn.Listen(streamWindow)}, NewServer(c.security, grpc.UnknownServiceHandler(echo))
-				go server.Serve(link) //nolint:errcheck // It ends with Stop.
-				defer server.Stop()
-				conn, err := c.dial("127.0.0.1:1", c.security, link.connect)
-				if err != nil {
-					t.Fatal(err)
-				}
-				defer conn.Close()
-				sent, got := wrapperspb.Bytes(slices.Repeat([]byte("0123456789"), 100_000)), new(wrapperspb.BytesValue)
-				if err := conn.Invoke(t.Context(), "/test/Echo", sent, got); err != nil {
-					t.Fatal(err)
-				}
-				if !slices.Equal(got.Value, sent.Value) {
-					t.Error("the message has changed")
-				}
-				// The link still delivers what was written before the server's keepalive gave up.
-				time.Sleep(time.Second)
-				if state := conn.GetState(); state != connectivity.Ready {
-					t.Errorf("the connection is %v", state)
+				if err := echoSlowly(t, c.dial, c.security); err != nil {
+					t.Error(err)
 				}
 			})
 		})
 	}
+}
+
+// A client with wide windows and no filler says nothing while the reply arrives.
+func TestTheNodesKeepaliveSparesALongReplyToAClientWithWideWindows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		known.Failure(t, "keepalive-on-slow-links", echoSlowly(t, dialAsEtcd, nil,
+			grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow)))
+	})
+}
+
+type dialer func(string, Security, Connector, ...grpc.DialOption) (*grpc.ClientConn, error)
+
+// echoSlowly sends 1 MB there and back over a trickle, and reports a connection that did not last.
+func echoSlowly(t *testing.T, dial dialer, security Security, options ...grpc.DialOption) error {
+	defer time.Sleep(time.Second) // A last read of the link may be asleep.
+	link, server := trickleListener{bufconn.Listen(streamWindow)}, NewServer(security, grpc.UnknownServiceHandler(echo))
+	go server.Serve(link) //nolint:errcheck // It ends with Stop.
+	defer server.Stop()
+	conn, err := dial("127.0.0.1:1", security, link.connect, options...)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	sent, got := wrapperspb.Bytes(slices.Repeat([]byte("0123456789"), 100_000)), new(wrapperspb.BytesValue)
+	if err := conn.Invoke(t.Context(), "/test/Echo", sent, got); err != nil {
+		return err
+	}
+	if !slices.Equal(got.Value, sent.Value) {
+		t.Error("the message has changed")
+	}
+	// The link still delivers what was written before the server's keepalive gave up.
+	time.Sleep(time.Second)
+	if state := conn.GetState(); state != connectivity.Ready {
+		return fmt.Errorf("the connection is %v", state)
+	}
+	return nil
 }
 
 // sink counts what is written to it.
