@@ -22,7 +22,8 @@ type applicants struct {
 
 // savedApplicants is the file's content.
 type savedApplicants struct {
-	// At is the address of the node that wrote it. A copy elsewhere must not lead a recovery to its original's peers.
+	// At is the address of the node that wrote it. Elsewhere it may be a copy, which must not lead a
+	// recovery to its original's peers. So there it tells who has waited, with empty addresses.
 	At    string            `json:"at"`
 	Addrs map[uint32]string `json:"addrs"`
 }
@@ -65,10 +66,14 @@ func (p *process) loadApplicants() map[uint32]string {
 	if err == nil {
 		err = json.Unmarshal(data, &saved)
 	}
-	if err == nil && saved.At == p.advertise {
-		maps.Copy(p.applicants.addrs, saved.Addrs)
-	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.log.Warn("cannot read which nodes waited for a new ID", "error", err)
+	}
+	for was, addr := range saved.Addrs {
+		if saved.At != p.advertise {
+			addr = ""
+		}
+		p.applicants.addrs[was] = addr
 	}
 	return p.applicants.addrs
 }

@@ -14,7 +14,7 @@ Only a member that had been asked for an ID remembered who had asked, and only i
 ## Fix
 
 A waiting node now says in each hello which node it was. Every node of that cluster that it greets saves that in its `applicants` file, whether it is a member or waits itself.
-A node at another address ignores that file, so that a staging copy does not lead a recovery to the original cluster. An old copy of a node that is running holds no recovery up.
+A node at another address [leaves out the addresses](recover-forgets-a-waiting-node-after-a-move.md), so that a staging copy does not lead a recovery to the original cluster. An old copy of a node that is running holds no recovery up.
 
 ## What is left
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
@@ -37,13 +38,25 @@ func (w waiters) allIn(p *Plan) error {
 func (c *Census) absentApplicants() (addrs []string) {
 	for _, h := range c.Hosts {
 		for was, addr := range h.GetApplicants() {
-			if node, _ := c.View.Node(ranges.NodeID(was)); !node.Gone() && !node.Lost && c.host(ranges.NodeID(was)) == nil && !slices.Contains(c.answered, addr) {
+			node, _ := c.View.Node(ranges.NodeID(was))
+			switch {
+			case node.Gone() || node.Lost || c.host(ranges.NodeID(was)) != nil || slices.Contains(c.answered, addr):
+			case addr != "":
 				addrs = append(addrs, addr)
+			case !c.hasOldFiles(was):
+				addrs = append(addrs, fmt.Sprintf("an unknown address, once node %d,", was))
 			}
 		}
 	}
 	slices.Sort(addrs)
 	return slices.Compact(addrs)
+}
+
+// hasOldFiles reports whether some host has listed a copy from the files of the given node.
+func (c *Census) hasOldFiles(node uint32) bool {
+	return slices.ContainsFunc(c.Hosts, func(h *Host) bool {
+		return slices.ContainsFunc(h.GetCopies(), func(held *api.RangeCopy) bool { return held.GetOldFiles().GetNodeId() == node })
+	})
 }
 
 // fallsBehind reports whether p would rebuild some keys without writes that an earlier plan's

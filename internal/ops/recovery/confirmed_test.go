@@ -125,6 +125,20 @@ func TestANewCommandDoesNotGoOnWithoutANodeThatHasAskedForAnID(t *testing.T) {
 	}
 }
 
+// A survivor that has changed its address reports who has waited, and not where.
+func TestAWaitingNodeWithNoAddressIsMissedUnlessItsFilesAreListed(t *testing.T) {
+	survivor, waiter, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
+	survivor.applied.Store(true)
+	waiter.addr = ""
+	if plan, err := Look(t.Context(), opts); err != nil || plan.Refusal() != nil {
+		t.Errorf("while it answers: got %+v, %v", plan, err)
+	}
+	waiter.server.Stop()
+	if plan, err := Look(t.Context(), opts); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "once node 3") {
+		t.Errorf("once it is down: got %+v, %v", plan, err)
+	}
+}
+
 func TestAProcessThatIsStillLoadingIsNotTakenForLost(t *testing.T) {
 	var refusals atomic.Int64
 	_, waiter, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error {
