@@ -184,7 +184,11 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 		return err
 	}
 	v.rounds.set(v.m, round)
-	time.Sleep(v.pause)
+	paused := time.After(v.pause)
+	if err := v.listRefusals(ctx, records); err != nil {
+		return err
+	}
+	<-paused
 	if err := v.stillHave(ctx, copies); err != nil {
 		return err
 	}
@@ -200,7 +204,10 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 		for _, kv := range chunk {
 			ops = append(ops, client.Delete(string(kv.Key)))
 		}
-		purges.Go(func() error { return v.purge(ctx, revision, ops...) })
+		purges.Go(func() error {
+			_, err := v.purge(ctx, revision, ops...)
+			return err
+		})
 	}
 	return purges.Wait()
 }
@@ -261,7 +268,7 @@ func (v move) stillHave(ctx context.Context, copies copyKeys) error {
 
 // purge runs ops unless the group has been rebuilt since it had the given revision, or checked
 // since the pass began. One that is retried across a recovery could delete the only copies left.
-func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) error {
+func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) ([]*client.OpResult, error) {
 	k := v.m.keys()
 	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead(), client.Nested(client.Batch{
 		If: []client.Condition{
@@ -270,10 +277,13 @@ func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) error
 		},
 		Then: ops,
 	})}})
-	if err == nil && !result.Ops[1].Batch.Succeeded {
-		return errRecovered
+	switch {
+	case err != nil:
+		return nil, err
+	case !result.Ops[1].Batch.Succeeded:
+		return nil, errRecovered
 	}
-	return err
+	return result.Ops[1].Batch.Results, nil
 }
 
 // entries moves the entries up to last, oldest first, so that those left in the
@@ -304,7 +314,7 @@ func (v move) entries(ctx context.Context) error {
 			return err
 		}
 		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"
-		if err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start})); err != nil {
+		if _, err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start})); err != nil {
 			return err
 		}
 	}

@@ -21,6 +21,8 @@ const (
 
 	// refusedKey counts the first answers that made no entry. It is missing until there is one.
 	refusedKey = "}/refused"
+	// listedKey names the last of the refusalLists. It is missing until there is one.
+	listedKey = "}/listed"
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkedKey exists once the group has been checked against its archive after a recovery.
@@ -38,6 +40,8 @@ const (
 	archiveIDs     = "~id/"
 	// stampedIDs has a second copy of each record that is archived after a recovery.
 	stampedIDs = "~stamped/" // + the ID in hexadecimal, and a stamp
+	// refusalLists have the refused IDs that have left the group.
+	refusalLists = "~declined/" // + a listName
 )
 
 // fence is the value of archivedKey. It is not a number, so an Archive of format 1

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func postEach(t *testing.T, l *Ledger, amount int64, ids ...string) {
@@ -66,10 +64,7 @@ func TestADeclineOfALostHistoryHidesNoOthersLoss(t *testing.T) {
 		postEach(t, s.ledger(), 1000, "deposit")
 		s.recover(&s.archive, kept)
 
-		switch r, err := s.ledger().Post(t.Context(), shop, p); {
-		case afterTheCheck && err == nil:
-			known.Failure(t, "uncounted-decline", fmt.Errorf("the repeat of a declined payout got %+v", r))
-		case !isDamage(err):
+		if r, err := s.ledger().Post(t.Context(), shop, p); !isDamage(err) {
 			t.Errorf("the repeat got %+v and %v", r, err)
 		}
 	}

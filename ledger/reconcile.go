@@ -78,18 +78,20 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s Statement, visit func(
 	return checkIDs(ctx, m, s.Entries, ids)
 }
 
-// statement uses one batch, which sees one instant. It also returns how many posts had been refused.
-func (l *Ledger) statement(ctx context.Context, m Merchant) (_ Statement, refused int64, _ error) {
+// statement uses one batch, which sees one instant. It also returns what had been refused by then.
+func (l *Ledger) statement(ctx context.Context, m Merchant) (_ Statement, refused refusals, _ error) {
 	k := m.keys()
 	h, found, err := l.readHead(ctx, m,
-		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}), client.Get(k.of(refusedKey)))
+		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
+		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)))
 	if err != nil {
-		return Statement{}, 0, err
+		return Statement{}, refused, err
 	}
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
-		return Statement{}, 0, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
+		return Statement{}, refused, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	_, err = m.parseNumbers(found[1], &refused)
+	refused.listed = lastList(found[2])
+	_, err = m.parseNumbers(found[1], &refused.count)
 	return Statement{Entries: h.seq, Balance: h.balance}, refused, err
 }
 

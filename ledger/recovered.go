@@ -144,9 +144,6 @@ func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
 	} else if err != nil {
 		return err
 	}
-	if err := l.adoptRefusals(ctx, m, c); err != nil {
-		return err
-	}
 	_, err = l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.Integer(key, client.Less, int64(c))},
 		Then: []client.Op{client.Put(key, strconv.AppendInt(nil, int64(c), 10))},

@@ -5,55 +5,33 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
-	"math"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
-// A refused post makes no entry, so only a count in the key group can show that the archive has lost its record.
+// A refused post makes no entry, so only a count and the lists of refusals can show that its record is lost.
 
 // refuse records a first answer that makes no entry.
 func (a *attempt) refuse(id string, why refusal) []client.Op {
 	return []client.Op{client.Put(id, why.record(a.content)), client.Add(a.of(refusedKey), 1)}
 }
 
-// checkRefusals checks that a repeat of each of the refused posts would find its record.
-func (l *Ledger) checkRefusals(ctx context.Context, m Merchant, refused int64) error {
-	found, err := l.countRefusals(ctx, m, refused)
-	if err == nil && found < refused {
-		return m.damaged("the records of %d of its %d declines are missing", refused-found, refused)
-	}
-	return err
+// refusals is what a key group says of its refused posts at one instant.
+type refusals struct {
+	// count also covers those that are still in the group, and so in no list.
+	count  int64
+	listed listName
 }
 
-// adoptRefusals raises the count to the records that there are, as of c. Those of a lost history
-// stand, and would otherwise hide the loss of as many others.
-func (l *Ledger) adoptRefusals(ctx context.Context, m Merchant, c checkpoint) error {
-	// Until an ID has left the group no post looks in the archive, so a record there may yet be replaced.
-	if h, _, err := l.readHead(ctx, m); err != nil || h.purged == 0 {
-		return err
-	}
-	found, err := l.countRefusals(ctx, m, math.MaxInt64)
-	if err != nil || found == 0 {
-		return err
-	}
-	key := m.keys().of(refusedKey)
-	now, err := l.get(ctx, key)
+// checkRefusals checks that a repeat of each of the refused posts would find its record.
+func (l *Ledger) checkRefusals(ctx context.Context, m Merchant, refused refusals) error {
+	found, err := l.countRefusals(ctx, m, refused.count)
 	if err != nil {
 		return err
-	} else if !c.covers(now) {
-		return errRecovered // Some of those found may have gone.
+	} else if found < refused.count {
+		return m.damaged("the records of %d of its %d declines are missing", refused.count-found, refused.count)
 	}
-	unchanged := client.Missing(key)
-	if kvs := now.Ops[0].Kvs; len(kvs) > 0 {
-		unchanged = client.ModRevision(key, client.Equal, kvs[0].ModRevision)
-	}
-	var counted int64
-	if _, err := m.parseNumbers(now.Ops[0], &counted); err != nil || counted >= found {
-		return err
-	}
-	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{unchanged}, Then: []client.Op{client.Add(key, found-counted)}})
-	return err
+	return l.checkLists(ctx, m, refused.listed)
 }
 
 // countRefusals counts the IDs whose first answer was a refusal, and may stop once it has enough. It

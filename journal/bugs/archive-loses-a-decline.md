@@ -17,16 +17,9 @@ The batch that records a refusal also adds 1 to `M}/refused`. The check and `Rec
 
 Counting in the archiver's purges would have left posts alone, but a decline can be purged twice, or be put back in the group, so that count would not be exact.
 
-## What is left
+## The count was not enough
 
-The count is a lower bound, so a record that was never counted can hide the loss of another. A review pointed that out, and a test showed it: a decline that one recovery
-took from the group stood in the archive, and a payout whose decline a second recovery lost then applied.
-
-The check now raises the count to the records that it finds. It does not if no ID has left the group, since posts then ignore the archive and may replace such a record.
-That costs one more reading of the merchant's IDs in each check. It was tested on the ledger's model of two ranges, and not on node processes.
-
-A lost decline whose copy arrives only after the check is still not counted, since its archiver's count would go to the history that was lost. That case of
-`TestADeclineOfALostHistoryHidesNoOthersLoss` is marked as `uncounted-decline`.
+It is a lower bound, so a record that was never counted can hide the loss of another: see [that bug](lost-decline-hides-another.md).
 
 ## Cost
 

@@ -1,0 +1,75 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+)
+
+func declineEach(t *testing.T, l *Ledger, ids ...string) {
+	t.Helper()
+	for _, id := range ids {
+		_, err := l.Post(t.Context(), shop, payout(id, 500))
+		wantError(t, err, ErrDeclined)
+	}
+}
+
+// wantLossSeen takes an ID's record from the archive, as if its range alone had gone back.
+func wantLossSeen(t *testing.T, c *twoRanges, id string) {
+	t.Helper()
+	_, err := c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().id(archiveIDs, id)))
+	check(t, err)
+	c.recover(&c.archive, len(c.archive.writes))
+	if r, err := c.ledger().Post(t.Context(), shop, payout(id, 500)); !isDamage(err) {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}
+
+// The group goes back, and one of the archive's ranges goes further back.
+func TestOneRecoveryThatLosesTwoDeclinesInDifferentPlacesIsSeen(t *testing.T) {
+	c := archivedShop(t)
+	declineEach(t, c.ledger(), "payout")
+	archiveAll(t, c.ledger())
+	kept := len(c.group.writes)
+	declineEach(t, c.ledger(), "lost")
+	archiveAll(t, c.ledger())
+	c.recover(&c.group, kept)
+	wantLossSeen(t, c, "payout")
+}
+
+func TestALostDeclineThatWasGivenAgainIsMissedLikeAnyOther(t *testing.T) {
+	c := archivedShop(t)
+	loseWithLateCopies(t, c, payout("payout", 500), payout("lost", 500))()
+	declineEach(t, c.ledger(), "payout")
+	archiveAll(t, c.ledger())
+	wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 6})
+	wantLossSeen(t, c, "payout")
+}
+
+func TestTheListsHaveEveryDeclineOfTwoArchiversThatRace(t *testing.T) {
+	for _, id := range []string{"000", fmt.Sprint(idsPerList), "other"} {
+		c := archivedShop(t)
+		loseWithLateCopies(t, c, payout("lost", 500))()
+		var posts []Posting
+		for n := range idsPerList + 1 {
+			posts = append(posts, payout(fmt.Sprintf("%03d", n), 500))
+		}
+		_, err := c.ledger().PostAll(t.Context(), shop, posts)
+		check(t, err)
+
+		raced := false
+		archiveAll(t, hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if ops := req.Batch.ThenOps; !raced && len(ops) == 2 && ops[1].GetBatch() != nil {
+				raced = true
+				declineEach(t, c.ledger(), "other")
+				archiveAll(t, c.ledger())
+			}
+			return c.do(ctx, req)
+		})))
+		wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 6})
+		wantLossSeen(t, c, id)
+	}
+}
