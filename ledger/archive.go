@@ -306,6 +306,10 @@ func (v move) entries(ctx context.Context) error {
 		if err != nil || len(page.KeyValues) == 0 {
 			return err
 		}
+		extend, err := v.extendFingerprint(ctx, page.KeyValues)
+		if err != nil {
+			return err
+		}
 		copies := copyKeys{}
 		if err := v.copyAll(ctx, page.KeyValues, keyOf, copies); err != nil {
 			return err
@@ -314,7 +318,7 @@ func (v move) entries(ctx context.Context) error {
 			return err
 		}
 		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"
-		if _, err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start})); err != nil {
+		if _, err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start}), extend); err != nil {
 			return err
 		}
 	}

@@ -195,3 +195,54 @@ func TestALostEntryThatASecondRecoveryUncoversLetsNoPostApplyTwice(t *testing.T)
 		t.Errorf("the repeat got %+v and %v", r, err)
 	}
 }
+
+// The lost posts and those that took their numbers have the same amounts, so either pair adds up.
+func TestALostHistoryThatAddsUpDoesNotPassForTheOneThatSurvived(t *testing.T) {
+	c := archivedShop(t)
+	arrive := loseWithLateCopies(t, c, Posting{ID: "lost", Amount: 1}, Posting{ID: "lost too", Amount: 1})
+	fill(t, c.ledger(), 1) // A repeat, which runs the check.
+	arrive()
+	postEach(t, c.ledger(), 1, "new", "newer")
+	kept := len(c.archive.writes)
+	archiveAll(t, c.ledger())
+	c.recover(&c.archive, kept)
+
+	if r, err := c.ledger().Post(t.Context(), shop, Posting{ID: "new", Amount: 1}); !isDamage(err) {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}
+
+// The second recovery is from a disk that missed the first, and had archived its entries.
+func TestEntriesThatAddUpDoNotPassForThoseOfAHistoryThatHasReturned(t *testing.T) {
+	c := archivedShop(t)
+	kept := len(c.group.writes)
+	postEach(t, c.ledger(), 1, "first", "first too")
+	archiveAll(t, c.ledger())
+	returning := slices.Clone(c.group.writes)
+	c.recover(&c.group, kept)
+	postEach(t, c.ledger(), 1, "second", "second too")
+	archiveAll(t, c.ledger())
+	c.group.writes = returning
+	c.recover(&c.group, len(returning))
+
+	if r, err := c.ledger().Post(t.Context(), shop, Posting{ID: "first", Amount: 1}); !isDamage(err) {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}
+
+// Only the group is rebuilt, so nothing but a record in the archive leads the repeat to a check.
+func TestACheckLeavesTheIDsOfAHistoryThatMayReturn(t *testing.T) {
+	c := archivedShop(t)
+	kept := len(c.group.writes)
+	postEach(t, c.ledger(), 1000, "first", "first too")
+	archiveAll(t, c.ledger())
+	returning := slices.Clone(c.group.writes)
+	c.recover(&c.group, kept)
+	fill(t, c.ledger(), 1) // A repeat, which runs the check.
+	c.group.writes = returning
+	c.recover(&c.group, len(returning))
+
+	if r, err := c.ledger().Post(t.Context(), shop, Posting{ID: "first", Amount: 1000}); !isDamage(err) {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"strconv"
 	"time"
 
@@ -23,6 +24,8 @@ const (
 	refusedKey = "}/refused"
 	// listedKey names the last of the refusalLists. It is missing until there is one.
 	listedKey = "}/listed"
+	// movedKey has the fingerprint of the entries that have left. It is missing until one has.
+	movedKey = "}/moved"
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkedKey exists once the group has been checked against its archive after a recovery.
@@ -196,12 +199,27 @@ type idRecord struct {
 	content      digest
 }
 
+// A check leaves a void record in the archive in place of a lost history's. It reads as the receipt of an
+// entry that no merchant can have, and so is never believed.
+const (
+	voidTag = "lost "
+	voidSeq = math.MaxInt64
+)
+
+func voidRecord(content digest) []byte { return append([]byte(voidTag), content[:]...) }
+
+func (r idRecord) isVoid() bool { return r.seq == voidSeq }
+
 func (m Merchant) parseIDRecord(id string, value []byte) (idRecord, error) {
 	var r idRecord
 	if front := len(value) - len(digest{}); front > 0 {
 		r.content = digest(value[front:])
 		if why := refusal(value[:front]); why == declined || why == overflowed {
 			r.refusal = why
+			return r, nil
+		}
+		if string(value[:front]) == voidTag {
+			r.seq = voidSeq
 			return r, nil
 		}
 		if rest, ok := cutNumbers(value[:front], &r.seq, &r.balance); ok && len(rest) == 0 {

@@ -221,6 +221,8 @@ func (m Merchant) repeat(id string, content digest, kv *client.KeyValue) (Receip
 	switch record, err := m.parseIDRecord(id, kv.Value); {
 	case err != nil:
 		return Receipt{}, err
+	case record.isVoid():
+		return Receipt{}, m.damaged("the record of ID %q is void, and no check has passed", id)
 	case record.content != content:
 		return Receipt{}, ErrConflict
 	case record.refusal != "":

@@ -31,12 +31,12 @@ type idsCheck func(ctx context.Context, m Merchant, last int64, entries receipts
 
 func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), checkIDs idsCheck) (Statement, error) {
 	w := &witness{Requester: l.kv}
-	s, refused, err := New(w).statement(ctx, m)
+	s, err := New(w).statement(ctx, m)
 	if err != nil {
 		return Statement{}, err
 	}
 	if err = l.addUp(ctx, m, s, visit, checkIDs); err == nil {
-		err = l.checkRefusals(ctx, m, refused)
+		err = l.checkRefusals(ctx, m, s.refused)
 	}
 	if isDamage(err) {
 		// If the group has been rebuilt, s may be of a history that is lost.
@@ -49,14 +49,15 @@ func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), check
 	if err != nil {
 		return Statement{}, err
 	}
-	return s, nil
+	return s.Statement, nil
 }
 
 // addUp checks the entries that s counts, and their IDs.
-func (l *Ledger) addUp(ctx context.Context, m Merchant, s Statement, visit func(Entry), checkIDs idsCheck) error {
+func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(Entry), checkIDs idsCheck) error {
 	// Entries never change, so those up to s.Entries can be read at leisure.
 	var sum, latest int64
 	var ids receipts
+	moved := fingerprint{first: s.moved.first}
 	err := l.walk(ctx, m, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
 		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
 		switch {
@@ -66,6 +67,9 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s Statement, visit func(
 			return m.damaged("entry %d has %d as the latest time so far, but that is %d", e.Seq, e.latest, latest)
 		}
 		ids.add(e.ID, e.Seq, e.Balance)
+		if s.moved.first <= e.Seq && e.Seq <= s.moved.last {
+			moved.add(e.Entry)
+		}
 		visit(e.Entry)
 		return nil
 	})
@@ -75,24 +79,37 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s Statement, visit func(
 	if sum != s.Balance {
 		return m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
-	return checkIDs(ctx, m, s.Entries, ids)
+	if err := checkIDs(ctx, m, s.Entries, ids); err != nil || moved == s.moved {
+		return err
+	}
+	return m.damaged("the archive's entries from %d to %d are not all those that were moved there", s.moved.first, s.moved.last)
 }
 
-// statement uses one batch, which sees one instant. It also returns what had been refused by then.
-func (l *Ledger) statement(ctx context.Context, m Merchant) (_ Statement, refused refusals, _ error) {
+// account is what a key group says of its whole ledger.
+type account struct {
+	Statement
+	refused refusals
+	moved   fingerprint
+}
+
+// statement uses one batch, which sees one instant.
+func (l *Ledger) statement(ctx context.Context, m Merchant) (account, error) {
 	k := m.keys()
 	h, found, err := l.readHead(ctx, m,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
-		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)))
+		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)), client.Get(k.of(movedKey)))
 	if err != nil {
-		return Statement{}, refused, err
+		return account{}, err
 	}
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
-		return Statement{}, refused, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
+		return account{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	refused.listed = lastList(found[2])
-	_, err = m.parseNumbers(found[1], &refused.count)
-	return Statement{Entries: h.seq, Balance: h.balance}, refused, err
+	s := account{Statement: Statement{Entries: h.seq, Balance: h.balance}, refused: refusals{listed: lastList(found[2])}}
+	if _, err := m.parseNumbers(found[1], &s.refused.count); err != nil {
+		return account{}, err
+	}
+	s.moved, err = m.parseFingerprint(found[3])
+	return s, err
 }
 
 // scanner reads one page.

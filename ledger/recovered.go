@@ -133,7 +133,7 @@ func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Resul
 	}
 }
 
-// check removes what the archive has of a history that the group has lost, and records the
+// check voids what the archive has of a history that the group has lost, and records the
 // checkpoint if all adds up. An archive that has itself lost IDs cannot be put right: a
 // repeat of one of them looks exactly like a new post.
 func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
@@ -151,31 +151,32 @@ func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
 	return err
 }
 
-// dropLostRecords only saves work, since no post believes such a record. It passes over those
+// voidLostRecords only saves work, since no post believes such a record. It passes over those
 // whose numbers have left the group, of which only a late copy can be of a lost history.
-func (l *Ledger) dropLostRecords(ctx context.Context, m Merchant) error {
+func (l *Ledger) voidLostRecords(ctx context.Context, m Merchant) error {
 	_, oldest, err := l.oldestLive(ctx, m)
 	if err != nil {
 		return err
 	}
 	k := m.keys()
-	drops, dropping := errgroup.WithContext(ctx)
-	drops.SetLimit(purgeWrites)
-	for kv, err := range l.kv.All(dropping, k.ids(archiveIDs, "", ""), client.ScanOptions{}) {
+	writes, writing := errgroup.WithContext(ctx)
+	writes.SetLimit(purgeWrites)
+	for kv, err := range l.kv.All(writing, k.ids(archiveIDs, "", ""), client.ScanOptions{}) {
 		if err != nil {
-			return cmp.Or(drops.Wait(), err)
+			return cmp.Or(writes.Wait(), err)
 		}
 		// One that cannot be read is left for Reconcile to report.
-		if record, err := m.parseIDRecord("", kv.Value); err == nil && (record.refusal != "" || record.seq >= oldest) {
-			drops.Go(func() error { return l.dropIfLost(dropping, m, kv, record) })
+		if record, err := m.parseIDRecord("", kv.Value); err == nil && !record.isVoid() && (record.refusal != "" || record.seq >= oldest) {
+			writes.Go(func() error { return l.voidIfLost(writing, m, kv, record) })
 		}
 	}
-	return drops.Wait()
+	return writes.Wait()
 }
 
-// dropIfLost deletes a record in the archive if the group shows another answer for its ID, or
-// another post or none under its number.
-func (l *Ledger) dropIfLost(ctx context.Context, m Merchant, kv *client.KeyValue, record idRecord) error {
+// voidIfLost makes a record in the archive void if the group shows another answer for its ID, or
+// another post or none under its number. The key must stay. It leads a repeat to any stamped copy,
+// and to a check if a later recovery brings the record's history back.
+func (l *Ledger) voidIfLost(ctx context.Context, m Merchant, kv *client.KeyValue, record idRecord) error {
 	k := m.keys()
 	id := k.nameIn(archiveIDs, kv.Key)
 	h, live, err := l.readHead(ctx, m, client.Get(k.id(liveIDs, id)), client.Get(k.entry(liveEntries, record.seq)))
@@ -192,12 +193,11 @@ func (l *Ledger) dropIfLost(ctx context.Context, m Merchant, kv *client.KeyValue
 	if !lost {
 		return nil
 	}
-	// If it has overwritten another record, the key must stay, to lead repeats to that one.
-	if latest, err := l.latestCopy(ctx, m, id, kv); err != nil || !bytes.Equal(latest.Value, kv.Value) {
-		return err
-	}
 	// Another client may have finished its check, and archived a new record here.
 	key := string(kv.Key)
-	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)}, Then: []client.Op{client.Delete(key)}})
+	_, err = l.kv.Do(ctx, client.Batch{
+		If:   []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)},
+		Then: []client.Op{client.Put(key, voidRecord(record.content))},
+	})
 	return err
 }

@@ -20,6 +20,7 @@ func declineEach(t *testing.T, l *Ledger, ids ...string) {
 // wantLossSeen takes an ID's record from the archive, as if its range alone had gone back.
 func wantLossSeen(t *testing.T, c *twoRanges, id string) {
 	t.Helper()
+	postEach(t, c.ledger(), 1000, "deposit")
 	_, err := c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().id(archiveIDs, id)))
 	check(t, err)
 	c.recover(&c.archive, len(c.archive.writes))

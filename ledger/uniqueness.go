@@ -50,7 +50,7 @@ func (l *Ledger) checkIDs(ctx context.Context, m Merchant, last int64, entries r
 // checkRecoveredIDs is checkIDs for an archive that may have records of a lost history. No post
 // believes those, so it is enough that each entry has its own.
 func (l *Ledger) checkRecoveredIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
-	if err := l.dropLostRecords(ctx, m); err != nil {
+	if err := l.voidLostRecords(ctx, m); err != nil {
 		return err
 	}
 	if err := l.compareIDs(ctx, m, last, entries); !isDamage(err) {
@@ -96,7 +96,7 @@ func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error
 
 func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e Entry) error {
 	switch r, err := l.idRecord(ctx, m, e.ID); {
-	case errors.Is(err, ErrNotFound):
+	case errors.Is(err, ErrNotFound), r.isVoid():
 		return m.damaged("ID %q, of entry %d, has no record, so a repeat would post it again", e.ID, e.Seq)
 	case err != nil:
 		return err
@@ -163,7 +163,7 @@ func (l *Ledger) walkArchivedIDs(ctx context.Context, m Merchant, span client.Sp
 		}
 		if also, isLive := live[id]; !isLive {
 			visit(id, r)
-		} else if also.seq != r.seq {
+		} else if also.seq != r.seq && !r.isVoid() {
 			return m.usedTwice(id, r.seq, also.seq)
 		}
 	}

@@ -1,6 +1,6 @@
 # A decline of a lost history hid the loss of another
 
-**Found by** a review of [the count of declines](archive-loses-a-decline.md), by a model. It was known as `uncounted-decline`.
+**Found by** a review of [the count of declines](archive-loses-a-decline.md), by a model. It was known as `uncounted-decline`. An independent test of the clients, by a model, later showed two forms of it on real processes.
 
 ## How it showed
 
