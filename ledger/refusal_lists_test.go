@@ -41,6 +41,32 @@ func TestOneRecoveryThatLosesTwoDeclinesInDifferentPlacesIsSeen(t *testing.T) {
 	wantLossSeen(t, c, "payout")
 }
 
+func TestADeclineDuringACheckHidesNoOthersLoss(t *testing.T) {
+	c := archivedShop(t)
+	poster := c.ledger()
+	declineEach(t, poster, "payout")
+	kept := len(c.archive.writes)
+	archiveAll(t, poster)
+	postEach(t, poster, 1000, "deposit")
+	c.recover(&c.archive, kept)
+
+	declined := false
+	l := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		if !declined && req.Batch.ThenOps[0].GetScan() != nil {
+			// As for an ID whose own range in the archive has not been rebuilt.
+			a, err := shop.newAttempt(payout("meanwhile", 5000))
+			check(t, err)
+			declined, a.copied = true, poster.rounds.get(shop)
+			_, err = poster.kv.Do(ctx, a.batch())
+			check(t, err)
+		}
+		return c.do(ctx, req)
+	}))
+	if r, err := l.Post(t.Context(), shop, payout("payout", 500)); !isDamage(err) || !declined {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}
+
 func TestALostDeclineThatWasGivenAgainIsMissedLikeAnyOther(t *testing.T) {
 	c := archivedShop(t)
 	loseWithLateCopies(t, c, payout("payout", 500), payout("lost", 500))()
