@@ -9,7 +9,8 @@ import (
 	"tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
-// The earlier package never looks at a lease sequence, so deleting the IDs shows it all that a recovery would.
+// The earlier package never looks at a lease sequence, so deleting the IDs shows it all that a recovery would,
+// until the command has upgraded the merchant.
 func TestTheEarlierPackagePostsNothingTwiceAfterItsArchiveHasLostIDs(t *testing.T) {
 	s := newOneRange(t)
 	old := format1.New(s.kv)
@@ -25,4 +26,44 @@ func TestTheEarlierPackagePostsNothingTwiceAfterItsArchiveHasLostIDs(t *testing.
 		twice = fmt.Errorf("the repeat made entry %d", r.Seq)
 	}
 	known.Failure(t, "earlier-ledger-unchecked", twice)
+}
+
+func TestABoundaryPartsTheMerchantWhoseArchiveGoesOnFromIt(t *testing.T) {
+	for boundary, want := range map[string]bool{
+		"":                                 false,
+		"east/{00000042":                   false,
+		"east/{00000042}":                  false,
+		"east/{00000042~":                  true,
+		"east/{00000042~e/000000000007":    true,
+		"east/{00000042~id/\xff":           true,
+		"east/{00000042~id/a/{00000007~id": true,
+		"east/{00000042~load/{00000042}":   false,
+		"east/{42~":                        false,
+	} {
+		if m, parted := PartedAt(boundary); parted != want || parted && m != shop {
+			t.Errorf("%q gave %v and %t", boundary, m, parted)
+		}
+	}
+}
+
+func TestOnlyAMerchantWithAnArchiveIsClosedToTheEarlierPackage(t *testing.T) {
+	s := newOneRange(t)
+	old := format1.New(s.kv)
+	upgrade := func(want bool) {
+		t.Helper()
+		if got, err := New(s.kv).UpgradeIfArchived(t.Context(), shop); got != want || err != nil {
+			t.Fatalf("got %t and %v", got, err)
+		}
+	}
+	fillFormat1(t, old, 2)
+	upgrade(false)
+	fillFormat1(t, old, 3)
+	_, err := old.Archive(t.Context(), oldShop, 1)
+	check(t, err)
+	upgrade(true)
+	upgrade(false)
+	if r, err := old.Post(t.Context(), oldShop, format1.Posting{ID: "new", Amount: 1}); err == nil {
+		t.Errorf("the earlier package got %+v", r)
+	}
+	wantStatement(t, New(s.kv), Statement{Entries: 3, Balance: 6})
 }

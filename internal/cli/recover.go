@@ -66,9 +66,14 @@ serving, and is safe to repeat.`,
 		}
 		result := newRecoveryResult(plan)
 		if *confirm && (len(plan.Ranges) > 0 || plan.Begun()) {
+			parted := partedBy(plan.TakenBack())
+			if plan.Refusal() == nil {
+				parted.upgradeEarly(cmd, cluster)
+			}
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
 			}
+			parted.upgradeRest(cmd, cluster)
 			result.Recovered = true
 		}
 		return printResult(cmd, result, result.write)

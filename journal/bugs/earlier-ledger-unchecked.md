@@ -1,25 +1,36 @@
 # 6117f8f's ledger package can post twice after a recovery or a partial restore
 
-**Found by** an independent test of the ledger, by a model, as a lead from reading. A unit test shows it. It is open.
+**Found by** an independent test of the ledger, by a model, as a lead from reading. It was later shown on real processes. It is fixed in part.
 
-## How it shows
+## How it showed
 
-A merchant that only 6117f8f's package has written has an archive. The archive loses IDs, and the key group does not. A repeat of one of those posts makes a second entry.
+A merchant that only 6117f8f's package had written had an archive. A recovery, or a partial restore, cost the archive its IDs and the key group nothing. A repeat of one of those posts made a second entry.
 
 ## Cause
 
-The [check after a recovery](recovery-parts-a-ledger-from-its-archive.md) is made by the client, and that package has none. Once the present package has written to a merchant, the earlier one is shut out of it.
+The [check after a recovery](recovery-parts-a-ledger-from-its-archive.md) is made by the client, and that package has none. It cannot be changed, but it is shut out of a merchant that has been upgraded.
 
-## What was considered
+## Fix
 
-No change was tried. The earlier package cannot be changed, so only the cluster could stop it, and the cluster knows nothing of merchants.
+A key group and its archive are neighbours, so only the edge of a lost span can part them: at most two merchants for each span, whose names are in its bounds. `recover` and `restore` upgrade those that are of format 1 and have an archive.
 
-| Idea | Why not |
+That package reads the archive before each post to such a merchant, so it can post nothing twice while the archive's range is down. `recover` therefore upgrades first, and leaves no window if the key group is serving.
+The others are upgraded as the command ends, which is before the runbook has anyone repeat a post.
+
+## What is left
+
+| Case | Why |
 |---|---|
-| Upgrade every merchant in a rebuilt range | It shuts the earlier package out of sound merchants too, and of every merchant after a restore |
-| Have `recover` check merchants, and shut it out of the damaged ones | Clients reach a rebuilt range before the command ends |
-| The same in `restore`, before it opens the cluster | It could work, but a restore would have to read every archive, and it covers no recovery |
+| A repeat between a range's opening and the end of the command, in a restore, or if the key group was down too | Closing it means rewriting users' keys inside a rebuild or an import, in every replica alike, which was judged a greater risk. It was not built |
+| The group goes back, and a process that knows of the archive gets a lost post's receipt there | It reads only that one key, so no change to the group can stop it. A check by the present package voids the record |
+| A backup in format 1, whose ranges are from different moments | Every boundary is suspect, so an ordinary restore would shut the package out of every large merchant |
 
-## Test
+A node cannot refuse the post by itself. The group's range does not know that the archive's was rebuilt, and the archive's sees a plain get, the same as the present package sends.
 
-`TestTheEarlierPackagePostsNothingTwiceAfterItsArchiveHasLostIDs` in `ledger`, marked `earlier-ledger-unchecked`.
+## Cost
+
+The earlier package is shut out of such a merchant even if nothing was lost. Where a rebuilt range's edge cuts an archive whose key group is down too, `recover` starts 3 s later.
+
+## Tests
+
+`earlier_ledger_test.go` in `test/faults`, whose two tests made a second entry before the fix. `TestTheEarlierPackagePostsNothingTwiceAfterItsArchiveHasLostIDs` in `ledger` shows a repeat that comes before the upgrade, and is still marked `earlier-ledger-unchecked`.

@@ -29,23 +29,33 @@ func (c estate) machinesOf(t *testing.T, key string) (machines []lab.NodeID) {
 	return machines
 }
 
-func TestAMerchantThatIsRestoredWithoutItsArchiveTakesNoPostTwice(t *testing.T) {
-	t.Parallel()
-	const group, archive = "east/{00000001}", "east/{00000001~"
-	c, dir, layout := newEstate(t, 9, 3), t.TempDir(), filepath.Join(t.TempDir(), "layout")
+const partedGroup, partedArchive = "east/{00000001}", "east/{00000001~"
+
+func newPartedEstate(t *testing.T) estate {
+	c, layout := newEstate(t, 9, 3), filepath.Join(t.TempDir(), "layout")
 	// Unlike the halves of a split, the ranges of a new cluster are on different nodes.
 	c.loseEverything(t)
-	check(t, os.WriteFile(layout, fmt.Appendf(nil, "split %q\n", archive), 0o600))
+	check(t, os.WriteFile(layout, fmt.Appendf(nil, "split %q\n", partedArchive), 0o600))
 	c.begin(t, "init", "--nodes=9", layout).finish(t)
+	return c
+}
+
+func (c estate) machinesOfArchive(t *testing.T) []lab.NodeID {
+	ofGroup, ofArchive := c.machinesOf(t, partedGroup), c.machinesOf(t, partedArchive)
+	// With those that the group does not need first, it loses at most two.
+	slices.SortFunc(ofArchive, func(a, b lab.NodeID) int { return slices.Index(ofGroup, a) - slices.Index(ofGroup, b) })
+	return ofArchive
+}
+
+func TestAMerchantThatIsRestoredWithoutItsArchiveTakesNoPostTwice(t *testing.T) {
+	t.Parallel()
+	c, dir := newPartedEstate(t), t.TempDir()
 	shop, posts := ledger.Merchant{Region: "east", Number: 1}, []ledger.Posting{{ID: "first", Amount: 1}, {ID: "second", Amount: 1}}
 	l := ledger.New(c.connect(t))
 	must(l.PostAll(c.ctx, shop, posts))(t)
 	must(l.Archive(c.ctx, shop, 1))(t)
 
-	ofGroup, ofArchive := c.machinesOf(t, group), c.machinesOf(t, archive)
-	// With those that the group does not need first, it loses at most two.
-	slices.SortFunc(ofArchive, func(a, b lab.NodeID) int { return slices.Index(ofGroup, a) - slices.Index(ofGroup, b) })
-	c.killAll(t, ofArchive[:3]...)
+	c.killAll(t, c.machinesOfArchive(t)[:3]...)
 	c.begin(t, "backup", "--partial", "--max-wait=8s", dir).finish(t)
 	c.loseEverything(t)
 	c.begin(t, "restore", "--partial", "--nodes=9", dir).finish(t)

@@ -298,6 +298,23 @@ func (p *Plan) Refusal() error {
 	return nil
 }
 
+// TakenBack returns the users' keys that may lose writes by this plan, or have by an earlier run.
+func (p *Plan) TakenBack() (spans []keys.Span) {
+	for _, r := range p.Ranges {
+		if !r.Desc.System() {
+			if spans = append(spans, r.Damaged...); !r.Complete {
+				spans = append(spans, r.Desc.Span)
+			}
+		}
+	}
+	for _, desc := range p.healthy {
+		if !desc.System() && wasRebuilt(desc) {
+			spans = append(spans, desc.Span)
+		}
+	}
+	return spans
+}
+
 // FromCaches reports whether the list of nodes is itself to be rebuilt, so that it may lack the latest.
 func (p *Plan) FromCaches() bool {
 	return slices.ContainsFunc(p.Ranges, func(r *Rebuild) bool { return hasLiveness(r.Desc) && !r.Complete })
