@@ -47,6 +47,8 @@ type move struct {
 	sweeping bool
 	// asOf covers every range that the pass relies on, or else the pass must begin again.
 	asOf checkpoint
+	// checking is the latest check that had begun before the pass copied anything.
+	checking int64
 }
 
 // inFlight returns how many writes to keep in flight, of the most that are allowed. A sweep
@@ -104,6 +106,10 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweepi
 	if err != nil {
 		return 0, err
 	}
+	checking, _, err := l.number(ctx, m, checkingKey)
+	if err != nil {
+		return 0, err
+	}
 	h, oldest, err := l.oldestLive(ctx, m)
 	if err != nil {
 		return 0, err
@@ -118,7 +124,7 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweepi
 		}
 		spared = 0
 	}
-	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping, asOf: asOf}
+	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping, asOf: asOf, checking: checking}
 	if err := v.ids(ctx, spared); err != nil {
 		return 0, err
 	}
@@ -266,14 +272,15 @@ func (v move) stillHave(ctx context.Context, copies copyKeys) error {
 	return asks.Wait()
 }
 
-// purge runs ops unless the group has been rebuilt since it had the given revision, or checked
-// since the pass began. One that is retried across a recovery could delete the only copies left.
+// purge runs ops unless the group has been rebuilt since it had the given revision, or a check has begun
+// or ended since the pass began. One that is retried across a recovery could delete the only copies left.
 func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) ([]*client.OpResult, error) {
 	k := v.m.keys()
 	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead(), client.Nested(client.Batch{
 		If: []client.Condition{
 			client.ModRevision(k.of(headKey), client.Less, revision+recoveryLeap),
 			client.Integer(k.of(checkedKey), client.Less, int64(v.asOf)+1),
+			client.Integer(k.of(checkingKey), client.Less, v.checking+1),
 		},
 		Then: ops,
 	})}})

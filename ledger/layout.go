@@ -30,6 +30,8 @@ const (
 	sweepKey = "}/sweep"
 	// checkedKey exists once the group has been checked against its archive after a recovery.
 	checkedKey = "}/checked"
+	// checkingKey is as checkedKey, and is raised when a check begins.
+	checkingKey = "}/checking"
 
 	// Format 1 kept the latest entry's number and the archive's mark in keys of
 	// their own. Format 2 has no seq, and leaves the fence in the other.

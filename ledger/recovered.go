@@ -37,6 +37,14 @@ func (l *Ledger) get(ctx context.Context, key string) (client.Result, error) {
 	return l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
 }
 
+// number reads one of the group's keys that hold a number, which is 0 if it is missing.
+func (l *Ledger) number(ctx context.Context, m Merchant, name string) (n int64, result client.Result, err error) {
+	if result, err = l.get(ctx, m.keys().of(name)); err == nil {
+		_, err = m.parseNumbers(result.Ops[0], &n)
+	}
+	return n, result, err
+}
+
 // archivedRecord returns the first answer for an ID that is in the archive, or ErrNotFound.
 func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*client.KeyValue, error) {
 	for {
@@ -108,12 +116,8 @@ func (w *witness) Do(ctx context.Context, b client.Batch) (client.Result, error)
 // It waits for a check if need be, which goes on even if ctx ends.
 func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Result) (checkpoint, error) {
 	for {
-		group, err := l.get(ctx, m.keys().of(checkedKey))
+		stored, group, err := l.number(ctx, m, checkedKey)
 		if err != nil {
-			return 0, err
-		}
-		var stored int64
-		if _, err := m.parseNumbers(group.Ops[0], &stored); err != nil {
 			return 0, err
 		}
 		if c := checkpoint(stored); c.covers(group) && c.covers(seen) {
@@ -137,6 +141,10 @@ func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Resul
 // checkpoint if all adds up. An archive that has itself lost IDs cannot be put right: a
 // repeat of one of them looks exactly like a new post.
 func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
+	// An archiver whose copies were lost could otherwise delete the originals once we have seen them.
+	if err := l.raise(ctx, m.keys().of(checkingKey), c); err != nil {
+		return err
+	}
 	key := m.keys().of(checkedKey)
 	_, err := l.audit(ctx, m, func(Entry) {}, l.checkRecoveredIDs)
 	if damage, is := errors.AsType[*DamageError](err); is {
@@ -144,7 +152,11 @@ func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = l.kv.Do(ctx, client.Batch{
+	return l.raise(ctx, key, c)
+}
+
+func (l *Ledger) raise(ctx context.Context, key string, c checkpoint) error {
+	_, err := l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.Integer(key, client.Less, int64(c))},
 		Then: []client.Op{client.Put(key, strconv.AppendInt(nil, int64(c), 10))},
 	})

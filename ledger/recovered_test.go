@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -202,6 +203,42 @@ func TestAnArchiveThatARecoveryInterruptsDeletesNoOnlyCopy(t *testing.T) {
 			}
 			c.before = func(*api.Request) {}
 			wantEntries(t, c.ledger(), 5)
+		}
+	}
+}
+
+// The delete of an archiver whose copies a recovery has lost comes before each request of the check in turn.
+func TestADeleteThatArrivesDuringACheckLetsNoPostApplyTwice(t *testing.T) {
+	fourth, _ := nth(4)
+	for at, requests := 0, 1; at < requests; at++ {
+		c := archivedShop(t)
+		fill(t, c.ledger(), 5)
+		kept := len(c.archive.writes)
+		var purge *api.Request
+		_, err := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if ops := req.Batch.ThenOps; len(ops) == 2 && ops[1].GetBatch() != nil {
+				purge = req
+				return nil, client.ErrOutcomeUnknown
+			}
+			return c.do(ctx, req)
+		})).Archive(t.Context(), shop, 1)
+		wantError(t, err, client.ErrOutcomeUnknown)
+		c.recover(&c.archive, kept)
+
+		var sent atomic.Int64
+		_, err = hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if sent.Add(1) == int64(at+1) {
+				if _, err := c.do(ctx, purge); err != nil {
+					return nil, err
+				}
+			}
+			return c.do(ctx, req)
+		})).List(t.Context(), shop, 5)
+		if requests = int(sent.Load()); !isDamage(err) {
+			check(t, err)
+		}
+		if r, err := c.ledger().Post(t.Context(), shop, fourth); !r.Repeat && !isDamage(err) {
+			t.Fatalf("with the delete before request %d, the repeat got %+v and %v", at, r, err)
 		}
 	}
 }
