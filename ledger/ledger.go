@@ -134,7 +134,7 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	if err := m.checkID(id); err != nil {
 		return Entry{}, err
 	}
-	h, live, err := l.readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)))
+	h, live, err := l.readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
 	var kv *client.KeyValue
 	switch {
 	case err != nil:
@@ -143,7 +143,12 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	case h.purged == 0:
 		err = ErrNotFound // No ID has left the group.
 	default:
-		kv, err = l.archivedRecord(ctx, m, id)
+		// The check that we remember may be of a history that the group has lost.
+		var checked int64
+		if _, err = m.parseNumbers(live[1], &checked); err == nil {
+			l.checked.set(m, checked)
+			kv, _, err = l.archivedRecord(ctx, m, id)
+		}
 	}
 	if err != nil {
 		return Entry{}, err

@@ -12,7 +12,8 @@ import (
 
 // Positions in a post's batch.
 const (
-	ifIDUnused = 0
+	ifIDUnused     = 0
+	ifStillChecked = 2
 
 	thenWritten = 1
 	thenVerdict = 2
@@ -48,9 +49,9 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 	for range postAttempts {
 		// A batch cannot see the archive. So we look there first, and the batch checks
 		// that no ID has left the group which was copied too late for that look.
-		if a.copied = l.rounds.get(m); a.copied > 0 {
-			kv, err := l.archivedRecord(ctx, m, p.ID)
-			if err == nil {
+		if a.copied, a.checked = l.rounds.get(m), 0; a.copied > 0 {
+			var kv *client.KeyValue
+			if kv, a.checked, err = l.archivedRecord(ctx, m, p.ID); err == nil {
 				return m.repeat(p.ID, a.content, kv)
 			} else if !errors.Is(err, ErrNotFound) {
 				return Receipt{}, err
@@ -79,6 +80,8 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 			return a.answer(result.Ops[thenVerdict])
 		case result.FailedCondition == ifIDUnused:
 			return m.repeat(p.ID, a.content, result.Ops[elseID].Kvs[0])
+		case result.FailedCondition == ifStillChecked:
+			l.checked.set(m, 0)
 		default:
 			err = l.learn(m, result.Ops[elseHead])
 		}
@@ -110,6 +113,8 @@ type attempt struct {
 	// copied is a round of Archive that had been copied before this attempt looked in
 	// the archive, or 0 if it did not look.
 	copied int64
+	// checked is the check on which that look relied, or 0.
+	checked checkpoint
 	// overflows means that the post is to be refused, since the balance cannot hold it.
 	overflows bool
 }
@@ -155,7 +160,7 @@ func (a *attempt) batch() client.Batch {
 	id, head := a.id(liveIDs, a.ID), a.head()
 	getHead := client.Get(string(head))
 	b := client.Batch{
-		If: []client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)},
+		If: append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...),
 		Then: []client.Op{
 			a.fenceIfNew(),
 			thenWritten: head.field(writtenField).Add(a.size()),

@@ -21,12 +21,14 @@ const (
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
 	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
-	// last has 500 conditions on the others and 201 of its own, of the 1,024 allowed.
+	// last has 500 conditions on the others and 202 of its own, of the 1,024 allowed.
 	batchesPerWave = 6
 )
 
 // Positions in a batch of posts. The fence comes first, as for a single post.
 const (
+	manyIfStillChecked = 1
+
 	manyHead  = thenWritten + 1
 	manyPosts = manyHead + 1
 )
@@ -96,12 +98,15 @@ func unanswered(posts []*openPost) []*openPost {
 // postWave answers some of posts. It sends several batches at once, and they may arrive
 // in any order. So each one applies only if the IDs of all those before it have records.
 func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) error {
-	copied := l.rounds.get(m)
+	copied, checked := l.rounds.get(m), checkpoint(0)
 	if copied > 0 {
 		if err := l.settleArchived(ctx, m, posts); err != nil {
 			return err
 		}
 		posts = unanswered(posts)
+		for _, p := range posts {
+			checked = max(checked, p.checked)
+		}
 	}
 	type sent struct {
 		posts  []*openPost
@@ -112,7 +117,7 @@ func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) er
 	var pending sync.WaitGroup
 	for done := 0; done < len(posts) && len(batches) < batchesPerWave; {
 		s := &sent{posts: firstBatch(posts[done:])}
-		b := manyBatch(m.keys(), copied, posts[:done], s.posts)
+		b := manyBatch(m.keys(), copied, checked, posts[:done], s.posts)
 		pending.Add(1)
 		l.kv.Start(ctx, b, func(result client.Result, err error) {
 			s.result, s.err = result, err
@@ -133,6 +138,8 @@ func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) er
 			err = s.err
 		case s.result.Succeeded:
 			err = l.settleBatch(m, s.posts, s.result.Ops)
+		case checked > 0 && s.result.FailedCondition == manyIfStillChecked:
+			l.checked.set(m, 0)
 		default:
 			err = l.learn(m, s.result.Ops[0])
 		}
@@ -148,8 +155,8 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 	looks, ctx := errgroup.WithContext(ctx)
 	for _, p := range posts {
 		looks.Go(func() error {
-			kv, err := l.archivedRecord(ctx, m, p.ID)
-			if errors.Is(err, ErrNotFound) {
+			kv, checked, err := l.archivedRecord(ctx, m, p.ID)
+			if p.checked = checked; errors.Is(err, ErrNotFound) {
 				return nil
 			} else if err != nil {
 				return err
@@ -182,10 +189,11 @@ func firstBatch(posts []*openPost) []*openPost {
 func (p *openPost) sentSize() int64 { return p.size() + int64(keysPerPost*len(p.keys)) }
 
 // manyBatch posts each of posts in turn, if all of earlier have been answered.
-func manyBatch(k keys, copied int64, earlier, posts []*openPost) client.Batch {
+func manyBatch(k keys, copied int64, checked checkpoint, earlier, posts []*openPost) client.Batch {
 	head := k.head()
 	getHead := client.Get(string(head))
 	b := client.Batch{If: []client.Condition{head.nonePurgedSince(copied)}, Then: make([]client.Op, manyPosts), Else: []client.Op{getHead}}
+	b.If = append(b.If, k.stillChecked(checked)...)
 	for _, p := range earlier {
 		b.If = append(b.If, client.Exists(k.id(liveIDs, p.ID)))
 	}

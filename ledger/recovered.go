@@ -45,38 +45,47 @@ func (l *Ledger) number(ctx context.Context, m Merchant, name string) (n int64, 
 	return n, result, err
 }
 
-// archivedRecord returns the first answer for an ID that is in the archive, or ErrNotFound.
-func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*client.KeyValue, error) {
+// archivedRecord returns the first answer for an ID that is in the archive, or ErrNotFound. That
+// holds only if the group still has the check that it returns, which a recovery can take away.
+func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*client.KeyValue, checkpoint, error) {
 	for {
 		before := checkpoint(l.checked.get(m))
 		result, err := l.get(ctx, m.keys().id(archiveIDs, id))
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		// A missing record rests on the archive alone, and one that is there on the group too.
 		found := result.Ops[0].Kvs
 		if len(found) > 0 || !before.covers(result) {
 			if now, err := l.checkedSince(ctx, m, result); err != nil {
-				return nil, err
+				return nil, 0, err
 			} else if now != before {
 				continue // The check may have come after the read.
 			}
 		}
 		if len(found) == 0 {
-			return nil, ErrNotFound
+			return nil, before, ErrNotFound
 		}
 		if before == 0 {
-			return found[0], nil
+			return found[0], before, nil
 		}
 		w := &witness{Requester: l.kv}
 		kv, err := New(w).confirmed(ctx, m, id, found[0])
 		if before.covers(w.latest) {
-			return kv, err
+			return kv, before, err
 		}
 		if _, err := l.checkedSince(ctx, m, w.latest); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
+}
+
+// stillChecked returns the condition that the group has the check c, if there is one.
+func (k keys) stillChecked(c checkpoint) []client.Condition {
+	if c == 0 {
+		return nil
+	}
+	return []client.Condition{client.Integer(k.of(checkedKey), client.Greater, int64(c)-1)}
 }
 
 // checkedScanner reads m's archive only as of a check. A recovery can uncover entries of a lost

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -239,6 +240,31 @@ func TestADeleteThatArrivesDuringACheckLetsNoPostApplyTwice(t *testing.T) {
 		}
 		if r, err := c.ledger().Post(t.Context(), shop, fourth); !r.Repeat && !isDamage(err) {
 			t.Fatalf("with the delete before request %d, the repeat got %+v and %v", at, r, err)
+		}
+	}
+}
+
+// The first recovery takes both ranges back, and the second brings the group's lost history back.
+func TestAClientsMemoryOfACheckGoesWithTheHistoryThatHadIt(t *testing.T) {
+	p := Posting{ID: "first", Amount: 1000}
+	for name, call := range map[string]func(*Ledger) error{
+		"Post":    func(l *Ledger) error { _, err := l.Post(t.Context(), shop, p); return err },
+		"PostAll": func(l *Ledger) error { _, err := l.PostAll(t.Context(), shop, []Posting{p}); return err },
+		"Lookup":  func(l *Ledger) error { _, err := l.Lookup(t.Context(), shop, p.ID); return err },
+	} {
+		c := archivedShop(t)
+		l, groupKept, archiveKept := c.ledger(), len(c.group.writes), len(c.archive.writes)
+		postEach(t, l, p.Amount, p.ID, "first too")
+		archiveAll(t, l)
+		returning := slices.Clone(c.group.writes)
+		c.recover(&c.group, groupKept)
+		c.recover(&c.archive, archiveKept)
+		fill(t, l, 1) // A repeat, which runs the check.
+		c.group.writes = returning
+		c.recover(&c.group, len(returning))
+
+		if err := call(l); !isDamage(err) {
+			t.Errorf("%s got %v", name, err)
 		}
 	}
 }
