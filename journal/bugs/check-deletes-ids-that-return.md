@@ -1,6 +1,6 @@
 # A check deleted IDs that a later recovery needed
 
-**Found by** a test of [the fix for lost entries that add up](lost-entries-that-add-up.md), by a model. It went on failing with that fix.
+**Found by** a test of [the fix for lost entries that add up](lost-entries-that-add-up.md), by a model. It went on failing with that fix. An independent test of the clients, by a model, found it on real processes too.
 
 ## How it showed
 
@@ -22,4 +22,4 @@ The key of a lost post that is never repeated stays for good. A repeat of one ta
 
 ## Test
 
-`TestACheckLeavesTheIDsOfAHistoryThatMayReturn` in `ledger`, which failed before the fix.
+`TestACheckLeavesTheIDsOfAHistoryThatMayReturn` in `ledger`, which failed before the fix. On real processes the repeat now gets a `DamageError`.

@@ -23,4 +23,4 @@ One more write for each check, one more read for each pass of archiving, and one
 
 ## Test
 
-`TestADeleteThatArrivesDuringACheckLetsNoPostApplyTwice` in `ledger`, which failed before the fix.
+`TestADeleteThatArrivesDuringACheckLetsNoPostApplyTwice` in `ledger`, which failed before the fix. In the finder's case on real processes, the repeat now gets the first receipt.
