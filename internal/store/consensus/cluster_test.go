@@ -36,6 +36,8 @@ type node struct {
 	// applied has the data of each entry that had any, and latest the last such entry.
 	applied []string
 	latest  Entry
+	// applying, if set, is called from inside Apply.
+	applying func(Entry)
 }
 
 func newCluster(t *testing.T, voters ranges.ReplicaID) *cluster {
@@ -99,7 +101,9 @@ func (n *node) Send(m *Message) bool {
 func (n *node) Apply(e Entry) {
 	command, err := replica.DecodeCommand(e.Data)
 	n.must(err)
-	n.state.Applied = e.Position
+	if n.state.Applied = e.Position; n.applying != nil {
+		n.applying(e)
+	}
 	switch command.Kind {
 	case replica.Write:
 		n.applied, n.latest = append(n.applied, string(command.Data)), e

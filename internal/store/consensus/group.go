@@ -60,6 +60,8 @@ type Group struct {
 	standing Standing
 	// first and last are the indexes of a leader's first entry, and of its latest entry or proposal.
 	first, last uint64
+	// applying is the entry that the owner was last given. Storage hears only at the end of a batch.
+	applying uint64
 	// early has the proposals that sendEarly has yet to send, and earlyBytes counts all of the term's.
 	early      []pb.Entry
 	earlyBytes int
@@ -371,6 +373,7 @@ func (g *Group) synced(messages []pb.Message, haste Haste) {
 func (g *Group) apply(m *pb.Message) {
 	for i := range m.Entries {
 		e := &m.Entries[i]
+		g.applying = e.Index
 		g.owner.Apply(g.storage.entry(e))
 		if g.node == nil {
 			return // The entry removed this replica.
@@ -382,9 +385,9 @@ func (g *Group) apply(m *pb.Message) {
 }
 
 // Unapplied calls visit for each entry in the log that has not been applied,
-// committed or not, until it returns false.
+// committed or not, until it returns false. From inside Apply, it begins with the next one.
 func (g *Group) Unapplied(visit func(Entry) bool) {
-	for index := g.storage.applied + 1; index <= g.storage.log.Last(); index++ {
+	for index := max(g.storage.applied, g.applying) + 1; index <= g.storage.log.Last(); index++ {
 		if e, _ := g.storage.cached(index); !visit(g.storage.entry(&e)) {
 			return
 		}

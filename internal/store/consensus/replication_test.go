@@ -88,6 +88,29 @@ func TestAppliedEntriesAreReadBackForAFollower(t *testing.T) {
 	}
 }
 
+func TestAnEntryThatIsBeingAppliedIsNotAmongTheUnapplied(t *testing.T) {
+	c, leader := ledByOne(t, 3)
+	c.isolate(3)
+	for range 3 {
+		leader.write("a", Urgent)
+	}
+	follower := c.nodes[3]
+	follower.applying = func(e Entry) {
+		want := e.Index + 1
+		follower.Unapplied(func(next Entry) bool {
+			if next.Index != want {
+				t.Errorf("while entry %d applies, entry %d comes in place of %d", e.Index, next.Index, want)
+			}
+			want++
+			return true
+		})
+	}
+	c.heal()
+	if leader.ping(); len(follower.applied) != 3 {
+		t.Errorf("the follower has applied %q", follower.applied)
+	}
+}
+
 func TestFollowerBehindTheLogGoesOnFromASnapshot(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	c.isolate(3)
