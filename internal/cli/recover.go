@@ -64,18 +64,18 @@ serving, and is safe to repeat.`,
 		if err != nil {
 			return err
 		}
-		result := newRecoveryResult(plan)
-		if *confirm && (len(plan.Ranges) > 0 || plan.Begun()) {
-			parted := partedBy(plan.TakenBack())
+		recovering := *confirm && (len(plan.Ranges) > 0 || plan.Begun())
+		if recovering {
 			if plan.Refusal() == nil {
-				parted.upgradeEarly(cmd, cluster)
+				partedBy(plan.TakenBack()).upgradeEarly(cmd, cluster)
 			}
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
 			}
-			parted.upgradeRest(cmd, cluster)
-			result.Recovered = true
+			partedBy(plan.TakenBack()).upgradeRest(cmd, cluster)
 		}
+		result := newRecoveryResult(plan)
+		result.Recovered = recovering
 		return printResult(cmd, result, result.write)
 	}
 	return cmd

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sort"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -77,6 +78,17 @@ func (p *Plan) fallsBehind(earlier *Plan) bool {
 		}
 	}
 	return false
+}
+
+// include adds the ranges of a later plan whose keys p does not have. A holder that has only just
+// lost its majority still says that it serves, so the first plan can miss its range.
+func (p *Plan) include(later *Plan) {
+	for _, r := range later.Ranges {
+		i := sort.Search(len(p.Ranges), func(i int) bool { return !precedes(p.Ranges[i], r) })
+		if i == len(p.Ranges) || precedes(r, p.Ranges[i]) {
+			p.Ranges = slices.Insert(p.Ranges, i, r)
+		}
+	}
 }
 
 // precedes reports whether all of a's keys come before b's in a plan, which has the system's first.

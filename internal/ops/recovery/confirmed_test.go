@@ -114,6 +114,32 @@ func TestARunDoesNotGoOnWithoutTheCopyThatWasConfirmed(t *testing.T) {
 	}
 }
 
+func TestARunAddsToItsPlanARangeThatSeemedToServe(t *testing.T) {
+	survivor, waiter, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
+	waiter.server.Stop()
+	var noticed atomic.Bool
+	list := survivor.list
+	survivor.list = func() (*api.ListCopiesResponse, error) {
+		resp, err := list()
+		resp.Copies = censusOf([]uint32{4}, []held{
+			{node: 4, id: 8, generation: 1, end: "m", edit: func(c *api.RangeCopy) { c.Serving = !noticed.Load() }},
+			{node: 4, id: 9, generation: 1, start: "m"},
+		}).Hosts[0].Copies
+		return resp, err
+	}
+	plan, err := Look(t.Context(), opts)
+	if err != nil || len(plan.Ranges) != 1 {
+		t.Fatalf("got %+v, %v", plan, err)
+	}
+	noticed.Store(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	err = Run(ctx, plan, opts, time.Minute, func(string) {}) // The scripted host never finishes.
+	if len(plan.Ranges) != 2 || plan.Ranges[0].Desc.ID != 8 || plan.Ranges[1].Desc.ID != 9 {
+		t.Errorf("after %v, the plan has %s", err, summary(plan))
+	}
+}
+
 func TestANewCommandDoesNotGoOnWithoutANodeThatHasAskedForAnID(t *testing.T) {
 	survivor, waiter, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
 	survivor.applied.Store(true)

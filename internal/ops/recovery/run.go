@@ -25,7 +25,8 @@ const (
 )
 
 // Run carries out the plan, and returns once every rebuilt range has a holder. It gives up
-// when it has got no further for as long as patience. It tells report what it is doing.
+// when it has got no further for as long as patience. It tells report what it is doing, and adds
+// to the plan any range that turns out to need rebuilding too.
 func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, report func(doing string)) error {
 	if err := plan.Refusal(); err != nil {
 		return err
@@ -52,6 +53,9 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 		if plan.Refusal() == nil && plan.harmsMoreThan(confirmed) {
 			return errors.New("more damage has come to light, and those keys have been left as they are: look at the new plan, and confirm it")
+		}
+		if plan.Refusal() == nil {
+			confirmed.include(plan)
 		}
 		began := time.Now()
 		err = (&round{plan, opts}).run(ctx)
