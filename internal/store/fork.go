@@ -1,6 +1,8 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -141,6 +143,10 @@ func (in *incoming) checkForks() (err error) {
 		case e.desc.ID == desc.ID:
 			// A snapshot does not show whether it follows from a doubted log.
 			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
+		case in.isTwinOf(r):
+			if loses = in.outranks(r); !loses {
+				return fmt.Errorf("range %d has the same first key as range %d, and is of the history that goes on", e.desc.ID, desc.ID)
+			}
 		case desc.Span.Covers(e.desc.Span):
 			loses = slices.Contains(undone, r)
 		case in.mayBeUndoneBy(r):
@@ -151,6 +157,21 @@ func (in *incoming) checkForks() (err error) {
 		}
 	}
 	return err
+}
+
+// isTwinOf reports whether another range was split off at the same key, which no one history does twice.
+func (in *incoming) isTwinOf(r *localReplica) bool {
+	return in.State.Born.Term != 0 && r.state.Born.Term != 0 && bytes.Equal(in.State.Desc.Span.Start, r.state.Desc.Span.Start)
+}
+
+// outranks chooses between twins, which share no election. One that has a leader goes on. Otherwise
+// every node chooses alike, and as checkOwners would.
+func (in *incoming) outranks(twin *localReplica) bool {
+	if _, led := twin.leaderElsewhere(); led || twin.group.Leading() && twin.hearsMajority() {
+		return false
+	}
+	ours, theirs := twin.state.Desc, in.State.Desc
+	return cmp.Or(cmp.Compare(theirs.Generation, ours.Generation), cmp.Compare(theirs.ID, ours.ID)) > 0
 }
 
 // mayBeUndoneBy reports whether parent, which has the snapshot's keys and more, may have gone on without
