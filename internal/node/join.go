@@ -21,6 +21,9 @@ import (
 // peer's proof says, asks for a new ID. Its files stay where they are until a working
 // cluster has granted one, so nothing moves if most nodes do this at once.
 func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membership.View, error) {
+	if err := p.dir.AdoptAdmission(); err != nil {
+		return nil, err
+	}
 	id := p.dir.Identity()
 	view := p.cachedView(id.Cluster)
 	cfg := formation.Config{
@@ -82,10 +85,13 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	if err != nil {
 		return nil, err
 	}
-	if err := p.dir.Write(datadir.CacheFile, view.Encode()); err != nil {
+	if err := p.dir.Write(datadir.AdmissionFile, view.Encode()); err != nil {
 		return nil, err
 	}
-	return view, p.dir.Assign(outcome.Cluster, node)
+	if err := p.dir.Assign(outcome.Cluster, node); err != nil {
+		return nil, err
+	}
+	return view, p.dir.AdoptAdmission()
 }
 
 func (p *process) setWaiting(waiting bool) {

@@ -103,7 +103,8 @@ func (v *View) seat(node Node, replaces ranges.NodeID) []Node {
 			replaced = append(replaced, old)
 			// What an operator asked of a directory outlasts its ID. An address passes nothing
 			// on, and nor does a node that a recovery gave up, which is welcome as a new one.
-			if old.ID == replaces && !old.Lost {
+			// A directory that crashed before it took its new ID still names the one before.
+			if replaces != 0 && (old.ID == replaces || old.Former == replaces) && !old.Lost {
 				node.Marks = old.Marks
 			}
 		} else if old.Staying() && old.Region == node.Region {

@@ -28,3 +28,16 @@ func TestMarksPassToTheSameDirectoryUnderANewID(t *testing.T) {
 		}
 	}
 }
+
+// The directory crashed before it took its first new ID, and asks again under another name.
+func TestMarksOutlastAnIDThatWasNeverTaken(t *testing.T) {
+	c := newCluster(t)
+	_, err := c.tracker().Mark(t.Context(), 4, func(marks *membership.Marks) { marks.Decommissioning = true })
+	c.ok(err)
+	for _, name := range []string{"first", "second"} {
+		node, err := c.tracker().Register(t.Context(), membership.Applicant{Directory: name, Addr: "host4:7000", Region: "east", Replaces: 4})
+		if c.ok(err); !node.Decommissioning {
+			t.Errorf("its %s new ID has %+v", name, node.Marks)
+		}
+	}
+}

@@ -174,6 +174,20 @@ func (d *Dir) Assign(cluster string, node ranges.NodeID) error {
 	})
 }
 
+// AdoptAdmission makes AdmissionFile the cache, if there is one and Assign has followed it. Any sooner,
+// a crash would leave the cache naming an ID that no directory has, and a recovery would wait for that node.
+func (d *Dir) AdoptAdmission() error {
+	if d.Identity().Node == 0 {
+		return nil
+	}
+	if err := d.fs.Rename(d.join(string(AdmissionFile)), d.join(string(CacheFile))); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return disk.SyncDir(d.fs, d.path)
+}
+
 // NextProcess records a new process, for a node that opens its store again.
 func (d *Dir) NextProcess(now clock.Wall) error {
 	return d.change(func(id *Identity) error {

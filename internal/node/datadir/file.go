@@ -18,6 +18,8 @@ const (
 	PlanFile File = "plan"
 	// CacheFile is the node's last view of the system ranges.
 	CacheFile File = "cache"
+	// AdmissionFile is the view with which the directory is about to take an ID. See AdoptAdmission.
+	AdmissionFile File = "admission"
 	// ApplicantsFile lists the directories that have waited for a new ID, and whose files a recovery may need.
 	ApplicantsFile File = "applicants"
 
