@@ -24,6 +24,8 @@ const (
 	roundsToTidy = 4
 	tendEvery    = time.Second
 	sweepEvery   = 250 * time.Millisecond
+	// sealingSettles outlasts the flushes and compactions that follow an upgrade's rewriting of values.
+	sealingSettles = time.Minute
 )
 
 // diskWatch looks after a member's data directory: its free space, and the evidence
@@ -36,8 +38,9 @@ type diskWatch struct {
 	engine *state.Engine
 	log    *slog.Logger
 
-	// full is what tend last told the store. It and hasBallast are tend's alone.
-	full, hasBallast bool
+	// space and hasBallast are tend's alone.
+	space      fullness
+	hasBallast bool
 }
 
 func (w *diskWatch) tend(ctx context.Context) {
@@ -77,10 +80,9 @@ func (w *diskWatch) checkSpace() error {
 		return err
 	}
 	w.store.Admission().SetDiskSize(usage.TotalBytes)
-	if w.full != nearlyFull(usage.AvailBytes, usage.TotalBytes, w.full) {
-		w.full = !w.full
-		w.store.SetDiskFull(w.full)
-		w.log.Warn("free disk space has crossed the reserve", "full", w.full, "free_bytes", usage.AvailBytes)
+	if was := w.space.full; was != w.space.judge(usage, w.engine.SealingSteps()) {
+		w.store.SetDiskFull(w.space.full)
+		w.log.Warn("free disk space has crossed the reserve", "full", w.space.full, "free_bytes", usage.AvailBytes)
 	}
 	return w.keepBallast(usage)
 }
@@ -121,6 +123,27 @@ func diskReserve(total uint64) uint64 { return min(max(total/20, minReserve), ma
 
 // logReserve is the part of the reserve that compactions must leave.
 func logReserve(total uint64) uint64 { return diskReserve(total) / 3 }
+
+// fullness follows whether a disk counts as nearly full, from one look each tendEvery.
+type fullness struct {
+	full bool
+	// sealingSteps is the engine's count at the last look.
+	sealingSteps uint64
+	// lenient is how many more looks waive the margin above the reserve. It does not run down while the disk is full.
+	lenient int
+}
+
+// judge waives the margin for a disk that fills while an upgrade rewrites its values. The rewriting
+// gives back only what it has borrowed, so a disk that began inside the margin would stay full for ever.
+func (f *fullness) judge(usage vfs.DiskUsage, sealingSteps uint64) (full bool) {
+	if sealingSteps != f.sealingSteps {
+		f.sealingSteps, f.lenient = sealingSteps, int(sealingSettles/tendEvery)
+	} else if !f.full {
+		f.lenient = max(f.lenient-1, 0)
+	}
+	f.full = nearlyFull(usage.AvailBytes, usage.TotalBytes, f.full && f.lenient == 0)
+	return f.full
+}
 
 // nearlyFull has a disk that was full clear the reserve by a quarter, so that the
 // answer does not flap.

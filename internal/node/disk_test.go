@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
 
 func TestNearlyFull(t *testing.T) {
 	const gib = 1 << 30
@@ -19,6 +23,30 @@ func TestNearlyFull(t *testing.T) {
 	} {
 		if got := nearlyFull(c.free, c.total, c.wasFull); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
+func TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve(t *testing.T) {
+	const reserve, settled = maxReserve, int(sealingSettles / tendEvery)
+	var f fullness
+	for _, step := range []struct {
+		name               string
+		free, sealingSteps uint64
+		looks              int
+		want               bool
+	}{
+		{"the rewriting dips below the reserve", reserve - 1, 1, 2 * settled, true},
+		{"the space comes back", reserve, 1, 1, false},
+		{"a last compaction dips below it", reserve - 1, 1, 1, true},
+		{"that space comes back", reserve, 1, settled + 1, false},
+		{"users fill the disk later", reserve - 1, 1, 1, true},
+		{"the margin is back in force", reserve, 1, 1, true},
+	} {
+		for range step.looks {
+			if f.judge(vfs.DiskUsage{AvailBytes: step.free, TotalBytes: 1000 << 30}, step.sealingSteps) != step.want {
+				t.Fatalf("when %s, full is %t", step.name, !step.want)
+			}
 		}
 	}
 }

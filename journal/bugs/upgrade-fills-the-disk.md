@@ -24,8 +24,8 @@ had no lease after 100 s. One at a time, all had a lease after 22 s, free space 
 
 With ample space, nothing but one more `statfs` for each 512 KiB. Without it, leases come one range at a time, after the upgrade and after a failover to a node that has yet to rewrite them.
 
-A compaction needs room while it runs, so a node can still dip below its reserve. It then needs a quarter more before it takes writes. Nodes that began with
-560 MiB ended with 548 to 604 MiB under the first version, and refused puts. The changelog says how much room to leave.
+A compaction needs room while it runs, so a node can still dip below its reserve. It then needed a quarter more before it took writes, which was
+[a bug of its own](upgrade-leaves-a-node-full.md).
 
 ## Test
 

@@ -66,6 +66,12 @@ func (in *Incoming) Stage() error {
 }
 
 func (in *Incoming) stageRecords(records []byte) error {
+	// A node whose log finds no room exits.
+	if !in.State.Desc.System() {
+		if err := in.engine.checkRoom(in.engine.spare); err != nil {
+			return err
+		}
+	}
 	if in.tables == nil {
 		if in.small = append(in.small, records...); len(in.small) <= maxSmallSnapshot {
 			return nil

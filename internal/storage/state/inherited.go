@@ -119,6 +119,7 @@ func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []b
 		return nil, fmt.Errorf("giving checksums to the records of range %d: %w", desc.ID, err)
 	}
 	if len(records) > 0 {
+		e.inherited.superseded.steps.Add(1)
 		e.inherited.superseded.add(garbageHeap{read, uint64(len(records))}, e.options.MemTableSize)
 	}
 	err = eachRecord(records, func(key, value []byte) error {

@@ -28,12 +28,15 @@ const (
 	refusalPause = 200 * time.Millisecond
 )
 
-// Reclaim frees the space of deleted keys, whatever that costs. Pebble does so only under the pressure
+// Reclaim frees the space of deleted keys and of what Seal has rewritten, whatever that costs. Pebble does so only under the pressure
 // of new writes, which a full node refuses. Deletions count once Pebble has flushed
 // and weighed them, which it does in the background, so the latest take another call.
 func (e *Engine) Reclaim(ctx context.Context) error {
 	// Flush would outlast ctx on a disk with no room at all.
 	if _, err := e.db.AsyncFlush(); err != nil {
+		return err
+	}
+	if _, err := e.freeSuperseded(ctx, 1); err != nil && !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
 	levels, err := e.db.SSTables()
@@ -121,6 +124,21 @@ func garbageHeaps(tables []pebble.SSTableInfo) (heaps []garbageHeap) {
 		last.extent, last.bytes = last.with(x), last.bytes+garbageUnder(&t)
 	}
 	return heaps
+}
+
+// CheckRoomToFlush fails if the disk may not hold a write buffer, so that Flush could wait for ever.
+func (e *Engine) CheckRoomToFlush() error { return e.checkRoom(min(e.options.MemTableSize, e.spare)) }
+
+// checkRoom fails with ENOSPC if the disk has fewer bytes free.
+func (e *Engine) checkRoom(needed uint64) error {
+	if needed == 0 {
+		return nil
+	}
+	usage, err := e.fs.GetDiskUsage(e.dir)
+	if err == nil && usage.AvailBytes < needed {
+		err = fmt.Errorf("the disk has %d MiB free, and must keep %d: %w", usage.AvailBytes>>20, needed>>20, syscall.ENOSPC)
+	}
+	return err
 }
 
 // sparingFS fails a compaction that is about to use the last of the disk. Pebble

@@ -115,3 +115,23 @@ func TestTidyFreesSpaceOnlyWhereThatPays(t *testing.T) {
 		})
 	}
 }
+
+func TestASnapshotSparesTheLog(t *testing.T) {
+	bothSizes(t, func(t *testing.T, size int) {
+		const spare = 1 << 30
+		from := newNode(t)
+		st := from.create(1, "", "")
+		from.fill(st, "k", size)
+		fs := &gaugedFS{FS: vfs.NewMem()}
+		to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
+		if err := to.CheckRoomToFlush(); !errors.Is(err, syscall.ENOSPC) {
+			t.Errorf("with no room at all, a flush is promised %v", err)
+		}
+		for free, want := range map[uint64]error{spare - 1: syscall.ENOSPC, spare: nil} {
+			fs.free.Store(free)
+			if _, err := to.install(from.snapshot(st)); !errors.Is(err, want) {
+				t.Errorf("with %d bytes free: got %v, want %v", free, err, want)
+			}
+		}
+	})
+}

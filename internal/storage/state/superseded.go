@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -15,7 +16,7 @@ import (
 const sparesToSeal = 6
 
 // superseded lists, oldest first, where Seal has left old records beneath their rewritten copies.
-// Pebble counts only deletions as garbage, so neither Tidy nor Reclaim would free those.
+// Pebble counts only deletions as garbage, so its estimates leave those out.
 type superseded struct {
 	// freeing is held during a compaction, so that all who seal wait for it.
 	freeing sync.Mutex
@@ -23,6 +24,9 @@ type superseded struct {
 	mu    sync.Mutex
 	heaps []garbageHeap
 	bytes uint64
+
+	// steps counts the calls of Seal that have rewritten records.
+	steps atomic.Uint64
 }
 
 // add joins heap to the one that ends where it starts, unless that has grown to limit.
@@ -55,6 +59,11 @@ func (s *superseded) take(least uint64) (heap garbageHeap, ok bool) {
 // While space is short, it compacts away all but a write buffer's worth of the old records.
 // It reports whether space is ample.
 func (e *Engine) MakeRoomToSeal() (roomy bool, err error) {
+	return e.freeSuperseded(context.Background(), e.options.MemTableSize)
+}
+
+// freeSuperseded compacts old records away until space is ample, which it reports, or fewer than least bytes of them are left.
+func (e *Engine) freeSuperseded(ctx context.Context, least uint64) (roomy bool, err error) {
 	s, buffer := &e.inherited.superseded, e.options.MemTableSize
 	s.freeing.Lock()
 	defer s.freeing.Unlock()
@@ -65,11 +74,11 @@ func (e *Engine) MakeRoomToSeal() (roomy bool, err error) {
 		} else if usage.AvailBytes >= sparesToSeal*e.spare {
 			break
 		}
-		heap, ok := s.take(buffer)
+		heap, ok := s.take(least)
 		if !ok {
 			return false, nil
 		}
-		if err := e.db.Compact(context.Background(), heap.lo, heap.hi, true); err != nil {
+		if err := e.db.Compact(ctx, heap.lo, heap.hi, true); err != nil {
 			// Only a lack of room is worth another try. A bad block would hold up every range for good.
 			if errors.Is(err, syscall.ENOSPC) {
 				s.add(heap, buffer)
@@ -79,3 +88,6 @@ func (e *Engine) MakeRoomToSeal() (roomy bool, err error) {
 	}
 	return true, nil
 }
+
+// SealingSteps rises for as long as records are being rewritten with checksums.
+func (e *Engine) SealingSteps() uint64 { return e.inherited.superseded.steps.Load() }

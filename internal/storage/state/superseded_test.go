@@ -9,6 +9,24 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+func TestReclaimFreesTheLastRecordsThatSealingLeaves(t *testing.T) {
+	const count, size = 100, 16 << 10
+	fs := &gaugedFS{FS: vfs.NewMem()}
+	fs.free.Store(1)
+	n := open(t, Options{FS: fs, Dir: "state", MemTableBytes: 8 << 20, SpareBytes: 1})
+	st := n.create(1, "", "")
+	prefix := dataExtent(extent{}, st.Desc.Space, st.Desc.Span).lo
+	for i := range count {
+		must(t, n.db.Set([]byte(string(prefix)+merchant(i)), []byte("\x01\x01\x00"+noise(size)), pebble.NoSync))
+	}
+	must(t, n.Compact(t.Context(), st.Desc))
+	_, err := n.NewWriter().Seal(st.Desc, nil, 2*count*size)
+	must(t, errors.Join(err, n.Flush(), n.Reclaim(t.Context())))
+	if stored, err := n.Estimate(st.Desc); err != nil || stored > count*size*5/4 || n.SealingSteps() != 1 {
+		t.Errorf("after %d steps, %d bytes of values take %d: %v", n.SealingSteps(), count*size, stored, err)
+	}
+}
+
 func TestSealingNeedsNoRoomForASecondCopy(t *testing.T) {
 	const count, size, buffer, spare = 400, 16 << 10, 1 << 20, 1 << 30
 	fs := &gaugedFS{FS: vfs.NewMem()}
