@@ -117,7 +117,9 @@ type ListCopiesResponse struct {
 	// The addresses of members that have lately called, and that the view lacks.
 	Callers []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
 	// The address of each directory that has told this one that it waits for a new ID, by the node that it was.
-	Applicants    map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Applicants map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The disk's free space is below its reserve.
+	DiskFull      bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +243,13 @@ func (x *ListCopiesResponse) GetApplicants() map[uint32]string {
 		return x.Applicants
 	}
 	return nil
+}
+
+func (x *ListCopiesResponse) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
+	}
+	return false
 }
 
 // KeySpan has the keys from start up to end. An empty end has no limit.
@@ -1025,7 +1034,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xed\x05\n" +
+	"\x11ListCopiesRequest\"\x8a\x06\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1048,7 +1057,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\acallers\x18\f \x03(\tR\acallers\x12R\n" +
 	"\n" +
 	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +
-	"applicants\x1a=\n" +
+	"applicants\x12\x1b\n" +
+	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +

@@ -94,6 +94,8 @@ type recoveryResult struct {
 	Missing    []spanRow     `json:"missing,omitempty"`
 	Unreadable []nodeFile    `json:"unreadable,omitempty"`
 	Conflicts  []nodeFile    `json:"conflicts,omitempty"`
+	// Obstacle is what must be put right before any node is given up.
+	Obstacle string `json:"obstacle,omitempty"`
 }
 
 type silentNode struct {
@@ -169,6 +171,9 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 	result := recoveryResult{Cluster: p.View.Cluster, Lost: append([]ranges.NodeID{}, p.Lost...), Running: p.Running, Ranges: []lostRange{}, Missing: newSpanRows(p.Missing...)}
 	for _, node := range p.Silent {
 		result.Silent = append(result.Silent, silentNode{node.ID, node.Addr, p.WhySilent(node)})
+	}
+	if err := p.Obstacle(); err != nil {
+		result.Obstacle = err.Error()
 	}
 	if n := len(p.View.Nodes); n > 0 && p.FromCaches() {
 		result.LastKnown = p.View.Nodes[n-1].ID
@@ -259,6 +264,8 @@ func (r recoveryResult) write(w io.Writer) {
 		fmt.Fprintf(w, "Rebuilt %s. 'leasekeeper status --check' succeeds once each has five replicas again.\n", count(len(r.Ranges), "range"))
 	case len(r.Ranges) == 0:
 		fmt.Fprintln(w, "No range needs rebuilding. Nothing was changed.")
+	case r.Obstacle != "":
+		fmt.Fprintf(w, "Nothing was changed, and the plan is not complete: %s.\n", safeLines(r.Obstacle))
 	case ids == "":
 		fmt.Fprintf(w, "Nothing was changed. To rebuild %s, add: --confirm\n", count(len(r.Ranges), "range"))
 	default:

@@ -17,3 +17,11 @@ func TestAPlanDoesNotDateTheLossOfAHalfRestoredCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanAdvisesNoLostNodesWhileOneMayYetAnswer(t *testing.T) {
+	var out strings.Builder
+	recoveryResult{Ranges: []lostRange{{}}, Silent: []silentNode{{Node: 3}}, Obstacle: "it is loading"}.write(&out)
+	if got := out.String(); strings.Contains(got, "--lost") || !strings.Contains(got, "it is loading") {
+		t.Errorf("the plan is:\n%s", got)
+	}
+}

@@ -3,7 +3,9 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,6 +15,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
+
+// roomToOpen holds two write buffers. An engine that cannot write its manifest ends the process.
+const roomToOpen = 16 << 20
 
 // OldFiles is the log and state of a node that may never again take part under its ID.
 type OldFiles struct {
@@ -29,7 +34,13 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) err
 	if _, err := f.FS.Stat(f.StateDir); err != nil {
 		return err
 	}
-	engine, err := state.Open(state.Options{FS: f.FS, Dir: f.StateDir, CacheBytes: 8 << 20, MemTableBytes: 8 << 20})
+	opts := state.Options{FS: f.FS, Dir: f.StateDir, CacheBytes: 8 << 20, MemTableBytes: 8 << 20}
+	if usage, err := f.FS.GetDiskUsage(f.StateDir); err == nil {
+		if opts.SpareBytes = roomToOpen; usage.AvailBytes < roomToOpen {
+			return fmt.Errorf("opening old files takes %d MiB, so make room on the disk: %w", roomToOpen>>20, syscall.ENOSPC)
+		}
+	}
+	engine, err := state.Open(opts)
 	if err != nil {
 		return err
 	}

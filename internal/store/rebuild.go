@@ -87,6 +87,9 @@ func (s *Store) copyOf(b *Rebuilding) (replica.State, error) {
 // Prepare applies the rest of each source's log, durably. The caller must have made sure
 // that no other replica of those ranges will commit anything.
 func (s *Store) Prepare(ctx context.Context, all []Rebuilding) error {
+	if err := s.cfg.Engine.CheckRoomToFlush(); err != nil {
+		return err
+	}
 	err := s.onLoop(ctx, func(done func(error)) {
 		for i := range all {
 			if err := s.prepare(&all[i]); err != nil {

@@ -150,9 +150,11 @@ func (in *incoming) checkOwners() error {
 
 func (in *incoming) stage() {
 	s, err := in.store, in.check()
+	member, _ := in.State.Desc.On(s.cfg.Node)
 	switch {
 	case err != nil, in.State.Desc.System():
-	case s.self.diskFull:
+	// A range with no majority takes no deletes, which may be the only way to make room.
+	case s.self.diskFull && (!in.Urgent || !member.Votes()):
 		err = errors.New("the disk is nearly full")
 	case len(s.snapshots.incoming) > maxSnapshotsIn:
 		err = fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn)

@@ -26,10 +26,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // maxCalling lets a silent third of 1,000 nodes time out together.
 const maxCalling = 384
+
+// reconnectWithin outlasts a connection's pause between two attempts.
+const reconnectWithin = 2 * time.Second
 
 // Options says how to reach a cluster, and what the operator has given up on.
 type Options struct {
@@ -63,7 +67,7 @@ type Census struct {
 	Hosts []*Host
 	// Silences says why nothing of this cluster answered at an address.
 	Silences map[string]string
-	// Busy has the addresses at which a process took the call, and did not list its copies in time.
+	// Busy has the addresses at which a process took the call or its connection, and did not list its copies in time.
 	Busy []string
 	// answered has the address of every host, under each of its names.
 	answered []string
@@ -132,6 +136,8 @@ type answer struct {
 	silence string
 	// busy means that a process is there, which may yet answer.
 	busy bool
+	// unreached means that the call had no connection.
+	unreached bool
 }
 
 func askAll(ctx context.Context, opts Options, addrs []string) []answer {
@@ -163,17 +169,39 @@ func askWhileBusy(ctx context.Context, opts Options, addr string) answer {
 	return a
 }
 
+// ask makes sure that a node which is only slow does not pass for dead, since its writes would be given up.
 func ask(ctx context.Context, opts Options, addr string) answer {
+	a := list(ctx, opts, addr)
+	if !a.unreached {
+		return a
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconnectWithin) // The call may have used all its time.
+	defer cancel()
+	switch rpc.Knock(ctx, addr) {
+	case rpc.Nobody:
+	case rpc.Mute:
+		a.silence, a.busy = "it takes connections and says nothing, as a paused process does", true
+	case rpc.Awake:
+		// It may have woken since, and calls repeat the last failure until the next attempt to connect.
+		if again := list(ctx, opts, addr, grpc.WaitForReady(true)); !again.unreached {
+			return again
+		}
+	}
+	return a
+}
+
+func list(ctx context.Context, opts Options, addr string, how ...grpc.CallOption) answer {
 	a := answer{host: &Host{Addr: addr}}
 	var reached peer.Peer
 	node, err := opts.Dial(addr)
 	if err == nil {
-		a.host.ListCopiesResponse, err = node.ListCopies(ctx, &api.ListCopiesRequest{}, grpc.Peer(&reached))
+		a.host.ListCopiesResponse, err = node.ListCopies(ctx, &api.ListCopiesRequest{}, append(how, grpc.Peer(&reached))...)
 	}
 	if err != nil {
-		code := status.Code(err)
 		a.silence = cmp.Or(status.Convert(err).Message(), err.Error())
-		a.busy = reached.Addr != nil && (code == codes.Unavailable || code == codes.DeadlineExceeded)
+		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
+			a.busy, a.unreached = reached.Addr != nil, reached.Addr == nil
+		}
 	}
 	return a
 }

@@ -112,9 +112,11 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		p.describe(r)
 		r.noteMembers(named)
 	}
+	// Keys whose last members are not known may be on any node that was leaving, where they would be served again.
+	untraced := len(p.Missing) > 0 || slices.ContainsFunc(p.Ranges, p.mayHaveMoved)
 	for _, node := range c.View.Nodes {
 		// A successor's directory may have the files of a member, set aside.
-		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && len(p.Missing) == 0 &&
+		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && (!untraced || node.Lost) &&
 			!slices.ContainsFunc(c.View.Predecessors(node.ID), func(id ranges.NodeID) bool { return named[id] })
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)
@@ -137,6 +139,18 @@ func (r *Rebuild) noteMembers(named map[ranges.NodeID]bool) {
 			named[ranges.NodeID(member.GetNodeId())] = true
 		}
 	}
+}
+
+// mayHaveMoved reports whether there is reason to think that the range has members which none of its copies names.
+func (p *Plan) mayHaveMoved(r *Rebuild) bool {
+	if r.Source == nil || !r.Source.live() {
+		return true
+	}
+	desc := r.Source.GetApplied()
+	return slices.ContainsFunc(desc.GetReplicas(), func(member *api.Replica) bool {
+		h := p.host(ranges.NodeID(member.GetNodeId()))
+		return h != nil && h.GetTombstones()[desc.GetId()] >= member.GetId()
+	})
 }
 
 // works reports whether a stretch is served, or will be with only the nodes that answered.
@@ -280,16 +294,12 @@ func (p *Plan) Refusal() error {
 			"bring the others back, or start all nodes on empty directories and restore again")
 	case len(p.Running) > 0:
 		return fmt.Errorf("node %d is running, so it is not lost: leave it out of --lost", p.Running[0])
-	case len(p.Silent) > 0:
-		node := p.Silent[0]
-		return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost",
-			node.ID, p.WhySilent(node))
-	case len(p.Absent) > 0 && len(p.Ranges) > 0:
-		return fmt.Errorf("the node at %s was waiting for a new ID and does not answer, and its old files may have the newest copies: "+
-			"start it, or add --abandon-old-files if they are gone for good", p.Absent[0])
-	case len(p.Busy) > 0 && len(p.Ranges) > 0:
-		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be, or stop it",
-			p.Busy[0], p.Silences[p.Busy[0]])
+	}
+	if err := p.Obstacle(); err != nil {
+		return err
+	}
+	if len(p.Silent) > 0 {
+		return p.adviseOn(p.Silent[0])
 	}
 	if i := slices.IndexFunc(p.Hosts, p.awaitsProof); i >= 0 {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
@@ -313,6 +323,28 @@ func (p *Plan) TakenBack() (spans []keys.Span) {
 		}
 	}
 	return spans
+}
+
+func (p *Plan) adviseOn(silent membership.Node) error {
+	if slices.ContainsFunc(p.Hosts, func(h *Host) bool { return h.Node() == 0 && h.Addr == silent.Addr }) {
+		return fmt.Errorf("node %d cannot return as itself (%s): add it to --lost, and leave it running so that its files are used", silent.ID, p.WhySilent(silent))
+	}
+	return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost if its disk is gone for good",
+		silent.ID, p.WhySilent(silent))
+}
+
+// Obstacle is a refusal that no choice of lost nodes should get round, or nil. Each is
+// about a disk that is still there, so it comes before any advice to give a node up.
+func (p *Plan) Obstacle() error {
+	switch {
+	case len(p.Busy) > 0 && len(p.Ranges) > 0:
+		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be. "+
+			"Stop it only if it will never answer, and its files are to be given up", p.Busy[0], p.Silences[p.Busy[0]])
+	case len(p.Absent) > 0 && len(p.Ranges) > 0:
+		return fmt.Errorf("the node at %s was waiting for a new ID and does not answer, and its old files may have the newest copies: "+
+			"start it, or add --abandon-old-files if they are gone for good", p.Absent[0])
+	}
+	return nil
 }
 
 // FromCaches reports whether the list of nodes is itself to be rebuilt, so that it may lack the latest.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,7 +38,8 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 	}
 	confirmed, waiting := plan, waiters{}
 	waiting.add(plan)
-	left, deadline := len(plan.Ranges), time.Now().Add(patience)
+	// A node that keeps exiting, as on a full disk, takes the count of ranges left back and forth. That is no progress.
+	counts, deadline := map[int]bool{len(plan.Ranges): true}, time.Now().Add(patience)
 	for err := (&round{plan, opts}).run(ctx); err != nil; {
 		if report(err.Error()); !system.Pause(ctx, lookEvery) || time.Now().After(deadline) {
 			return fmt.Errorf("the recovery is not finished, and is safe to repeat: %w", err)
@@ -59,8 +61,8 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 		began := time.Now()
 		err = (&round{plan, opts}).run(ctx)
-		if now := len(plan.Ranges) + plan.starting; now != left {
-			left, deadline = now, time.Now().Add(patience)
+		if left := len(plan.Ranges) + plan.starting; !counts[left] {
+			counts[left], deadline = true, time.Now().Add(patience)
 		} else if errors.Is(err, errRebuilding) && time.Since(began) > patience {
 			deadline = time.Now().Add(patience) // Copying large ranges takes as long as it takes.
 		}
@@ -142,9 +144,23 @@ func (r *round) run(ctx context.Context) error {
 		return r.rebuild(ctx)
 	}
 	if r.starting > 0 {
-		return fmt.Errorf("waiting for holders, which %d of the rebuilt ranges lack. A nearly full disk takes no replica: 'leasekeeper node list' shows any", r.starting)
+		return fmt.Errorf("waiting for holders, which %d of the rebuilt ranges lack%s", r.starting, r.shortOfRoom())
 	}
 	return r.settle(ctx)
+}
+
+// shortOfRoom is a sentence about the nodes whose disks may be what holds the recovery up, if there are any.
+func (r *round) shortOfRoom() string {
+	var full []string
+	for _, h := range r.Hosts {
+		if h.GetDiskFull() {
+			full = append(full, fmt.Sprintf("node %d at %s", h.Node(), h.Addr))
+		}
+	}
+	if len(full) == 0 {
+		return ""
+	}
+	return ". If this lasts, make room on the nearly full disk of " + strings.Join(full, ", and of ")
 }
 
 func hasLiveness(desc *ranges.Descriptor) bool {

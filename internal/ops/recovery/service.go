@@ -3,8 +3,10 @@ package recovery
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -77,6 +79,9 @@ func (s *Service) ListCopies(ctx context.Context, _ *api.ListCopiesRequest) (*ap
 		resp.ClusterId, resp.Region, resp.View, resp.Applicants = dir.Cluster, dir.Region, dir.View.Encode(), dir.Applicants
 		for _, files := range dir.Old {
 			copies, err := s.copiesIn(ctx, files)
+			if errors.Is(err, syscall.ENOSPC) {
+				return status.Error(codes.Unavailable, err.Error()) // The files may be sound, so no plan may go on without them.
+			}
 			if resp.Copies = append(resp.Copies, copies...); err != nil {
 				resp.Unreadable = append(resp.Unreadable, fmt.Sprintf("%s: %v", files.StateDir, err))
 			}
@@ -129,7 +134,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		return err
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
-	resp.LogStarts, resp.Unproved = found.LogStarts, found.Unproved
+	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Status().DiskFull
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}

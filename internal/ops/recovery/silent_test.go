@@ -1,0 +1,98 @@
+package recovery
+
+import (
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+func TestAPausedProcessIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	// The kernel completes its connections, and nothing reads them.
+	paused, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer paused.Close()
+	_, _, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
+	opts.Addrs = append(opts.Addrs, paused.Addr().String())
+	if plan, err := Look(t.Context(), opts); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "as a paused process does") {
+		t.Errorf("while it is paused: got %+v, %v", plan, err)
+	}
+	paused.Close()
+	if plan, err := Look(t.Context(), opts); err != nil || plan.Refusal() != nil {
+		t.Errorf("once it has gone: got %+v, %v", plan, err)
+	}
+}
+
+func TestOnlyANodeThatCannotBeWaitedForIsAdvisedAsLost(t *testing.T) {
+	for want, found := range map[string]func(*Census){
+		"if its disk is gone for good": func(*Census) {},
+		"has yet to list its copies":   func(c *Census) { c.Busy = []string{"n3"} },
+		"was waiting for a new ID":     func(c *Census) { c.Hosts[0].Applicants = map[uint32]string{3: "n3"} },
+		"leave it running": func(c *Census) {
+			c.Hosts = slices.Insert(c.Hosts, 0, &Host{Addr: "n3", ListCopiesResponse: &api.ListCopiesResponse{}})
+		},
+	} {
+		census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
+		census.View.Nodes[2].Addr = "n3"
+		found(census)
+		if plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{4, 5, 6}}); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), want) {
+			t.Errorf("got %v and %v, want %q", err, plan.Refusal(), want)
+		}
+	}
+}
+
+func TestALeavingNodeIsMissedIfKeysMayHaveMovedThere(t *testing.T) {
+	stale := func(edit func(*api.RangeCopy)) []held { return []held{{node: 1, id: 9, generation: 1, edit: edit}} }
+	for name, c := range map[string]struct {
+		copies     []held
+		tombstones map[uint64]uint32
+	}{
+		"they have no copy":                    {},
+		"their copy is a remnant":              {copies: stale(func(c *api.RangeCopy) { c.Remnant = true })},
+		"their copy is in old files":           {copies: stale(func(c *api.RangeCopy) { c.OldFiles = &api.OldFiles{} })},
+		"their copy names a member that's out": {copies: stale(nil), tombstones: map[uint64]uint32{9: 2}},
+	} {
+		census := censusOf([]uint32{1, 2}, c.copies)
+		census.Hosts[1].Tombstones, census.View.Nodes[5].Decommissioning = c.tombstones, true
+		plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5}, CreateEmpty: true})
+		if err != nil || !strings.HasPrefix(fmt.Sprint(plan.Refusal()), "node 6 does not answer") {
+			t.Errorf("when %s: got %v and %v", name, err, plan.Refusal())
+		}
+	}
+}
+
+// A node that exits on a full disk and is started again makes its ranges come and go.
+func TestARunThatGoesBackAndForthGivesUpAndNamesTheFullDisk(t *testing.T) {
+	t.Parallel()
+	var looks atomic.Int64
+	survivor, waiter, opts := newestInOldFiles(t, func(resp *api.ListCopiesResponse) error {
+		rebuilt := func(id uint64, start, end string, serving bool) *api.RangeCopy {
+			return held{id: id, generation: generationLeap, start: start, end: end, edit: func(c *api.RangeCopy) {
+				c.Range.Replicas, c.Serving = []*api.Replica{{Id: 1, NodeId: 6, Role: api.Role_ROLE_VOTER}}, serving
+			}}.proto()
+		}
+		resp.NodeId, resp.DiskFull, resp.Barred = 6, true, []uint32{1, 2, 3, 5}
+		resp.Copies = []*api.RangeCopy{rebuilt(9, "", "m", false), rebuilt(10, "m", "", looks.Add(1)%2 == 0)}
+		if looks.Load() > 100 {
+			t.Error("the run is still going")
+			resp.Copies[1].Serving = true
+		}
+		return nil
+	})
+	plan, err := Look(t.Context(), opts)
+	if err == nil {
+		err = Run(t.Context(), plan, opts, 2*time.Second, func(string) {})
+	}
+	if got := fmt.Sprint(err); !strings.HasSuffix(got, "disk of node 6 at "+waiter.addr) || survivor.rebuilt.Load() {
+		t.Errorf("got %s", got)
+	}
+}
