@@ -302,7 +302,7 @@ func (s *Store) conflictsDir() string {
 	return s.cfg.FS.PathJoin(s.cfg.FS.PathDir(s.cfg.LogDir), conflictsName)
 }
 
-// keepHistory durably saves the keys of a closed replica. It runs on a worker.
+// keepHistory durably saves the keys of a replica that applies nothing meanwhile. It runs off the loop.
 func (s *Store) keepHistory(st replica.State) error {
 	files, dir := s.cfg.FS, s.conflictsDir()
 	path := files.PathJoin(dir, fmt.Sprintf("range-%d-term-%d-entry-%d%s", st.Desc.ID, st.Applied.Term, st.Applied.Index, historySuffix))

@@ -90,6 +90,7 @@ func (s *Store) Prepare(ctx context.Context, all []Rebuilding) error {
 	if err := s.cfg.Engine.CheckRoomToFlush(); err != nil {
 		return err
 	}
+	var divided []replica.State
 	err := s.onLoop(ctx, func(done func(error)) {
 		for i := range all {
 			if err := s.prepare(&all[i]); err != nil {
@@ -97,12 +98,32 @@ func (s *Store) Prepare(ctx context.Context, all []Rebuilding) error {
 				return
 			}
 		}
+		divided = s.doubtedBeyond(all)
 		s.applier.afterAll(func() { done(nil) })
 	})
 	if err != nil {
 		return err
 	}
+	for _, st := range divided {
+		if err := s.keepHistory(st); err != nil {
+			return err
+		}
+	}
 	return s.cfg.Engine.Flush()
+}
+
+// doubtedBeyond returns the doubted sources that have more keys than a range that is rebuilt from them. Those
+// keys become a remnant, which carries no doubt, and may be replaced by another history's.
+func (s *Store) doubtedBeyond(all []Rebuilding) (states []replica.State) {
+	for _, b := range all {
+		for _, e := range s.index.current.overlapping(b.Desc) {
+			listed := slices.ContainsFunc(states, func(st replica.State) bool { return st.Desc.ID == e.desc.ID })
+			if e.replica.doubted() && !b.Desc.Span.Covers(e.desc.Span) && !listed {
+				states = append(states, e.replica.state)
+			}
+		}
+	}
+	return states
 }
 
 func (s *Store) prepare(b *Rebuilding) error {

@@ -438,3 +438,25 @@ func TestAFollowerThatNeedsADamagedEntryGetsASnapshot(t *testing.T) {
 		t.Error("no write was skipped")
 	}
 }
+
+func TestADoubtedSourceIsKeptIfARangeIsRebuiltFromPartOfIt(t *testing.T) {
+	for end, want := range map[string][]string{"m": {"acknowledged"}, "": nil} {
+		c, survivor := newSite(t, voters(3)...)
+		c.result(survivor.write("z", "acknowledged"))
+		c.halt(c.around(survivor)...)
+		survivor.Doubt(c.other(survivor).cfg.Node)
+		c.advance(15 * time.Second)
+		c.call(func(ctx context.Context) error {
+			found, err := survivor.Inventory(ctx)
+			if err != nil {
+				return err
+			}
+			b := Rebuilding{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}
+			b.Desc.Generation, b.Desc.Span.End = 100, []byte(end)
+			return survivor.Prepare(ctx, []Rebuilding{b})
+		})
+		if kept := survivor.keptValues("z"); !slices.Equal(kept, want) {
+			t.Errorf("with a range that ends at %q, the kept histories have %v", end, kept)
+		}
+	}
+}
