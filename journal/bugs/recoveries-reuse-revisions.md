@@ -31,7 +31,7 @@ The higher of the time and the old leap was considered. For 71 minutes after a r
 ## What is left
 
 A cluster whose revisions are ahead of the clock, which takes a restore within three hours of another, starts each recovery at that disk's own lead. Two such
-starts differ, but the later can be the lower. That was not tried on real processes. Node IDs [were raised later](recoveries-reuse-node-ids.md).
+starts differ, but the later can be the lower. That [was fixed later](recovery-took-revisions-back.md). Node IDs [were raised later](recoveries-reuse-node-ids.md).
 
 ## Cost
 

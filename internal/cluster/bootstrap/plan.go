@@ -75,7 +75,7 @@ func (p *Plan) lay(layout Layout) (err error) {
 	}
 	p.source = layout.Source
 	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
-	p.rules.Restore = placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began}
+	p.rules.Restore = placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision}
 	if p.topology, err = p.viewWithoutRanges().Topology(); err != nil {
 		return err
 	}

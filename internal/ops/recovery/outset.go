@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 // The lost nodes may have gone further than any survivor saw, by up to these leaps.
@@ -13,6 +14,10 @@ const (
 	termLeap     = 1 << 21
 	revisionLeap = 1 << 32
 )
+
+// revisionEvery is faster than any range uses revisions up, and slower than the time in
+// microseconds, which so catches up with a cluster that was ahead of it.
+const revisionEvery = 2 * time.Microsecond
 
 // outset is where the counters of a rebuilt range begin: past all that the lost nodes can have used.
 //
@@ -33,16 +38,25 @@ func outsetAt(now time.Time) outset {
 	return outset{generation: max(uint64(micros/1000), generationLeap), term: uint64(micros), revision: micros}
 }
 
+// passRestore raises o above all that a restored cluster can have reached by now, which matters while that is
+// ahead of the clock. What each copy shows depends on its age, so a later recovery could begin below an earlier one.
+func (o *outset) passRestore(r placement.Restore, now time.Time) {
+	if r.Revision != 0 {
+		o.revision = max(o.revision, r.Revision+int64(now.Sub(time.Unix(0, int64(r.FirstID)))/revisionEvery))
+		o.term = max(o.term, uint64(o.revision))
+	}
+}
+
 // pass raises o above all that the copy's range can have reached by now.
 func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	o.generation = max(o.generation, held.GetRange().GetGeneration()+generationLeap)
 	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
 
-	// No range uses up a revision every microsecond. A leap would take it past the time, and so
-	// past the start of the next restore. It is kept for a copy whose age the clocks cannot tell.
+	// A leap would take the revision past the time, and so past the start of the next restore.
+	// It is kept for a copy whose age the clocks cannot tell.
 	switch heard := time.UnixMilli(held.GetHeardUnixMilli()); {
 	case held.GetHeardUnixMilli() != 0 && heard.Before(now):
-		o.revision = max(o.revision, held.GetRevision()+now.Sub(heard).Microseconds())
+		o.revision = max(o.revision, held.GetRevision()+int64(now.Sub(heard)/revisionEvery))
 	case held.GetRevision() >= now.UnixMicro():
 		o.revision = max(o.revision, held.GetRevision()+revisionLeap)
 	}

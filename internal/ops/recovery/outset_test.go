@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 var noon = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
@@ -63,5 +65,28 @@ func TestTwoRecoveriesOfARestoredClusterBeginAtDifferentTerms(t *testing.T) {
 	first.pass(restored, noon.Add(time.Minute))
 	if second.pass(restored, noon.Add(2*time.Minute)); second.term < first.term+termLeap {
 		t.Errorf("the first begins at %+v, and the second at %+v", first, second)
+	}
+}
+
+// The cluster was restored at noon, three hours ahead of the clock, and has had few writes.
+func TestARecoveryFromAFresherCopyPassesAnEarlierOne(t *testing.T) {
+	ahead := noon.Add(3 * time.Hour).UnixMicro()
+	recoverAfter := func(now, heard time.Duration) outset {
+		census := censusOf([]uint32{1}, []held{{node: 1, id: 9, generation: 3, term: uint64(ahead), edit: func(c *api.RangeCopy) {
+			c.Revision, c.HeardUnixMilli = ahead+100, noon.Add(heard).UnixMilli()
+		}}})
+		census.Taken, census.View.Rules.Restore = noon.Add(now), placement.Restore{FirstID: clock.Wall(noon.UnixNano()), Revision: ahead}
+		plan, err := NewPlan(census, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return plan.outset
+	}
+	first, second := recoverAfter(10*time.Minute, time.Minute), recoverAfter(11*time.Minute, 9*time.Minute)
+	if second.revision <= first.revision+60*100_000 || second.term < first.term+termLeap {
+		t.Errorf("the first begins at %+v, and the second at %+v", first, second)
+	}
+	if got, now := recoverAfter(6*time.Hour, 5*time.Hour).revision, noon.Add(6*time.Hour).UnixMicro(); got != now {
+		t.Errorf("six hours on it begins at %d, at the time %d", got, now)
 	}
 }

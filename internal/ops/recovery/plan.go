@@ -77,6 +77,7 @@ type Rebuild struct {
 // NewPlan decides from a census alone.
 func NewPlan(c *Census, opts Options) (*Plan, error) {
 	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
+	p.outset.passRestore(c.View.Rules.Restore, c.Taken)
 	for _, id := range opts.Lost {
 		if _, known := c.View.Node(id); !known {
 			return nil, fmt.Errorf("no surviving node has heard of a node %d: run the command without --lost to see which are silent", id)
