@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -107,16 +108,22 @@ func (n *testNode) damageLog() {
 	must(n.t, os.WriteFile(filepath.Join(n.cfg.Dir, "log", "MANIFEST"), []byte("this is no label of a log's manifest"), 0o600))
 }
 
-// runUntilItFails runs the node on a disk that cannot create the named file, which leaves what a crash there would.
-func (n *testNode) runUntilItFails(file string) <-chan error {
+// runUntilItTakesAnID runs the node on a disk that fails just before a new ID is saved, which leaves what a crash there would.
+func (n *testNode) runUntilItTakesAnID() <-chan error {
 	failing, ended := n.cfg, make(chan error, 1)
 	failing.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasPrefix(filepath.Base(op.Path), file) && strings.Contains(n.logged(), "setting old data aside") {
-			return syscall.EIO
+		if op.Kind == errorfs.OpCreate && strings.HasPrefix(filepath.Base(op.Path), "reach") {
+			if _, err := os.Stat(filepath.Join(n.cfg.Dir, "set-aside")); err == nil {
+				return syscall.EIO
+			}
 		}
 		return nil
 	}))
-	go func() { ended <- Run(n.t.Context(), failing) }()
+	go func() {
+		ctx, cancel := context.WithTimeout(n.t.Context(), time.Minute)
+		defer cancel()
+		ended <- Run(ctx, failing)
+	}()
 	return ended
 }
 
@@ -176,7 +183,7 @@ func TestACrashWhileTakingAnIDFromARecoveryLeavesNoNodeBehind(t *testing.T) {
 	stopAll(nodes)
 	damaged := nodes[4]
 	damaged.damageLog()
-	ended := damaged.runUntilItFails("reach")
+	ended := damaged.runUntilItTakesAnID()
 	damaged.awaitLog("can no longer be the node that it was")
 	before := damaged.listCopies()
 	_, err := api.NewRecoveryClient(damaged.conn()).Enlist(t.Context(), &api.EnlistRequest{ClusterId: before.ClusterId, View: before.View})
@@ -195,7 +202,7 @@ func TestACrashWhileJoiningAndThenANewAddress(t *testing.T) {
 	damaged := nodes[4]
 	damaged.stop()
 	damaged.damageLog()
-	if err := <-damaged.runUntilItFails("reach"); !errors.Is(err, syscall.EIO) {
+	if err := <-damaged.runUntilItTakesAnID(); !errors.Is(err, syscall.EIO) {
 		t.Fatalf("the node did not fail as it took its ID: %v", err)
 	}
 	damaged.cfg.Addr, damaged.cfg.HTTP = freeAddrs(t)
