@@ -64,6 +64,13 @@ func (v *View) Enlist(a Applicant, now time.Time) (*View, ranges.NodeID) {
 // Policies returns the keys of the placement policies.
 func Policies() keys.Span { return keys.Prefix([]byte(policyPrefix)) }
 
+// RecordsPast returns the keys at which Reseed with that leap, or a greater one, writes nodes' records.
+func (v *View) RecordsPast(leap uint64) keys.Span {
+	span := keys.Prefix([]byte(recordPrefix))
+	span.Start = recordKey(v.Version + leap + 1)
+	return span
+}
+
 // HasLaterRules reports whether v's rules are later than those in a copy of the placement range.
 // A cache is refreshed only now and then, so either can be. stored returns a key's value there, or nil.
 func (v *View) HasLaterRules(stored func(key []byte) []byte) bool {

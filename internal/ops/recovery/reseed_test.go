@@ -47,6 +47,34 @@ func TestARebuiltPlacementRangeHasOnlyTheLatestPolicies(t *testing.T) {
 	}
 }
 
+func TestARunThatSeedsLastLeavesNoRecordOfALaterPlan(t *testing.T) {
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
+	check(err)
+	defer engine.Close()
+	desc := &ranges.Descriptor{ID: 1, Space: api.Space_SPACE_SYSTEM}
+	view := &membership.View{Version: 1, Nodes: []membership.Node{{ID: 1, Version: 1}}}
+	for _, desc.Generation = range []uint64{generationLeap + 50, generationLeap} {
+		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, view, 9)
+		check(err)
+		w := engine.NewWriter()
+		b.Seed(w)
+		check(w.Commit())
+	}
+	span := view.RecordsPast(0)
+	scan := &api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: span.Start, End: span.End}}}
+	resp, err := engine.Read(&api.Request{Space: desc.Space, Batch: &api.Batch{ThenOps: []*api.Op{scan}}}, desc)
+	check(err)
+	if kvs := resp.GetResult().GetResults()[0].GetKvs(); len(kvs) != 1 || string(kvs[0].Key) != string(view.RecordsPast(generationLeap).Start) {
+		t.Errorf("the records are %v", kvs)
+	}
+}
+
 func TestEverySeededRecordHasASpare(t *testing.T) {
 	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
 	view := &membership.View{Version: 1, Nodes: []membership.Node{{ID: 1, Version: 1}}}

@@ -302,6 +302,10 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 	slices.SortFunc(records, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
 	b.Spares = records
 	b.Seed = func(w *state.Writer) {
+		// Another run may have seeded this copy with a greater leap. No change could follow a record above the list's version.
+		if later := view.RecordsPast(desc.Generation); desc.Span.Covers(later) {
+			w.Replace(desc.Space, later, nil)
+		}
 		policies := membership.Policies()
 		replaces := desc.Span.Covers(policies) && view.HasLaterRules(func(key []byte) []byte { return w.Value(desc.Space, key) })
 		if replaces {
