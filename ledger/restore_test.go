@@ -2,11 +2,14 @@ package ledger
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestARoundFromBeforeARestoreLetsNoPostApplyTwice(t *testing.T) {
@@ -46,4 +49,17 @@ func TestARoundFromBeforeARestoreLetsNoPostApplyTwice(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnArchiveCanBeReadOnFullDisksAfterARestore(t *testing.T) {
+	c := archivedShop(t)
+	c.recover(&c.group, len(c.group.writes))
+	c.recover(&c.archive, len(c.archive.writes))
+	c.group.store.intercept.Store(new(func(*api.Request) bool { return true }))
+
+	_, err := c.ledger().List(t.Context(), shop, 3)
+	if !errors.Is(err, client.ErrDiskFull) {
+		check(t, err)
+	}
+	known.Failure(t, "check-on-a-full-disk", err)
 }
