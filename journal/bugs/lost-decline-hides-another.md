@@ -1,6 +1,6 @@
 # A decline of a lost history hid the loss of another
 
-**Found by** a review of [the count of declines](archive-loses-a-decline.md), by a model. It was known as `uncounted-decline`. An independent test of the clients, by a model, later showed three forms of it on real processes.
+**Found by** a review of [the count of declines](archive-loses-a-decline.md), by a model. It was known as `uncounted-decline`. An independent test of the clients, by a model, later showed four forms of it on real processes.
 
 ## How it showed
 
@@ -37,4 +37,4 @@ Posts are unchanged. A round of archiving that has declines takes two more write
 
 ## Tests
 
-`refusal_lists_test.go` and `TestADeclineOfALostHistoryHidesNoOthersLoss` in `ledger`. The last, and both cases of one recovery, failed before the fix. The finder's three cases now get a `DamageError` on real processes.
+`refusal_lists_test.go` and `TestADeclineOfALostHistoryHidesNoOthersLoss` in `ledger`. The last, and both cases of one recovery, failed before the fix. The finder's four cases now get a `DamageError` on real processes.
