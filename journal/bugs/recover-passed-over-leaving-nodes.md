@@ -10,9 +10,9 @@ When they returned, both ranges served the keys and acknowledged writes, with no
 **Fix.** Such nodes must answer or be named as lost whenever a range's last members are in doubt. That is so if it has no copy, or its source is a remnant, is in old files, or
 names a member that knows itself removed.
 
-**Left.** A source that was only away shows no such sign. Asking for every node that ever left would cover that, but would bar machines that were decommissioned long ago in
-each recovery. The limit is in the manual.
+A source that was only away shows no such sign, which was first left as a limit in the manual. But it could give up the newest copy and leave two holders, so a
+decommissioned node must now always answer or be named. The rule above remains for nodes that were replaced, which can never serve again.
 
-**Cost.** In those cases the plan asks for nodes that left long ago too, once.
+**Cost.** A cluster's first recovery asks for the nodes that were decommissioned long ago, and bars them.
 
-**Test.** `TestALeavingNodeIsMissedIfKeysMayHaveMovedThere` in `internal/ops/recovery`.
+**Test.** `TestALeavingNodeIsMissedIfKeysMayHaveMovedThere` and the plan's table of refusals in `internal/ops/recovery`. One case of that table had required the opposite.

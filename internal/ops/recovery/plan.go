@@ -116,8 +116,9 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 	// Keys whose last members are not known may be on any node that was leaving, where they would be served again.
 	untraced := len(p.Missing) > 0 || slices.ContainsFunc(p.Ranges, p.mayHaveMoved)
 	for _, node := range c.View.Nodes {
+		// Nothing records that a decommission has finished, so that mark excuses no node.
 		// A successor's directory may have the files of a member, set aside.
-		departed := (node.Gone() || node.Decommissioning) && !named[node.ID] && (!untraced || node.Lost) &&
+		departed := (node.Gone() || node.Lost) && !named[node.ID] && (!untraced || node.Lost) &&
 			!slices.ContainsFunc(c.View.Predecessors(node.ID), func(id ranges.NodeID) bool { return named[id] })
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)

@@ -231,7 +231,9 @@ func TestASecondRecoveryDoesNotAskForTheFirstsLostNodes(t *testing.T) {
 	}}
 	setAside := held{node: 5, id: 9, generation: 1, term: 2, edit: func(c *api.RangeCopy) { c.OldFiles = &api.OldFiles{NodeId: 1} }}
 	census := censusOf([]uint32{5, 6}, []held{rebuilt, setAside})
-	census.View.Nodes[0].Decommissioning, census.View.Nodes[1].Decommissioning = true, true
+	for i := range 2 {
+		census.View.Nodes[i].Decommissioning, census.View.Nodes[i].Lost = true, true
+	}
 	plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4}})
 	if err != nil || len(plan.Ranges) != 1 || plan.Refusal() != nil {
 		t.Fatalf("got %v and %v", plan, err)
@@ -250,7 +252,7 @@ func TestARecoveryIsRefusedUntilEveryNodeIsAccountedFor(t *testing.T) {
 		{name: "every silent node is named", lost: []ranges.NodeID{3, 4, 5, 6}},
 		{name: "a voter is not", lost: []ranges.NodeID{3, 4, 6}, want: "node 5 does not answer"},
 		{name: "another node is not, and the range may have moved there", lost: []ranges.NodeID{3, 4, 5}, want: "node 6 does not answer"},
-		{name: "that node was decommissioned", lost: []ranges.NodeID{3, 4, 5}, departed: []ranges.NodeID{6}},
+		{name: "that node is being decommissioned", lost: []ranges.NodeID{3, 4, 5}, departed: []ranges.NodeID{6}, want: "node 6 does not answer"},
 		{name: "a voter was, but is still a voter", lost: []ranges.NodeID{3, 4, 6}, departed: []ranges.NodeID{5}, want: "node 5 does not answer"},
 		{name: "a named node answers", lost: []ranges.NodeID{2, 3, 4, 5, 6}, want: "node 2 is running"},
 		{name: "a named node never existed", lost: []ranges.NodeID{3, 4, 5, 6, 60}, want: "has heard of a node 60"},

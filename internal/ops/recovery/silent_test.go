@@ -62,7 +62,7 @@ func TestALeavingNodeIsMissedIfKeysMayHaveMovedThere(t *testing.T) {
 		"their copy names a member that's out": {copies: stale(nil), tombstones: map[uint64]uint32{9: 2}},
 	} {
 		census := censusOf([]uint32{1, 2}, c.copies)
-		census.Hosts[1].Tombstones, census.View.Nodes[5].Decommissioning = c.tombstones, true
+		census.Hosts[1].Tombstones, census.View.Nodes[5].ReplacedBy = c.tombstones, 2
 		plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5}, CreateEmpty: true})
 		if err != nil || !strings.HasPrefix(fmt.Sprint(plan.Refusal()), "node 6 does not answer") {
 			t.Errorf("when %s: got %v and %v", name, err, plan.Refusal())
