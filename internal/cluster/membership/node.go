@@ -16,7 +16,7 @@ import (
 )
 
 // A record is stored under the version that last changed it, and is never
-// removed. So one scan, nearly always empty, returns all that a node has missed.
+// removed. So one scan, nearly always of one record, shows whether a node has missed any.
 const (
 	versionKey   = system.Liveness + "{nodes}/version"
 	recordPrefix = system.Liveness + "{nodes}/changed/"

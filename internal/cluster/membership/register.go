@@ -154,25 +154,29 @@ func (t *Tracker) change(ctx context.Context, decide func(*View) ([]Node, error)
 		if len(records) == 0 {
 			return nil, err
 		}
-		b := &api.Batch{Conditions: system.If([]byte(versionKey), api.Comparison_COMPARISON_EQUAL, versionValue(v.Version))}
-		version := v.Version
-		for _, record := range records {
-			if record.Version != 0 {
-				b.ThenOps = append(b.ThenOps, system.Delete(recordKey(record.Version)))
-			}
-			version++
-			record.Version = version
-			value, err := json.Marshal(record)
-			if err != nil {
-				return nil, err
-			}
-			b.ThenOps = append(b.ThenOps, system.Put(recordKey(version), value))
-		}
-		b.ThenOps = append(b.ThenOps, system.Put([]byte(versionKey), versionValue(version)))
-		return b, nil
+		return v.write(records, v.Version)
 	})
 	if err != nil {
 		return err
 	}
 	return t.RefreshNodes(ctx)
+}
+
+// write returns the batch that stores records under the versions after the given one, if v is what is stored.
+func (v *View) write(records []Node, version uint64) (*api.Batch, error) {
+	b := &api.Batch{Conditions: system.If([]byte(versionKey), api.Comparison_COMPARISON_EQUAL, versionValue(v.Version))}
+	for _, record := range records {
+		if record.Version != 0 {
+			b.ThenOps = append(b.ThenOps, system.Delete(recordKey(record.Version)))
+		}
+		version++
+		record.Version = version
+		value, err := json.Marshal(record)
+		if err != nil {
+			return nil, err
+		}
+		b.ThenOps = append(b.ThenOps, system.Put(recordKey(version), value))
+	}
+	b.ThenOps = append(b.ThenOps, system.Put([]byte(versionKey), versionValue(version)))
+	return b, nil
 }

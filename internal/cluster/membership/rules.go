@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -43,6 +44,20 @@ func seedRules(r placement.Rules, seed system.Seed) error {
 
 func policyRecord(p placement.Policy) (key, value []byte) {
 	return append([]byte(policyPrefix), p.Prefix...), []byte(strings.Join(p.Regions, ","))
+}
+
+// areStored reports whether the placement range has exactly r, and not just its version.
+func areStored(ctx context.Context, do system.Do, r placement.Rules) (bool, error) {
+	kvs, err := do.Scan(ctx, keys.Prefix([]byte(rulesGroup)), 0)
+	if err != nil {
+		return false, fmt.Errorf("reading the placement range: %w", err)
+	}
+	stored, cached := map[string]string{}, map[string]string{}
+	for _, kv := range kvs {
+		stored[string(kv.Key)] = string(kv.Value)
+	}
+	err = seedRules(r, func(key, value []byte) { cached[string(key)] = string(value) })
+	return maps.Equal(stored, cached), err
 }
 
 // refreshRules returns the present rules. If they are still r, that costs one small read.

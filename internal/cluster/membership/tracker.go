@@ -16,7 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
-// refreshEvery costs each node two small reads, whatever the cluster's size.
+// refreshEvery costs each node two small reads while nothing changes, whatever the cluster's size.
 const refreshEvery = time.Second
 
 // Tracker keeps one node's View current, and makes changes to what it shows. It
@@ -30,6 +30,8 @@ type Tracker struct {
 	// read is closed by noteRead, once the list has been read.
 	read     chan struct{}
 	noteRead func()
+
+	nodesCompared, rulesCompared comparison
 }
 
 type watched struct {
@@ -89,38 +91,76 @@ func (t *Tracker) Run(ctx context.Context, logger *slog.Logger) {
 
 // RefreshNodes brings the view's nodes up to date.
 func (t *Tracker) RefreshNodes(ctx context.Context) error {
-	missed := keys.Prefix([]byte(recordPrefix))
-	missed.Start = recordKey(t.View().Version + 1)
-	kvs, err := t.do.Scan(ctx, missed, 0)
-	if err != nil {
-		return fmt.Errorf("reading the liveness range: %w", err)
-	}
-	records := make([]Node, len(kvs))
-	for i, kv := range kvs {
-		if err := json.Unmarshal(kv.Value, &records[i]); err != nil {
-			return fmt.Errorf("node record %q: %w", kv.Key, err)
+	cached, current := t.View(), false
+	if !t.nodesCompared.due() {
+		latest, err := readRecords(ctx, t.do, cached.Version)
+		if err != nil {
+			return err
 		}
+		current = cached.endsWith(latest)
 	}
-	t.update(func(v *View) *View { return v.withNodes(records) })
+	if !current {
+		stored, err := t.reconcile(ctx, cached)
+		if err != nil {
+			return err
+		}
+		t.update(func(v *View) *View { return v.withNodes(stored.Nodes) })
+		t.nodesCompared.done()
+	}
 	t.readAt.Store(new(time.Now()))
 	t.noteRead()
 	return nil
 }
 
+// readRecords returns the stored records of that version and later ones.
+func readRecords(ctx context.Context, do system.Do, from uint64) ([]Node, error) {
+	span := keys.Prefix([]byte(recordPrefix))
+	span.Start = recordKey(from)
+	kvs, err := do.Scan(ctx, span, 0)
+	if err != nil {
+		return nil, fmt.Errorf("reading the liveness range: %w", err)
+	}
+	records := make([]Node, len(kvs))
+	for i, kv := range kvs {
+		if err := json.Unmarshal(kv.Value, &records[i]); err != nil {
+			return nil, fmt.Errorf("node record %q: %w", kv.Key, err)
+		}
+	}
+	return records, nil
+}
+
 // RefreshRules brings the view's placement rules up to date.
 func (t *Tracker) RefreshRules(ctx context.Context) error {
-	rules, err := refreshRules(ctx, t.do, t.View().Rules)
-	if err != nil {
+	cached := t.View().Rules
+	believed, compare := cached, t.rulesCompared.due()
+	if compare {
+		same, err := areStored(ctx, t.do, cached)
+		if err != nil {
+			return err
+		}
+		if same {
+			t.rulesCompared.done()
+			return nil
+		}
+		believed = placement.Rules{}
+	}
+	rules, err := refreshRules(ctx, t.do, believed)
+	if err != nil || rules.Version == believed.Version {
 		return err
 	}
 	t.update(func(v *View) *View {
-		if rules.Version <= v.Rules.Version {
+		// Rules that were cached before the read give way whatever their version, since
+		// their history may have lost. Any that came meanwhile may be from a later read.
+		if v.Rules.Version != cached.Version && rules.Version <= v.Rules.Version {
 			return v
 		}
 		next := new(*v)
 		next.Rules = rules
 		return next
 	})
+	if compare {
+		t.rulesCompared.done()
+	}
 	return nil
 }
 

@@ -1,0 +1,85 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+)
+
+// compareEvery is how long a cache is believed on the strength of its version. Two histories
+// of a system range can reach one version by different changes.
+const compareEvery = 30 * time.Second
+
+// comparison is when a cache was last compared with all that is stored. The zero value is never.
+type comparison struct{ at atomic.Pointer[time.Time] }
+
+func (c *comparison) due() bool {
+	at := c.at.Load()
+	return at == nil || time.Since(*at) >= compareEvery
+}
+
+func (c *comparison) done() { c.at.Store(new(time.Now())) }
+
+// reconcile returns the whole stored list, once that supersedes all that cached has from a history
+// that lost. cached must be from before the call, so that it cannot merely be ahead.
+//
+// The stored versions go up, and the cached ones never go down. Otherwise gossip would bring
+// the lost records back, and a cache could forget an ID or a bar.
+func (t *Tracker) reconcile(ctx context.Context, cached *View) (*View, error) {
+	for {
+		records, err := readRecords(ctx, t.do, 0)
+		if err != nil {
+			return nil, err
+		}
+		stored := new(View).withNodes(records)
+		if records = stored.correction(cached); len(records) == 0 {
+			return stored, nil
+		}
+		b, err := stored.write(records, max(stored.Version, cached.Version))
+		if err != nil {
+			return nil, err
+		}
+		// If another change gets in first, the next read shows what is left to do.
+		if _, err := t.do.Batch(ctx, b); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// correction returns what to write to the stored list v for the first of cached's records that v does
+// not supersede, if any. What is stored stands, but no node is forgotten, and a lost one stays lost.
+func (v *View) correction(cached *View) []Node {
+	for _, known := range cached.Nodes {
+		stored, found := v.Node(known.ID)
+		switch {
+		case known.Version == 0:
+		case !found && known.Version+reseeded <= v.Version:
+			// A recovery has gone on without the node, and past its ID.
+		case !found:
+			if known.Version = 0; known.Gone() || known.Decommissioning {
+				return []Node{known}
+			}
+			return v.seat(known, known.Former)
+		case known.Lost && !stored.Lost && known.Directory == stored.Directory:
+			stored.Decommissioning, stored.Lost = true, true
+			return []Node{stored}
+		case known.Version >= stored.Version && !known.copies(stored):
+			return []Node{stored}
+		}
+	}
+	return nil
+}
+
+// copies reports whether n is the stored record, or that without its address.
+func (n Node) copies(stored Node) bool {
+	if n.Addr == "" {
+		stored.Addr = ""
+	}
+	return n == stored
+}
+
+// endsWith reports whether records, those stored from v's version on, are just v's latest.
+func (v *View) endsWith(records []Node) bool {
+	return len(records) == 1 && records[0].Version == v.Version && slices.Contains(v.Nodes, records[0])
+}

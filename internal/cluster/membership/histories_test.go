@@ -1,0 +1,76 @@
+package membership_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+)
+
+func drain(m *membership.Marks) { m.Draining = true }
+
+// returning returns a tracker that has cached the history of lost, and now reads that of c.
+func (c cluster) returning(lost *membership.Tracker) *membership.Tracker {
+	view := *lost.View()
+	view.Cluster = c.Plan.View().Cluster
+	return membership.NewTracker(&view, c.Do)
+}
+
+func TestACacheOfAHistoryThatLostFollowsTheWinner(t *testing.T) {
+	// The history that loses makes two changes of each kind.
+	for name, changes := range map[string]int{"the winner is unchanged": 0, "behind": 1, "level": 2, "ahead": 3} {
+		t.Run(name, func(t *testing.T) {
+			c, ctx := newCluster(t), t.Context()
+			change := func(through *membership.Tracker, id int) {
+				_, err := through.Mark(ctx, ranges.NodeID(id), drain)
+				c.ok(errors.Join(err, through.SetPolicy(ctx, placement.Policy{Prefix: fmt.Append(nil, id), Regions: []string{"west"}})))
+			}
+			lost, winner := newCluster(t).tracker(), c.tracker()
+			change(lost, 1)
+			change(lost, 2)
+			for i := range changes {
+				change(winner, 3+i)
+			}
+			loser := c.returning(lost)
+			c.ok(errors.Join(loser.RefreshNodes(ctx), loser.RefreshRules(ctx), winner.RefreshNodes(ctx)))
+			winner.Merge(lost.View()) // Late gossip brings nothing back.
+			if got, want := loser.View().Encode(), winner.View().Encode(); !bytes.Equal(got, want) {
+				t.Fatalf("the loser has\n%s\nand the winner\n%s", got, want)
+			}
+			for _, node := range loser.View().Nodes {
+				if want := node.ID >= 3 && int(node.ID) < 3+changes; node.Draining != want {
+					t.Errorf("got %+v", node)
+				}
+			}
+			change(loser, 9)
+		})
+	}
+}
+
+func TestBarsAndIDsOutlastTheirHistory(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	lost, winner := newCluster(t).tracker(), c.tracker()
+	_, err := lost.Mark(ctx, 1, func(m *membership.Marks) { m.Decommissioning, m.Lost = true, true })
+	c.ok(err)
+	joined, err := lost.Register(ctx, membership.Applicant{Directory: "a", Addr: "host4:7000", Region: "east"})
+	c.ok(err)
+	for _, id := range []ranges.NodeID{2, 3, 5, 1} {
+		_, err = winner.Mark(ctx, id, drain)
+		c.ok(err)
+	}
+
+	c.ok(c.returning(lost).RefreshNodes(ctx))
+	next, err := winner.Register(ctx, membership.Applicant{Directory: "b", Addr: "b:1", Region: "east"})
+	c.ok(err)
+	barred, _ := winner.View().Node(1)
+	replaced, _ := winner.View().Node(4)
+	if !barred.Lost || replaced.ReplacedBy != joined.ID || next.ID <= joined.ID {
+		t.Errorf("got %+v", winner.View().Nodes)
+	}
+	_, err = winner.View().Topology()
+	c.ok(err)
+}
