@@ -20,6 +20,9 @@ A tracker took in only versions above its own, and changed the list only if the 
 
 Resetting the cached list was considered and not tried: gossip would bring the higher versions back, and the cache would forget IDs and bars.
 
+The first attempt took in every record that it read. That gave a staging copy the addresses of production, and `TestAStagingCopyThatHasRunStaysApartFromProduction` failed.
+Now only changed records are taken in, which `TestACopyDoesNotReadBackTheAddressesOfItsOriginal` checks.
+
 ## What is left
 
 The winner can give out a node ID that the loser used, until a node of the loser has returned. The stored record then stands, as docs/recovery.md says under "Limits".

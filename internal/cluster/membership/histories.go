@@ -2,7 +2,6 @@ package membership
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -64,22 +63,23 @@ func (v *View) correction(cached *View) []Node {
 		case known.Lost && !stored.Lost && known.Directory == stored.Directory:
 			stored.Decommissioning, stored.Lost = true, true
 			return []Node{stored}
-		case known.Version >= stored.Version && !known.copies(stored):
+		case known.Version >= stored.Version && !cached.has(stored):
 			return []Node{stored}
 		}
 	}
 	return nil
 }
 
-// copies reports whether n is the stored record, or that without its address.
-func (n Node) copies(stored Node) bool {
-	if n.Addr == "" {
+// has reports whether v has the stored record, or that without its address.
+func (v *View) has(stored Node) bool {
+	known, _ := v.Node(stored.ID)
+	if known.Addr == "" {
 		stored.Addr = ""
 	}
-	return n == stored
+	return known == stored
 }
 
 // endsWith reports whether records, those stored from v's version on, are just v's latest.
 func (v *View) endsWith(records []Node) bool {
-	return len(records) == 1 && records[0].Version == v.Version && slices.Contains(v.Nodes, records[0])
+	return len(records) == 1 && records[0].Version == v.Version && v.has(records[0])
 }

@@ -74,3 +74,13 @@ func TestBarsAndIDsOutlastTheirHistory(t *testing.T) {
 	_, err = winner.View().Topology()
 	c.ok(err)
 }
+
+func TestACopyDoesNotReadBackTheAddressesOfItsOriginal(t *testing.T) {
+	c := newCluster(t)
+	view := c.Plan.View().WithoutAddresses()
+	copied := membership.NewTracker(view, c.Do)
+	c.ok(copied.RefreshNodes(t.Context()))
+	if copied.View() != view {
+		t.Errorf("it learned %s", copied.View().Encode())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -104,7 +105,9 @@ func (t *Tracker) RefreshNodes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		t.update(func(v *View) *View { return v.withNodes(stored.Nodes) })
+		// A copied directory must not get back the addresses of the cluster that it was copied from.
+		changed := slices.DeleteFunc(stored.Nodes, cached.has)
+		t.update(func(v *View) *View { return v.withNodes(changed) })
 		t.nodesCompared.done()
 	}
 	t.readAt.Store(new(time.Now()))
