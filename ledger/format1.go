@@ -4,6 +4,8 @@ import (
 	"context"
 	"regexp"
 	"strconv"
+
+	"tallybrook.example/leasekeeper/client"
 )
 
 // Clients of format 1 make no check after a recovery. Whoever takes a range back in time can only shut
@@ -30,11 +32,18 @@ func (l *Ledger) UpgradeIfArchived(ctx context.Context, m Merchant) (bool, error
 	if err := m.check(); err != nil {
 		return false, err
 	}
-	mark, err := l.get(ctx, m.keys().of(archivedKey))
+	k := m.keys()
+	mark, err := l.get(ctx, k.of(archivedKey))
 	if err != nil {
 		return false, err
 	}
-	if kvs := mark.Ops[0].Kvs; len(kvs) == 0 || string(kvs[0].Value) == fence {
+	if kvs := mark.Ops[0].Kvs; len(kvs) == 0 {
+		// The key group may have gone back to before the first Archive.
+		archive := client.Span{Start: k.of(archiveEntries), End: k.ids(archiveIDs, "", "").End}
+		if page, err := l.kv.Scan(ctx, archive, client.ScanOptions{MaxKeys: 1}); err != nil || len(page.KeyValues) == 0 {
+			return false, err
+		}
+	} else if string(kvs[0].Value) == fence {
 		return false, nil
 	}
 	return true, l.upgrade(ctx, m)

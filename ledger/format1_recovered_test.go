@@ -67,3 +67,20 @@ func TestOnlyAMerchantWithAnArchiveIsClosedToTheEarlierPackage(t *testing.T) {
 	}
 	wantStatement(t, New(s.kv), Statement{Entries: 3, Balance: 6})
 }
+
+// The key group has gone back to before the first Archive, and so has no sign of it.
+func TestAnArchiveThatItsKeyGroupHasForgottenClosesTheMerchant(t *testing.T) {
+	s := newOneRange(t)
+	old := format1.New(s.kv)
+	fillFormat1(t, old, 3)
+	_, err := old.Archive(t.Context(), oldShop, 1)
+	check(t, err)
+	_, err = s.kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of(archivedKey)))
+	check(t, err)
+	if upgraded, err := New(s.kv).UpgradeIfArchived(t.Context(), shop); !upgraded || err != nil {
+		t.Errorf("got %t and %v", upgraded, err)
+	}
+	if r, err := old.Post(t.Context(), oldShop, format1.Posting{ID: "new", Amount: 1}); err == nil {
+		t.Errorf("the earlier package got %+v", r)
+	}
+}
