@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -153,8 +154,9 @@ func (in *incoming) stage() {
 	member, _ := in.State.Desc.On(s.cfg.Node)
 	switch {
 	case err != nil, in.State.Desc.System():
-	// A range with no majority takes no deletes, which may be the only way to make room.
-	case s.self.diskFull && (!in.Urgent || !member.Votes()):
+	// A rebuilt range with no majority takes no deletes, which may be the only way to make room.
+	// One with all its replicas is urgent after any change of leader, and can do without this one.
+	case s.self.diskFull && (!in.Urgent || !member.Votes() || len(in.State.Desc.Replicas) >= placement.Replicas):
 		err = errors.New("the disk is nearly full")
 	case len(s.snapshots.incoming) > maxSnapshotsIn:
 		err = fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn)

@@ -10,7 +10,7 @@
 Reading showed two ways to wait for ever, which no run on processes met. A flush waits while the disk refuses it, and the call that rebuilds has no deadline. And any change in
 the count of ranges left was taken for progress, which a node that keeps exiting and starting supplies.
 
-**Fix.** A full node takes a snapshot for a voter whose range may have no majority without it, in a recovery or not. Every snapshot of users' keys stops at the third of the
+**Fix.** A full node takes a snapshot for a voter whose range may have no majority without it, [if it is short of replicas](full-node-takes-snapshots.md). Every snapshot of users' keys stops at the third of the
 reserve that the log needs. A source checks for room before it flushes. Old files are opened only with 16 MiB free, and until then their node counts as yet to answer.
 Each node reports a full disk, and the command names those. Only a count that it has not seen before is progress.
 

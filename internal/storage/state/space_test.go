@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // gaugedFS reports whatever free space it is told to.
@@ -134,4 +135,20 @@ func TestASnapshotSparesTheLog(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A rebuild copies one range after another, and only a compaction frees the copies that it has replaced.
+func TestASnapshotLeavesRoomToCompact(t *testing.T) {
+	const spare = 1 << 30
+	from := newNode(t)
+	st := from.create(1, "", "")
+	from.fill(st, "k", 100)
+	fs := &gaugedFS{FS: vfs.NewMem()}
+	to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
+	fs.free.Store(spare)
+	var crowded error
+	if _, err := to.install(from.snapshot(st)); !errors.Is(err, syscall.ENOSPC) {
+		crowded = errors.New("it was given the last room that a compaction could have used")
+	}
+	known.Failure(t, "recover-fills-the-disk", crowded)
 }
