@@ -138,7 +138,7 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 	default:
 		led := r.leadsOn()
 		unopposed := led && !r.group.CanWin(m)
-		outrun, restraint := r.group.Outruns(m), r.keeping.restraint
+		outrun, restraint, heldBackAt := r.group.Outruns(m), r.keeping.restraint, r.keeping.heldBackAt
 		if err := r.group.Receive(m); err != nil {
 			s.fail(fmt.Errorf("%w: %w", ErrOldDisk, err))
 		}
@@ -147,6 +147,7 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		} else if outrun {
 			// That candidate may well lose, so this replica need not hold back for a whole election.
 			r.keeping.restraint = max(restraint, s.now.Mono.Add(keeper.VoteTime))
+			r.keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
 			// If it does, no log is longer than that of the leader that it deposed.
 			r.keeping.reclaiming = r.keeping.reclaiming || led && r.tenure == nil
 		}
