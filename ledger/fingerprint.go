@@ -27,9 +27,15 @@ func (m Merchant) parseFingerprint(found *client.OpResult) (f fingerprint, err e
 
 // add extends f by the next entry.
 func (f *fingerprint) add(e Entry) {
-	var room [16 + MaxIDBytes]byte
-	b := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(room[:0], uint64(f.hash)), uint64(e.Balance))
-	sum := sha256.Sum256(append(b, e.ID...))
+	var unixMilli int64
+	if !e.Time.IsZero() {
+		unixMilli = e.Time.UnixMilli()
+	}
+	b := make([]byte, 0, 512)
+	for _, n := range [...]int64{f.hash, e.Balance, unixMilli, int64(len(e.ID))} {
+		b = binary.BigEndian.AppendUint64(b, uint64(n))
+	}
+	sum := sha256.Sum256(append(append(b, e.ID...), e.Data...))
 	f.last, f.hash = e.Seq, int64(binary.BigEndian.Uint64(sum[:]))
 }
 

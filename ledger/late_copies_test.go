@@ -246,3 +246,38 @@ func TestACheckLeavesTheIDsOfAHistoryThatMayReturn(t *testing.T) {
 		t.Errorf("the repeat got %+v and %v", r, err)
 	}
 }
+
+func TestALostHistoryWithOtherDataDoesNotPassForTheOneThatSurvived(t *testing.T) {
+	c := archivedShop(t)
+	try := func(data string) []Posting {
+		return []Posting{{ID: "sale", Amount: 1, Data: []byte(data)}, {ID: "next", Amount: 1}}
+	}
+	arrive := loseWithLateCopies(t, c, try("first try")...)
+	fill(t, c.ledger(), 1) // A repeat, which runs the check.
+	arrive()
+	_, err := c.ledger().PostAll(t.Context(), shop, try("second try"))
+	check(t, err)
+	kept := len(c.archive.writes)
+	archiveAll(t, c.ledger())
+	c.recover(&c.archive, kept)
+
+	if r, err := c.ledger().Post(t.Context(), shop, try("second try")[0]); !isDamage(err) {
+		t.Errorf("the repeat got %+v and %v", r, err)
+	}
+}
+
+func TestALookupAcrossARecoveryReportsNoDamage(t *testing.T) {
+	c := archivedShop(t)
+	kept, recovered := len(c.group.writes), false
+	postEach(t, c.ledger(), 1, "lost")
+	l := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		resp, err := c.do(ctx, req)
+		if !recovered {
+			recovered = true
+			c.recover(&c.group, kept)
+		}
+		return resp, err
+	}))
+	_, err := l.Lookup(t.Context(), shop, "lost")
+	wantError(t, err, client.ErrUnavailable)
+}

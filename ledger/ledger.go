@@ -134,7 +134,8 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	if err := m.checkID(id); err != nil {
 		return Entry{}, err
 	}
-	h, live, err := l.readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
+	w := &witness{Requester: l.kv}
+	h, live, err := New(w).readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
 	var kv *client.KeyValue
 	switch {
 	case err != nil:
@@ -162,9 +163,12 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	}
 	e, err := l.entry(ctx, m, record.seq)
 	if err == nil && !record.isReceiptOf(id, e.Entry) {
-		return Entry{}, m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
+		err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
 	}
-	return e.Entry, err
+	if err != nil {
+		return Entry{}, l.unlessRebuilt(ctx, m, w.latest, err)
+	}
+	return e.Entry, nil
 }
 
 // entry returns an entry that is known to have been posted. It cannot miss one that is being

@@ -38,18 +38,26 @@ func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), check
 	if err = l.addUp(ctx, m, s, visit, checkIDs); err == nil {
 		err = l.checkRefusals(ctx, m, s.refused)
 	}
-	if isDamage(err) {
-		// If the group has been rebuilt, s may be of a history that is lost.
-		if now, err := l.get(ctx, m.keys().of(headKey)); err != nil {
-			return Statement{}, err
-		} else if !checkpoint(w.latest.LeaseSequence).covers(now) {
-			return Statement{}, fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, m)
-		}
-	}
 	if err != nil {
-		return Statement{}, err
+		return Statement{}, l.unlessRebuilt(ctx, m, w.latest, err)
 	}
 	return s.Statement, nil
+}
+
+// unlessRebuilt returns failure, unless that is damage and the group has been rebuilt since the first
+// read. That read may then be of a history that is lost.
+func (l *Ledger) unlessRebuilt(ctx context.Context, m Merchant, first client.Result, failure error) error {
+	if !isDamage(failure) {
+		return failure
+	}
+	now, err := l.get(ctx, m.keys().of(headKey))
+	if err != nil {
+		return err
+	}
+	if !checkpoint(first.LeaseSequence).covers(now) {
+		return fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, m)
+	}
+	return failure
 }
 
 // addUp checks the entries that s counts, and their IDs.

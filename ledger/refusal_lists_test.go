@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func declineEach(t *testing.T, l *Ledger, ids ...string) {
@@ -99,4 +100,24 @@ func TestTheListsHaveEveryDeclineOfTwoArchiversThatRace(t *testing.T) {
 		wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 6})
 		wantLossSeen(t, c, id)
 	}
+}
+
+// The second archiver runs to its end just after the first has read the records.
+func TestTwoArchiversListADeclineOnce(t *testing.T) {
+	c := archivedShop(t)
+	declineEach(t, c.ledger(), "payout")
+	k, overtaken := shop.keys(), false
+	archiveAll(t, hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		if !overtaken && string(req.Batch.ThenOps[0].GetGet().GetKey()) == k.of(listedKey) {
+			overtaken = true
+			archiveAll(t, c.ledger())
+		}
+		return c.do(ctx, req)
+	})))
+	page, err := c.ledger().kv.Scan(t.Context(), client.Prefix(k.of(refusalLists)), client.ScanOptions{})
+	check(t, err)
+	if len(page.KeyValues) != 1 {
+		err = fmt.Errorf("there are %d lists", len(page.KeyValues))
+	}
+	known.Failure(t, "declines-listed-again", err)
 }
