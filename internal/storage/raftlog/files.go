@@ -136,6 +136,8 @@ func (f *files) create() error {
 func (f *files) lastNamed() segmentID { return segmentID(f.named.Load()) }
 
 func (f *files) setManifest(first, last segmentID) error {
+	// After a failure Open may find either manifest, so a write may start only a spare that both name.
+	f.named.Store(uint32(min(f.lastNamed(), last)))
 	if f.namingErr = disk.WriteFile(f.fs, f.manifest(), encodeLabel(manifestMagic, first, uint64(last))); f.namingErr == nil {
 		f.first = first
 		f.named.Store(uint32(last))

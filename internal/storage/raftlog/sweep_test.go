@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"errors"
+	"math"
 	"os"
 	"syscall"
 	"testing"
@@ -172,5 +173,30 @@ func TestBlanksGoAPageAtATimeUnlessTheLogIsWaitingForThem(t *testing.T) {
 	write(1)
 	if got := count(sweep.Run); got >= pages {
 		t.Errorf("a sweep that the log had outrun took %d writes", got)
+	}
+}
+
+func TestNoWriteIsLostAfterTheSparesCouldNotBeRemoved(t *testing.T) {
+	// The disk fails at each of the sweep's operations in turn, until the sweep needs no more.
+	for operations, swept := 0, false; !swept; operations++ {
+		mem, left := vfs.NewMem(), math.MaxInt
+		opts := Options{SegmentBytes: 64 << 10, SegmentEntries: 2}
+		l := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if left--; left == -1 {
+				return syscall.EIO
+			}
+			return nil
+		})), opts)
+		fill(t, l, 4, 1, 300) // The next write starts a segment.
+		left = operations
+		swept = l.StartSweep(true).Run() == nil
+		left = math.MaxInt
+
+		add(l.Group(one), 1, 300)
+		if err := l.StartWrite().Run(); err != nil && swept {
+			t.Fatal(err)
+		} else if last := open(t, mem, opts).Group(one).Last(); err == nil && last != 5 {
+			t.Errorf("operation %d failed: entry 5 was synced, and the log ends at %d", operations, last)
+		}
 	}
 }
