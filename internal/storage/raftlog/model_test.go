@@ -208,7 +208,9 @@ func (m *machine) stepLoad(t *rapid.T) {
 	if ld := m.load; ld != nil {
 		m.load = nil
 		got, err := ld.Run()
-		if _, gone := m.mem.Stat(ld.directory.segment(ld.slots[0].segment)); gone != nil && errors.Is(err, ErrTruncated) {
+		// Sweeps run in any order, so the segment that has gone need not be the load's first.
+		missed := ld.slots[ld.missing].segment
+		if _, gone := m.mem.Stat(ld.directory.segment(missed)); gone != nil && missed < m.log.segments[0].id && errors.Is(err, ErrTruncated) {
 			return
 		}
 		if err != nil || !reflect.DeepEqual(got, m.loaded) {
