@@ -3411,6 +3411,182 @@ func (x *TransferHeldRequest) GetTo() uint32 {
 	return 0
 }
 
+type OutbidHeldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Rival         *Range                 `protobuf:"bytes,2,opt,name=rival,proto3" json:"rival,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutbidHeldRequest) Reset() {
+	*x = OutbidHeldRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutbidHeldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutbidHeldRequest) ProtoMessage() {}
+
+func (x *OutbidHeldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutbidHeldRequest.ProtoReflect.Descriptor instead.
+func (*OutbidHeldRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *OutbidHeldRequest) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *OutbidHeldRequest) GetRival() *Range {
+	if x != nil {
+		return x.Rival
+	}
+	return nil
+}
+
+type OutbidHeldResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Winner        *Range                 `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutbidHeldResponse) Reset() {
+	*x = OutbidHeldResponse{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutbidHeldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutbidHeldResponse) ProtoMessage() {}
+
+func (x *OutbidHeldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutbidHeldResponse.ProtoReflect.Descriptor instead.
+func (*OutbidHeldResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *OutbidHeldResponse) GetWinner() *Range {
+	if x != nil {
+		return x.Winner
+	}
+	return nil
+}
+
+type SupersedeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Winner        *Range                 `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersedeRequest) Reset() {
+	*x = SupersedeRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersedeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersedeRequest) ProtoMessage() {}
+
+func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersedeRequest.ProtoReflect.Descriptor instead.
+func (*SupersedeRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *SupersedeRequest) GetWinner() *Range {
+	if x != nil {
+		return x.Winner
+	}
+	return nil
+}
+
+type SupersedeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SupersedeResponse) Reset() {
+	*x = SupersedeResponse{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SupersedeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SupersedeResponse) ProtoMessage() {}
+
+func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SupersedeResponse.ProtoReflect.Descriptor instead.
+func (*SupersedeResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{51}
+}
+
 var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_admin_proto_rawDesc = "" +
@@ -3651,7 +3827,15 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\bright_id\x18\x03 \x01(\x04R\arightId\"@\n" +
 	"\x13TransferHeldRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to*\x8b\x01\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"[\n" +
+	"\x11OutbidHeldRequest\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12+\n" +
+	"\x05rival\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05rival\"C\n" +
+	"\x12OutbidHeldResponse\x12-\n" +
+	"\x06winner\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x06winner\"A\n" +
+	"\x10SupersedeRequest\x12-\n" +
+	"\x06winner\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x06winner\"\x13\n" +
+	"\x11SupersedeResponse*\x8b\x01\n" +
 	"\bNodeMark\x12\x12\n" +
 	"\x0eNODE_MARK_NONE\x10\x00\x12\x16\n" +
 	"\x12NODE_MARK_DRAINING\x10\x01\x12\x1d\n" +
@@ -3684,14 +3868,17 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"SafeToStop\x12\x17.leasekeeper.v1.NodeRef\x1a\".leasekeeper.v1.SafeToStopResponse\x12Y\n" +
 	"\fSetPlacement\x12#.leasekeeper.v1.SetPlacementRequest\x1a$.leasekeeper.v1.SetPlacementResponse\x12\\\n" +
 	"\rListPlacement\x12$.leasekeeper.v1.ListPlacementRequest\x1a%.leasekeeper.v1.ListPlacementResponse\x12h\n" +
-	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\x8f\x03\n" +
+	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xb6\x04\n" +
 	"\n" +
 	"AdminLocal\x12D\n" +
 	"\x05Pulse\x12\x1c.leasekeeper.v1.PulseRequest\x1a\x1d.leasekeeper.v1.PulseResponse\x12G\n" +
 	"\x06Survey\x12\x1d.leasekeeper.v1.SurveyRequest\x1a\x1e.leasekeeper.v1.SurveyResponse\x12M\n" +
 	"\bReplicas\x12\x1f.leasekeeper.v1.ReplicasRequest\x1a .leasekeeper.v1.ReplicasResponse\x12L\n" +
 	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12U\n" +
-	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponse\x12S\n" +
+	"\n" +
+	"OutbidHeld\x12!.leasekeeper.v1.OutbidHeldRequest\x1a\".leasekeeper.v1.OutbidHeldResponse\x12P\n" +
+	"\tSupersede\x12 .leasekeeper.v1.SupersedeRequest\x1a!.leasekeeper.v1.SupersedeResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_admin_proto_rawDescOnce sync.Once
@@ -3706,7 +3893,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -3759,9 +3946,13 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*ReplicasResponse)(nil),          // 48: leasekeeper.v1.ReplicasResponse
 	(*SplitHeldRequest)(nil),          // 49: leasekeeper.v1.SplitHeldRequest
 	(*TransferHeldRequest)(nil),       // 50: leasekeeper.v1.TransferHeldRequest
-	(Space)(0),                        // 51: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 52: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 53: leasekeeper.v1.Range
+	(*OutbidHeldRequest)(nil),         // 51: leasekeeper.v1.OutbidHeldRequest
+	(*OutbidHeldResponse)(nil),        // 52: leasekeeper.v1.OutbidHeldResponse
+	(*SupersedeRequest)(nil),          // 53: leasekeeper.v1.SupersedeRequest
+	(*SupersedeResponse)(nil),         // 54: leasekeeper.v1.SupersedeResponse
+	(Space)(0),                        // 55: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 56: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 57: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -3772,15 +3963,15 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	13, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
 	10, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
 	32, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	51, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	52, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	55, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	56, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
 	0,  // 10: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
 	12, // 11: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	51, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	55, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
 	1,  // 13: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
 	17, // 14: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
 	16, // 15: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	53, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	57, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
 	21, // 17: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
 	22, // 18: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
 	18, // 19: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
@@ -3809,45 +4000,52 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	14, // 42: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
 	23, // 43: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
 	17, // 44: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	3,  // 45: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 46: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	14, // 47: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	23, // 48: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	25, // 49: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	27, // 50: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	30, // 51: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	29, // 52: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	29, // 53: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	35, // 54: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	37, // 55: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	39, // 56: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	41, // 57: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	43, // 58: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	47, // 59: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	49, // 60: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	50, // 61: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	7,  // 62: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 63: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	15, // 64: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	24, // 65: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	26, // 66: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	28, // 67: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	31, // 68: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	33, // 69: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	34, // 70: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	36, // 71: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	38, // 72: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	40, // 73: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	42, // 74: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	45, // 75: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	48, // 76: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	26, // 77: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	28, // 78: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	62, // [62:79] is the sub-list for method output_type
-	45, // [45:62] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	57, // 45: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
+	57, // 46: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
+	57, // 47: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
+	3,  // 48: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 49: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	14, // 50: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	23, // 51: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	25, // 52: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	27, // 53: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	30, // 54: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	29, // 55: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	29, // 56: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	35, // 57: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	37, // 58: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	39, // 59: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	41, // 60: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	43, // 61: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	47, // 62: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	49, // 63: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	50, // 64: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	51, // 65: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
+	53, // 66: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
+	7,  // 67: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 68: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	15, // 69: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	24, // 70: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	26, // 71: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	28, // 72: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	31, // 73: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	33, // 74: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	34, // 75: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	36, // 76: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	38, // 77: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	40, // 78: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	42, // 79: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	45, // 80: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	48, // 81: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	26, // 82: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	28, // 83: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	52, // 84: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
+	54, // 85: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
+	67, // [67:86] is the sub-list for method output_type
+	48, // [48:67] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -3864,7 +4062,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

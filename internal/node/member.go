@@ -135,6 +135,7 @@ func (m *member) run(stop context.Context) error {
 	}
 	servers, operators := m.newServers()
 	work.Go(func() { m.freeSetAside(ctx, operators) })
+	work.Go(func() { m.reconcileRivals(ctx, operators) })
 	servers.Start()
 	m.lobby.leave()
 	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))

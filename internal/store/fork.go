@@ -41,6 +41,8 @@ type forks struct {
 	leaving []*localReplica
 	// kept counts the files, for any goroutine.
 	kept atomic.Int64
+	// misled means that some peer has been doubted.
+	misled atomic.Bool
 }
 
 // doubt is cast on a replica when one of its range's voters turns out to have run on an old disk.
@@ -55,6 +57,7 @@ type doubt struct {
 func (s *Store) Doubt(peer ranges.NodeID) { s.inbox.post(func() { s.doubt(peer) }, nil) }
 
 func (s *Store) doubt(peer ranges.NodeID) {
+	s.forks.misled.Store(true)
 	if s.forks.doubted == nil {
 		s.forks.doubted = map[ranges.ID]doubt{}
 	}
@@ -201,20 +204,21 @@ func (in *incoming) keepDoubted() (err error) {
 		another := in.accepted && (e.desc.ID != desc.ID || r.self != in.To)
 		// Ranges never merge, so in one history a later range has no keys that an earlier one lacks.
 		merges := in.accepted && !e.desc.Span.Covers(desc.Span)
-		if merges || r.doubted() && another || !r.doubted() && in.Doubted {
+		apart := in.accepted && ranges.Diverged(desc, e.desc)
+		if merges || apart || r.doubted() && another || !r.doubted() && in.Doubted {
 			err = in.oust(r)
 		}
 	}
 	return err
 }
 
-// keepRemoved has the doubted replicas give way that proof shows to have been removed, and
-// reports whether there were any. No append or snapshot would ever show their conflict.
+// keepRemoved has the replicas give way that proof shows to have been removed, if it is or may be of another
+// history, and reports whether there were any. No append or snapshot would ever show their conflict.
 func (s *Store) keepRemoved(proof *ranges.Descriptor) (some bool) {
 	for _, e := range s.index.current.overlapping(proof) {
 		// Ranges never merge, so one that a later range covers was split off in another history.
 		meant := e.desc.ID == proof.ID || proof.Generation > e.desc.Generation && proof.Span.Covers(e.desc.Span)
-		if r := e.replica; meant && r.doubted() && proof.Removed(r.self) {
+		if r := e.replica; meant && (r.doubted() || ranges.Diverged(proof, e.desc)) && proof.Removed(r.self) {
 			r.giveWay(0)
 			some = true
 		}

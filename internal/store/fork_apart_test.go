@@ -1,16 +1,18 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-// Each history removes the other's nodes, so neither ever sends the other a message about the range.
-func TestTwoHistoriesWithNoMemberInCommonAreReconciled(t *testing.T) {
+// forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Each history
+// removes the other's nodes, so neither ever sends the other a message about the range.
+func forkApart(t *testing.T) (c *site, ours, theirs []*node) {
 	c, first := newSite(t, voters(5)...)
 	c.advance(time.Second)
 	others := c.around(first)
@@ -39,10 +41,126 @@ func TestTwoHistoriesWithNoMemberInCommonAreReconciled(t *testing.T) {
 		c.boot(n, c.image(n))
 		n.Doubt(forgetful.cfg.Node)
 	}
-	c.advance(30 * time.Second)
-	var err error
-	if slices.ContainsFunc(ours, (*node).serving) && slices.ContainsFunc(theirs, (*node).serving) {
-		err = errors.New("both histories are serving")
+	c.advance(5 * time.Second)
+	return c, ours, theirs
+}
+
+func (c *site) descAmong(nodes []*node) *ranges.Descriptor {
+	return c.holderAmong(nodes...).replicas[theRange].state.Desc
+}
+
+func (c *site) outbid(nodes []*node, rival *ranges.Descriptor) (winner *ranges.Descriptor) {
+	holder := c.holderAmong(nodes...)
+	c.call(func(context.Context) error {
+		done := make(chan error, 1)
+		holder.Outbid(theRange, rival, func(desc *ranges.Descriptor, err error) { winner = desc; done <- err })
+		return <-done
+	})
+	return winner
+}
+
+func (c *site) supersede(winners ...*ranges.Descriptor) {
+	for _, n := range c.nodes {
+		for _, winner := range winners {
+			n.Supersede(winner)
+		}
 	}
-	known.Failure(t, "histories-that-moved-apart", err)
+	c.advance(5 * time.Second)
+}
+
+// checkOutcome fails unless the winners serve their value, and each loser has only a file with its own.
+func (c *site) checkOutcome(winners []*node, served string, losers []*node, kept string) {
+	c.t.Helper()
+	if got := c.holderAmong(winners...).valueOf("z"); got != served {
+		c.t.Errorf("the key has %q", got)
+	}
+	for _, n := range winners {
+		if got := n.keptValues("z"); len(got) > 0 {
+			c.t.Errorf("node %d has won, and keeps %v", n.cfg.Node, got)
+		}
+	}
+	for _, n := range losers {
+		if got := n.keptValues("z"); len(n.replicas) > 0 || !slices.Equal(got, []string{kept}) {
+			c.t.Errorf("node %d has lost, has %d replicas, and keeps %v", n.cfg.Node, len(n.replicas), got)
+		}
+	}
+}
+
+func TestTwoHistoriesWithNoMemberInCommonAreReconciled(t *testing.T) {
+	t.Run("the witnesses win", func(t *testing.T) {
+		c, ours, theirs := forkApart(t)
+		if !ours[0].MayHaveForked() {
+			t.Error("a witness would not look for the other history")
+		}
+		c.supersede(c.outbid(ours, c.descAmong(theirs)))
+		c.checkOutcome(ours, "first", theirs, "second")
+	})
+	t.Run("the others win, and restart", func(t *testing.T) {
+		c, ours, theirs := forkApart(t)
+		winner := c.outbid(theirs, c.descAmong(ours))
+		c.supersede(winner)
+		c.checkOutcome(theirs, "second", ours, "first")
+		for _, n := range theirs {
+			c.boot(n, c.image(n))
+		}
+		if got := c.descAmong(theirs).Generation; got != winner.Generation {
+			t.Errorf("the generation has gone from %d to %d", winner.Generation, got)
+		}
+	})
+}
+
+func TestTwoHistoriesThatBothOutbidDoNotBothGiveWay(t *testing.T) {
+	c, ours, theirs := forkApart(t)
+	ourDesc, theirDesc := c.descAmong(ours), c.descAmong(theirs)
+	ourBid, theirBid := c.outbid(ours, theirDesc), c.outbid(theirs, ourDesc)
+	c.supersede(ourBid, theirBid)
+	c.checkOutcome(ours, "first", nil, "")
+	c.checkOutcome(theirs, "second", nil, "")
+
+	// Their follower has acknowledged the last bid, and has not heard of its commit.
+	ourBid = c.outbid(ours, theirBid)
+	holder := c.holderAmong(theirs...)
+	follower := theirs[1-slices.Index(theirs, holder)]
+	holder.Outbid(theRange, ourBid, func(desc *ranges.Descriptor, _ error) { theirBid = desc })
+	c.await("the entry", func() bool { return follower.replicas[theRange].outlook().final.Desc.Generation > ourBid.Generation })
+	c.supersede(ourBid)
+	c.supersede(theirBid)
+	c.checkOutcome(theirs, "second", ours, "first")
+}
+
+// The side that the old disk worked with has no doubt.
+func TestAHistoryWithNoDoubtIsKeptBeforeTheOtherOnesRemovalDeletesIt(t *testing.T) {
+	c, ours, theirs := forkApart(t)
+	proof := c.outbid(ours, c.descAmong(theirs))
+	for _, n := range theirs {
+		n.Forget(proof)
+	}
+	c.advance(time.Second)
+	c.checkOutcome(ours, "first", theirs, "second")
+}
+
+func TestAHistoryWithNoDoubtIsKeptBeforeTheOtherOnesSnapshotReplacesIt(t *testing.T) {
+	c, ours, theirs := forkApart(t)
+	c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: theirs[0].cfg.Node})
+	holder := c.holderAmong(ours...)
+	holder.forks.doubted = nil
+	c.advance(10 * time.Second)
+	if kept := theirs[0].keptValues("z"); !slices.Equal(kept, []string{"second"}) {
+		t.Errorf("the kept histories have %v", kept)
+	}
+}
+
+func TestOneHistoryNeverOutbidsOrSupersedesItself(t *testing.T) {
+	c, holder := newSite(t, voters(4)...)
+	behind, leaver := c.around(holder)[0], c.around(holder)[1]
+	before := c.descAmong(c.nodes)
+	c.halt(behind)
+	c.remove(holder, leaver)
+	after := c.descAmong(c.nodes)
+	var refusal error
+	holder.Outbid(theRange, before, func(_ *ranges.Descriptor, err error) { refusal = err })
+	c.supersede(before, after)
+	if !errors.Is(refusal, ranges.ErrBadChange) || behind.replicas[theRange] == nil || slices.ContainsFunc(c.nodes, (*node).MayHaveForked) {
+		t.Errorf("the bid got %v, or a replica has given way", refusal)
+	}
 }

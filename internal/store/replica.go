@@ -217,6 +217,8 @@ func (r *localReplica) Apply(e consensus.Entry) {
 			r.applySplit(outcome.Right)
 		case replica.Reconfigure:
 			r.applyMembership(before.Desc)
+		case replica.Outbid:
+			r.saveDescriptor()
 		case replica.Nothing, replica.Renew, replica.Resize:
 		}
 	}
@@ -278,8 +280,7 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	r.group.SetMembership(desc)
 	s.share(desc, +1)
 	s.share(before, -1)
-	r.enqueue(task{run: func(w *state.Writer) { w.SaveDescriptor(desc) }})
-	r.descriptorChanged()
+	r.saveDescriptor()
 	if r.tenure == nil {
 		return
 	}
@@ -295,6 +296,12 @@ func (r *localReplica) applyMembership(before *ranges.Descriptor) {
 	if added, ok := desc.Replica(before.NextReplica); ok {
 		s.wantSnapshot(r, added.ID)
 	}
+}
+
+func (r *localReplica) saveDescriptor() {
+	desc := r.state.Desc
+	r.enqueue(task{run: func(w *state.Writer) { w.SaveDescriptor(desc) }})
+	r.descriptorChanged()
 }
 
 func (r *localReplica) descriptorChanged() {

@@ -234,7 +234,7 @@ func (r *localReplica) advanceTenure(c *replica.Command, outcome replica.Outcome
 		// A refused split leaves keys that this sequence may never serve again, and a
 		// refused write leaves effects in the pipeline that the range does not have.
 		r.setPhase(keeper.Vacant)
-	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Nothing:
+	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Outbid, c.Kind == replica.Nothing:
 		t.changingRange, t.kept = false, nil
 		r.publishGrant()
 		r.openPipeline()

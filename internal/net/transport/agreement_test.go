@@ -26,7 +26,8 @@ command 4501020304050e0a0b, decodes true
 command 46010203040511030f100172, decodes true
 command 4701020304050a0b0c1a01, decodes true
 command 4801020304051a, decodes true
-command 490102030405, decodes false
+command 49010203040511, decodes true
+command 4a0102030405, decodes false
 `}
 
 func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
@@ -42,7 +43,7 @@ func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
 		Over: replica.Position{Index: 10, Term: 11}, Revision: 12, Growth: 13, Import: true, Right: 14,
 		Step: ranges.Step{Kind: ranges.EnterJoint, Node: 15, Outgoing: 16, Region: "r"}, Generation: 17,
 	}
-	for c.Kind = replica.Acquire; c.Kind <= replica.Resize+1; c.Kind++ {
+	for c.Kind = replica.Acquire; c.Kind <= replica.Outbid+1; c.Kind++ {
 		_, err := replica.DecodeCommand(c.Encode())
 		fmt.Fprintf(&got, "command %x, decodes %t\n", c.Encode(), err == nil)
 	}

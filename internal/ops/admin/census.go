@@ -24,6 +24,8 @@ const (
 	underReplicated
 	atRisk
 	regionBound
+	// contested is the census's own: more than one node has said that it serves the range.
+	contested
 )
 
 // edges lets a census prove that no range is missing without listing any keys:
@@ -38,6 +40,8 @@ type tally struct {
 	served map[uint64]servedRange
 	// unserved are selected by some replica, and no holder has reported them.
 	unserved map[uint64]unservedRange
+	// misfit means that the holders of a contested range disagree about its bounds.
+	misfit bool
 }
 
 type unservedRange struct {
@@ -66,7 +70,12 @@ type servedRange struct {
 
 func (t *tally) addServed(holder ranges.NodeID, survey *api.SpaceSurvey) {
 	for i, id := range survey.GetServed() {
-		t.served[id] = servedRange{survey.GetEdges()[i], holder, survey.GetFlags()[i]}
+		r := servedRange{survey.GetEdges()[i], holder, survey.GetFlags()[i]}
+		if other, found := t.served[id]; found && other.holder != holder {
+			r.flags |= contested
+			t.misfit = t.misfit || other.edges != r.edges
+		}
+		t.served[id] = r
 		delete(t.unserved, id)
 	}
 }
@@ -141,8 +150,8 @@ type census struct {
 
 func (s *Service) census(ctx context.Context, req *api.SurveyRequest) *census {
 	c := &census{
-		user:   tally{map[uint64]servedRange{}, map[uint64]unservedRange{}},
-		system: tally{map[uint64]servedRange{}, map[uint64]unservedRange{}},
+		user:   tally{served: map[uint64]servedRange{}, unserved: map[uint64]unservedRange{}},
+		system: tally{served: map[uint64]servedRange{}, unserved: map[uint64]unservedRange{}},
 	}
 	c.add(askAll(ctx, s, api.AdminLocalServer.Survey, req))
 	return c

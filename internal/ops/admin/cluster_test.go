@@ -136,6 +136,8 @@ type fakeStore struct {
 	traffic  measure.Traffic
 	// servesFrom is when a report of one range first shows its lease.
 	servesFrom time.Time
+	// afterPage, if set, is called once, when a page has been taken.
+	afterPage func()
 }
 
 func (s *fakeStore) Status() store.Status {
@@ -177,6 +179,10 @@ func (s *fakeStore) ReportPage(p store.Page, done func([]store.Report)) {
 		all = slices.DeleteFunc(all, func(r store.Report) bool {
 			return r.Desc.Space != p.Space || string(r.Desc.Span.Start) < string(p.From) || !p.Keep(r.Desc)
 		})
+		if after := s.afterPage; after != nil {
+			s.afterPage = nil
+			after()
+		}
 		done(all[:min(len(all), p.Limit)])
 	})
 }

@@ -85,22 +85,27 @@ func (c *census) matching(req *api.RangesRequest) (ids []uint64) {
 
 func startOf(v *api.ReplicaView) []byte { return v.GetRange().GetStart() }
 
+// horizonOf returns the end of the shortest page that was cut off, or nil. Past it a holder's view may be missing.
+func horizonOf(answers []answer[api.ReplicasResponse]) (horizon []byte) {
+	for _, a := range answers {
+		if views := a.report.GetReplicas(); a.report.GetMore() {
+			if next := keys.Next(startOf(views[len(views)-1])); horizon == nil || bytes.Compare(next, horizon) < 0 {
+				horizon = next
+			}
+		}
+	}
+	return horizon
+}
+
 // mergePages relies on a range never changing its start key.
 func mergePages(answers []answer[api.ReplicasResponse], start []byte, limit int) *api.RangesResponse {
-	// Past the shortest page that was cut off, a holder's view may be missing.
-	var horizon []byte
+	horizon := horizonOf(answers)
 	best, copies := map[uint64]*api.ReplicaView{}, map[uint64]int{}
 	for _, a := range answers {
-		views := a.report.GetReplicas()
-		for _, v := range views {
+		for _, v := range a.report.GetReplicas() {
 			id := v.GetRange().GetId()
 			if copies[id]++; best[id] == nil || compareViews(v, best[id]) < 0 {
 				best[id] = v
-			}
-		}
-		if a.report.GetMore() {
-			if next := keys.Next(startOf(views[len(views)-1])); horizon == nil || bytes.Compare(next, horizon) < 0 {
-				horizon = next
 			}
 		}
 	}

@@ -30,6 +30,8 @@ type Store interface {
 	Report(id ranges.ID, done func(store.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
+	Outbid(id ranges.ID, rival *ranges.Descriptor, done func(*ranges.Descriptor, error))
+	Supersede(winner *ranges.Descriptor)
 }
 
 // Local is the AdminLocal service: what one node knows and holds. It never
@@ -259,6 +261,27 @@ func (l *Local) TransferHeld(ctx context.Context, req *api.TransferHeldRequest) 
 	return &api.TransferResponse{RangeId: req.GetRangeId(), From: uint32(l.node)}, change(ctx, func(done func(error)) {
 		l.store.Transfer(ranges.ID(req.GetRangeId()), ranges.NodeID(req.GetTo()), done)
 	})
+}
+
+// OutbidHeld raises the generation of a range that the node holds.
+func (l *Local) OutbidHeld(ctx context.Context, req *api.OutbidHeldRequest) (*api.OutbidHeldResponse, error) {
+	var winner *ranges.Descriptor
+	err := change(ctx, func(done func(error)) {
+		l.store.Outbid(ranges.ID(req.GetRangeId()), ranges.FromProto(req.GetRival()), func(desc *ranges.Descriptor, err error) {
+			winner = desc
+			done(err)
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &api.OutbidHeldResponse{Winner: winner.Proto()}, nil
+}
+
+// Supersede answers before any replica has given way.
+func (l *Local) Supersede(_ context.Context, req *api.SupersedeRequest) (*api.SupersedeResponse, error) {
+	l.store.Supersede(ranges.FromProto(req.GetWinner()))
+	return &api.SupersedeResponse{}, nil
 }
 
 // change gives the store's answer the code that atHolder acts on.

@@ -13,12 +13,7 @@ import (
 // that has lost every copy is in no node's report, so counting ranges cannot show it.
 // The ranges are listed only if the census cannot prove that they cover every key.
 func (s *Service) missingKeys(ctx context.Context, c *census) (missing []*api.MissingKeys, err error) {
-	silent := map[ranges.NodeID]error{}
-	for _, node := range silentNodes(c.answers) {
-		silent[ranges.NodeID(node.GetNodeId())] = errors.New(node.GetError())
-	}
-	// Each page would otherwise wait for the silent nodes again.
-	answering := s.Skipping(func(id ranges.NodeID) error { return silent[id] })
+	answering := s.answering(c)
 	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
 		if t := c.of(space); t.whole() || t.covered() {
 			continue
@@ -30,6 +25,15 @@ func (s *Service) missingKeys(ctx context.Context, c *census) (missing []*api.Mi
 		missing = append(missing, gaps...)
 	}
 	return missing, nil
+}
+
+// answering leaves out the nodes that a census found silent. Each page would otherwise wait for them again.
+func (s *Service) answering(c *census) *Service {
+	silent := map[ranges.NodeID]error{}
+	for _, node := range silentNodes(c.answers) {
+		silent[ranges.NodeID(node.GetNodeId())] = errors.New(node.GetError())
+	}
+	return s.Skipping(func(id ranges.NodeID) error { return silent[id] })
 }
 
 // listGaps returns the spans between a space's ranges, in key order.

@@ -21,6 +21,9 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 	if !c.whole() && !slices.ContainsFunc(c.answers, missed) {
 		s.lookAgain(ctx, c, req)
 	}
+	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
+		s.answering(c).noteTwoHolders(ctx, c, space)
+	}
 	named := map[uint32]bool{}
 	for _, a := range c.answers {
 		for _, member := range a.report.GetMembers() {

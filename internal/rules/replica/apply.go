@@ -69,6 +69,9 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Importing = s.Importing && c.Import
 	case Resize:
 		out.Refused = s.resize(c.Data, c.Growth)
+	case Outbid:
+		s.Desc = new(*s.Desc)
+		s.Desc.Generation = max(s.Desc.Generation, c.Generation) + 1
 	case Request:
 		s.Importing = s.Importing && imports(c.Data)
 	case Nothing, Acquire, Renew:

@@ -26,6 +26,8 @@ const (
 	Write
 	// Resize corrects the size of a range that its holder has measured.
 	Resize
+	// Outbid raises the range's generation above that of another history of its keys.
+	Outbid
 )
 
 // format2 is set in the kind of every entry that this version logs.
@@ -66,7 +68,7 @@ type Command struct {
 	Import           bool
 	// Split: the right half's ID.
 	Right ranges.ID
-	// Reconfigure: the step, and the generation that it was planned for.
+	// Reconfigure: the step, and the generation that it was planned for. Outbid: the rival's generation.
 	Step       ranges.Step
 	Generation uint64
 }
@@ -92,6 +94,8 @@ func (c *Command) Encode() []byte {
 		buf = wire.AppendBytes(buf, []byte(c.Step.Region))
 	case Resize:
 		buf = wire.AppendSigned(buf, c.Growth)
+	case Outbid:
+		buf = wire.Append(buf, c.Generation)
 	case Nothing, Renew, Request:
 	}
 	return append(buf, c.Data...)
@@ -136,6 +140,8 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		c.Step.Region = string(r.Bytes())
 	case Resize:
 		c.Growth = r.Signed()
+	case Outbid:
+		wire.Read(&r, &c.Generation)
 	case Nothing, Renew, Request:
 	default:
 		r.Fail()
