@@ -76,19 +76,24 @@ func (m Merchant) parseNumbers(found *client.OpResult, numbers ...*int64) (onlyF
 // readHead returns m's head as format 2 has it, whichever format is stored, and the
 // results of ops at the same instant.
 func (l *Ledger) readHead(ctx context.Context, m Merchant, ops ...client.Op) (head, []*client.OpResult, error) {
-	k := m.keys()
+	return l.history(m).readHead(ctx, ops...)
+}
+
+// readHead is Ledger.readHead, as one of a call's reads.
+func (in *history) readHead(ctx context.Context, ops ...client.Op) (head, []*client.OpResult, error) {
+	m, k := in.m, in.m.keys()
 	gets := []client.Op{client.Get(k.of(headKey)), client.Get(k.of(seqKey)), client.Get(k.of(archivedKey))}
-	result, err := l.kv.Do(ctx, client.Batch{Then: slices.Concat(gets, ops)})
+	found, err := in.read(ctx, slices.Concat(gets, ops)...)
 	if err != nil {
 		return head{}, nil, err
 	}
-	h, format1, err := m.parseHead(result.Ops[0])
+	h, format1, err := m.parseHead(found[0])
 	if format1 {
-		_, seqErr := m.parseNumbers(result.Ops[1], &h.seq)
-		_, markErr := m.parseNumbers(result.Ops[2], &h.copied)
+		_, seqErr := m.parseNumbers(found[1], &h.seq)
+		_, markErr := m.parseNumbers(found[2], &h.copied)
 		h.purged, err = h.copied, errors.Join(seqErr, markErr)
 	}
-	return h, result.Ops[len(gets):], err
+	return h, found[len(gets):], err
 }
 
 // upgrade brings m from format 1 to format 2, and does nothing if that has been done.

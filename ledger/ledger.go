@@ -13,6 +13,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,11 +76,11 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	// The newest is never archived, and the archive has whatever has left the
 	// live keys by the time that we look there.
 	var entries []Entry
-	last := int64(maxSeq)
+	in, last := l.history(m), int64(maxSeq)
 	for place := liveEntries; ; place = archiveEntries {
 		before := len(entries)
 		opts := client.ScanOptions{Reverse: true, MaxKeys: limit - len(entries)}
-		for kv, err := range l.listed(ctx, m, place, last, opts) {
+		for kv, err := range in.listed(ctx, place, last, opts) {
 			if err != nil {
 				return nil, err
 			}
@@ -109,23 +110,36 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	}
 }
 
-// listed yields a place's entries up to last. Of the archive it yields only one page.
-func (l *Ledger) listed(ctx context.Context, m Merchant, place string, last int64, opts client.ScanOptions) iter.Seq2[*client.KeyValue, error] {
-	span := m.keys().entries(place, 1, last)
-	if place == liveEntries {
-		return l.kv.All(ctx, span, opts)
-	}
+// listed yields a place's entries from last down. Of the archive it yields only one page.
+func (in *history) listed(ctx context.Context, place string, last int64, opts client.ScanOptions) iter.Seq2[*client.KeyValue, error] {
 	return func(yield func(*client.KeyValue, error) bool) {
-		page, err := l.checkedScanner(m)(ctx, span, opts)
-		if err != nil {
-			yield(nil, err)
-		}
-		for _, kv := range page.KeyValues {
-			if !yield(kv, nil) {
+		for span := in.m.keys().entries(place, 1, last); span.Start < span.End && opts.MaxKeys > 0; {
+			kvs, resume, err := in.pageDown(ctx, place, span, opts)
+			if err != nil {
+				yield(nil, err)
 				return
 			}
+			for _, kv := range kvs {
+				if !yield(kv, nil) {
+					return
+				}
+			}
+			span.End, opts.MaxKeys = string(resume), opts.MaxKeys-len(kvs)
 		}
 	}
+}
+
+// pageDown returns a page of a reverse scan and, for the group, where the rest of it ends.
+func (in *history) pageDown(ctx context.Context, place string, span client.Span, opts client.ScanOptions) (_ []*client.KeyValue, resume []byte, _ error) {
+	if place == archiveEntries {
+		page, err := in.scanArchive(ctx, span, opts)
+		return page.KeyValues, nil, err
+	}
+	found, err := in.read(ctx, client.Scan(span, opts))
+	if err != nil {
+		return nil, nil, err
+	}
+	return found[0].Kvs, found[0].Resume, nil
 }
 
 // Lookup returns the entry that was posted with id, or ErrNotFound. If the post was
@@ -134,8 +148,8 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	if err := m.checkID(id); err != nil {
 		return Entry{}, err
 	}
-	w := &witness{Requester: l.kv}
-	h, live, err := New(w).readHead(ctx, m, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
+	in := l.history(m)
+	h, live, err := in.readHead(ctx, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
 	var kv *client.KeyValue
 	switch {
 	case err != nil:
@@ -149,6 +163,9 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		if _, err = m.parseNumbers(live[1], &checked); err == nil {
 			l.checked.set(m, checked)
 			kv, _, err = l.archivedRecord(ctx, m, id)
+		}
+		if errors.Is(err, ErrNotFound) {
+			err = cmp.Or(in.lasts(ctx), err) // A recovery may have put it back in the group.
 		}
 	}
 	if err != nil {
@@ -166,7 +183,7 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
 	}
 	if err != nil {
-		return Entry{}, l.unlessRebuilt(ctx, m, w.latest, err)
+		return Entry{}, in.unlessRebuilt(ctx, err)
 	}
 	return e.Entry, nil
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -30,34 +29,21 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 type idsCheck func(ctx context.Context, m Merchant, last int64, entries receipts) error
 
 func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), checkIDs idsCheck) (Statement, error) {
-	w := &witness{Requester: l.kv}
-	s, err := New(w).statement(ctx, m)
+	in := l.history(m)
+	s, err := in.statement(ctx)
 	if err != nil {
 		return Statement{}, err
 	}
 	if err = l.addUp(ctx, m, s, visit, checkIDs); err == nil {
 		err = l.checkRefusals(ctx, m, s.refused)
 	}
+	if err == nil {
+		err = in.lasts(ctx) // Parts of two histories can add up.
+	}
 	if err != nil {
-		return Statement{}, l.unlessRebuilt(ctx, m, w.latest, err)
+		return Statement{}, in.unlessRebuilt(ctx, err)
 	}
 	return s.Statement, nil
-}
-
-// unlessRebuilt returns failure, unless that is damage and the group has been rebuilt since the first
-// read. That read may then be of a history that is lost.
-func (l *Ledger) unlessRebuilt(ctx context.Context, m Merchant, first client.Result, failure error) error {
-	if !isDamage(failure) {
-		return failure
-	}
-	now, err := l.get(ctx, m.keys().of(headKey))
-	if err != nil {
-		return err
-	}
-	if !checkpoint(first.LeaseSequence).covers(now) {
-		return fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, m)
-	}
-	return failure
 }
 
 // addUp checks the entries that s counts, and their IDs.
@@ -66,7 +52,7 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(En
 	var sum, latest int64
 	var ids receipts
 	moved := fingerprint{first: s.moved.first}
-	err := l.walk(ctx, m, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
+	err := m.walk(ctx, l.kv.Scan, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
 		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
 		switch {
 		case sum != e.Balance:
@@ -101,9 +87,9 @@ type account struct {
 }
 
 // statement uses one batch, which sees one instant.
-func (l *Ledger) statement(ctx context.Context, m Merchant) (account, error) {
-	k := m.keys()
-	h, found, err := l.readHead(ctx, m,
+func (in *history) statement(ctx context.Context) (account, error) {
+	m, k := in.m, in.m.keys()
+	h, found, err := in.readHead(ctx,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
 		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)), client.Get(k.of(movedKey)))
 	if err != nil {
@@ -125,9 +111,9 @@ type scanner func(context.Context, client.Span, client.ScanOptions) (client.Page
 
 // walk shows visit the entries from first to last, wherever they are kept. As in
 // entry, the live keys come first.
-func (l *Ledger) walk(ctx context.Context, m Merchant, archive scanner, first, last int64, visit func(storedEntry) error) error {
+func (m Merchant) walk(ctx context.Context, group, archive scanner, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
-		page, next, err := m.pageFrom(ctx, l.kv.Scan, liveEntries, first, last)
+		page, next, err := m.pageFrom(ctx, group, liveEntries, first, last)
 		if err == nil && len(page) == 0 {
 			// From the next live entry on, the archive may have those that a recovery has lost.
 			page, _, err = m.pageFrom(ctx, archive, archiveEntries, first, next-1)

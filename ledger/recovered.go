@@ -22,7 +22,7 @@ import (
 // range's lease sequence above every earlier one in the cluster.
 const recoveryLeap = 1 << 20
 
-// errRecovered ends an audit, or a pass of archiving, whose reads or copies a recovery may have undone.
+// errRecovered ends a call, or a pass of archiving, whose reads or copies a recovery may have undone.
 var errRecovered = errors.New("a recovery has come between")
 
 // checkpoint is the lease sequence as of which a merchant has been checked, or 0.
@@ -86,25 +86,6 @@ func (k keys) stillChecked(c checkpoint) []client.Condition {
 		return nil
 	}
 	return []client.Condition{client.Integer(k.of(checkedKey), client.Greater, int64(c)-1)}
-}
-
-// checkedScanner reads m's archive only as of a check. A recovery can uncover entries of a lost
-// history, which look like any others.
-func (l *Ledger) checkedScanner(m Merchant) scanner {
-	return func(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
-		for {
-			before := checkpoint(l.checked.get(m))
-			page, err := l.kv.Scan(ctx, span, opts)
-			if err != nil {
-				return client.Page{}, err
-			}
-			if now, err := l.checkedSince(ctx, m, client.Result{LeaseSequence: page.LeaseSequence}); err != nil {
-				return client.Page{}, err
-			} else if now == before {
-				return page, nil
-			}
-		}
-	}
 }
 
 // witness keeps the result of Do that has the highest lease sequence. It serves one goroutine.

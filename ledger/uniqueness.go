@@ -80,7 +80,7 @@ func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error
 		var checks errgroup.Group
 		checks.SetLimit(purgeWrites)
 		errs := make([]error, pageKeys)
-		err := l.walk(ctx, m, l.kv.Scan, first, min(last, first+pageKeys-1), func(e storedEntry) error {
+		err := m.walk(ctx, l.kv.Scan, l.kv.Scan, first, min(last, first+pageKeys-1), func(e storedEntry) error {
 			checks.Go(func() error {
 				errs[e.Seq-first] = l.checkRecord(ctx, m, e.Entry)
 				return nil

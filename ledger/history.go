@@ -1,0 +1,88 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// history is that of a key group as a call first read it. A recovery can take the group back between
+// two reads, after which its numbers name other entries, and what had left it may be there again.
+type history struct {
+	l *Ledger
+	m Merchant
+	// began is the lease sequence of the first read, if there has been one.
+	began *checkpoint
+}
+
+func (l *Ledger) history(m Merchant) *history { return &history{l: l, m: m} }
+
+// saw takes the lease sequence of a read of the group, and fails if that is of another history.
+func (in *history) saw(leaseSequence uint64) error {
+	if in.began == nil {
+		in.began = new(checkpoint(leaseSequence))
+	}
+	if !in.began.covers(client.Result{LeaseSequence: leaseSequence}) {
+		return fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, in.m)
+	}
+	return nil
+}
+
+// read runs ops on the group.
+func (in *history) read(ctx context.Context, ops ...client.Op) ([]*client.OpResult, error) {
+	result, err := in.l.kv.Do(ctx, client.Batch{Then: ops})
+	if err != nil {
+		return nil, err
+	}
+	return result.Ops, in.saw(result.LeaseSequence)
+}
+
+// lasts fails if the group has been rebuilt since the first read.
+func (in *history) lasts(ctx context.Context) error {
+	_, err := in.read(ctx, client.Get(in.m.keys().of(headKey)))
+	return err
+}
+
+// unlessRebuilt returns failure, unless that is damage which a rebuilt group may explain.
+func (in *history) unlessRebuilt(ctx context.Context, failure error) error {
+	if !isDamage(failure) {
+		return failure
+	}
+	return cmp.Or(in.lasts(ctx), failure)
+}
+
+// scanGroup is a scanner for the group. A page can be several reads, so it must not be the first.
+func (in *history) scanGroup(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
+	page, err := in.l.kv.Scan(ctx, span, opts)
+	if err == nil {
+		err = in.saw(page.LeaseSequence)
+	}
+	if err != nil {
+		return client.Page{}, err
+	}
+	return page, nil
+}
+
+// scanArchive is a scanner that reads only as of a check. A recovery can uncover entries of a lost
+// history, which look like any others.
+func (in *history) scanArchive(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
+	for {
+		before := checkpoint(in.l.checked.get(in.m))
+		page, err := in.l.kv.Scan(ctx, span, opts)
+		if err != nil {
+			return client.Page{}, err
+		}
+		now, err := in.l.checkedSince(ctx, in.m, client.Result{LeaseSequence: page.LeaseSequence})
+		if err == nil {
+			err = in.lasts(ctx)
+		}
+		if err != nil {
+			return client.Page{}, err
+		}
+		if now == before {
+			return page, nil
+		}
+	}
+}

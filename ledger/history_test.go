@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+)
+
+// idReads are the calls that take several reads. Each returns the IDs that it got, oldest first.
+var idReads = map[string]func(context.Context, *Ledger) ([]string, error){
+	"Entries": func(ctx context.Context, l *Ledger) (ids []string, _ error) {
+		for e, err := range l.Entries(ctx, shop, 1, math.MaxInt64) {
+			if err != nil {
+				return nil, err
+			}
+			ids = append(ids, e.ID)
+		}
+		return ids, nil
+	},
+	"List": func(ctx context.Context, l *Ledger) (ids []string, _ error) {
+		entries, err := l.List(ctx, shop, MaxList)
+		for _, e := range slices.Backward(entries) {
+			ids = append(ids, e.ID)
+		}
+		return ids, err
+	},
+	"Audit": func(ctx context.Context, l *Ledger) (ids []string, _ error) {
+		_, err := l.Audit(ctx, shop, func(e Entry) { ids = append(ids, e.ID) })
+		return ids, err
+	},
+	"Lookup": func(ctx context.Context, l *Ledger) ([]string, error) {
+		e, err := l.Lookup(ctx, shop, "a")
+		return []string{e.ID}, err
+	},
+}
+
+// The group and the archive go back before each of a call's reads in turn, and the lost posts are
+// repeated in another order. All have one amount, so any mix of the two orders adds up.
+func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
+	for name, call := range idReads {
+		for _, archived := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", archived: ", archived), func(t *testing.T) {
+				for at, reads := 1, 1; at <= reads; at++ {
+					c := newTwoRanges(t)
+					postEach(t, c.ledger(), 1, "a")
+					kept := len(c.group.writes)
+					if postEach(t, c.ledger(), 1, "b", "c", "d"); archived {
+						archiveAll(t, c.ledger())
+					}
+
+					reads = 0
+					ids, err := call(t.Context(), hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+						if reads++; reads == at {
+							c.recover(&c.group, kept)
+							c.recover(&c.archive, 0)
+							postEach(t, c.ledger(), 1, "d", "c", "b")
+						}
+						// A node may end a scan early.
+						if scan := req.Batch.ThenOps[0].GetScan(); scan != nil {
+							scan.MaxKeys = 1
+						}
+						return c.do(ctx, req)
+					})))
+					want := []string{"abcd", "adcb"}
+					if name == "Lookup" {
+						want = []string{"a"}
+					}
+					mayFail := 1 < at && at <= reads && errors.Is(err, client.ErrUnavailable)
+					if !mayFail && (err != nil || !slices.Contains(want, strings.Join(ids, ""))) {
+						t.Errorf("with the recovery before read %d, it got %q and %v", at, ids, err)
+					}
+				}
+			})
+		}
+	}
+}
