@@ -170,6 +170,10 @@ func (v move) ids(ctx context.Context, spared int64) error {
 // deletes them, in batches that say which round they purge. A post that finds an ID
 // in neither place therefore finds purged above the round that it knew of.
 func (v move) round(ctx context.Context, records []*client.KeyValue) error {
+	refused, err := v.refusedAmong(ctx, records)
+	if err != nil {
+		return err
+	}
 	k := v.m.keys()
 	copies := copyKeys{}
 	if v.asOf > 0 {
@@ -191,7 +195,7 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	}
 	v.rounds.set(v.m, round)
 	paused := time.After(v.pause)
-	if err := v.listRefusals(ctx, records); err != nil {
+	if err := v.listRefusals(ctx, refused); err != nil {
 		return err
 	}
 	<-paused

@@ -47,7 +47,7 @@ func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
 	for name, call := range idReads {
 		for _, archived := range []bool{false, true} {
 			t.Run(fmt.Sprint(name, ", archived: ", archived), func(t *testing.T) {
-				for at, reads := 1, 1; at <= reads; at++ {
+				for at, recovered := 1, true; recovered; at++ {
 					c := newTwoRanges(t)
 					postEach(t, c.ledger(), 1, "a")
 					kept := len(c.group.writes)
@@ -55,7 +55,7 @@ func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
 						archiveAll(t, c.ledger())
 					}
 
-					reads = 0
+					reads := 0
 					ids, err := call(t.Context(), hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
 						if reads++; reads == at {
 							c.recover(&c.group, kept)
@@ -72,7 +72,8 @@ func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
 					if name == "Lookup" {
 						want = []string{"a"}
 					}
-					mayFail := 1 < at && at <= reads && errors.Is(err, client.ErrUnavailable)
+					recovered = reads >= at
+					mayFail := recovered && at > 1 && errors.Is(err, client.ErrUnavailable)
 					if !mayFail && (err != nil || !slices.Contains(want, strings.Join(ids, ""))) {
 						t.Errorf("with the recovery before read %d, it got %q and %v", at, ids, err)
 					}

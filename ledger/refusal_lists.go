@@ -1,11 +1,16 @@
 package ledger
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
+	"iter"
+	"maps"
+	"math"
 	"slices"
+	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -37,27 +42,97 @@ func lastList(found *client.OpResult) listName {
 	return listName(found.Kvs[0].Value)
 }
 
-// listRefusals adds the refused ones among records to the chain.
-func (v move) listRefusals(ctx context.Context, records []*client.KeyValue) error {
-	refused := slices.DeleteFunc(slices.Clone(records), func(kv *client.KeyValue) bool { return !v.m.isRefusal(kv) })
-	if len(refused) == 0 {
+// unlisted has refused IDs that the chain is not known to reach.
+type unlisted struct {
+	// fresh ones have never been archived, so only lists named from since on can have them.
+	fresh idSet
+	since listName
+	// returned ones have a copy in the archive, and may be in any list.
+	returned idSet
+}
+
+type idSet map[string]bool
+
+// refusedAmong must come before the records are copied. A wrong guess that one is fresh only lists it twice.
+func (v move) refusedAmong(ctx context.Context, records []*client.KeyValue) (unlisted, error) {
+	k, oldest := v.m.keys(), int64(math.MaxInt64)
+	u := unlisted{fresh: idSet{}, returned: idSet{}}
+	for _, kv := range records {
+		if v.m.isRefusal(kv) {
+			u.fresh[k.nameIn(liveIDs, kv.Key)], oldest = true, min(oldest, kv.ModRevision)
+		}
+	}
+	u.since = nameList(oldest, 0)
+	if v.asOf == 0 {
+		return u, nil // Records return to the group only after a recovery: see confirmed.
+	}
+	var mu sync.Mutex
+	looks, ctx := errgroup.WithContext(ctx)
+	looks.SetLimit(idsPerList)
+	for _, id := range slices.Collect(maps.Keys(u.fresh)) {
+		looks.Go(func() error {
+			result, err := v.get(ctx, k.id(archiveIDs, id))
+			if err == nil && len(result.Ops[0].Kvs) > 0 {
+				mu.Lock()
+				defer mu.Unlock()
+				delete(u.fresh, id)
+				u.returned[id] = true
+			}
+			return err
+		})
+	}
+	return u, looks.Wait()
+}
+
+// dropListed takes from ids those that the chain has from last back to since.
+func (v move) dropListed(ctx context.Context, ids idSet, last, since listName) error {
+	if len(ids) == 0 {
 		return nil
 	}
-	for {
+	for list, err := range v.chain(ctx, v.m, last, since) {
+		if isDamage(err) {
+			break // That is for a check to report. The IDs that are left get a new list.
+		} else if err != nil {
+			return err
+		}
+		for _, id := range list {
+			delete(ids, id)
+		}
+		if len(ids) == 0 {
+			break
+		}
+	}
+	return nil
+}
+
+// listRefusals returns once the chain has each of u. That holds for the history in which the round
+// began, which is the only one in which its purges apply.
+func (v move) listRefusals(ctx context.Context, u unlisted) error {
+	for len(u.fresh)+len(u.returned) > 0 {
+		found, err := v.get(ctx, v.m.keys().of(listedKey))
+		if err != nil {
+			return err
+		}
+		last := lastList(found.Ops[0])
+		if err := cmp.Or(v.dropListed(ctx, u.fresh, last, u.since), v.dropListed(ctx, u.returned, last, "")); err != nil {
+			return err
+		}
+		ids := slices.AppendSeq(slices.Sorted(maps.Keys(u.fresh)), maps.Keys(u.returned))
+		if len(ids) == 0 {
+			break
+		}
 		// An attempt fails only if another archiver's has succeeded.
-		if linked, err := v.linkLists(ctx, refused); linked || err != nil {
+		if linked, err := v.linkLists(ctx, ids, last); linked || err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (v move) linkLists(ctx context.Context, refused []*client.KeyValue) (bool, error) {
+// linkLists adds lists of ids to the chain, if that still ends with last.
+func (v move) linkLists(ctx context.Context, ids []string, last listName) (bool, error) {
 	k := v.m.keys()
-	before, err := v.get(ctx, k.of(listedKey))
-	if err != nil {
-		return false, err
-	}
-	last, unchanged := lastList(before.Ops[0]), client.Missing(k.of(listedKey))
+	unchanged := client.Missing(k.of(listedKey))
 	if last != "" {
 		unchanged = client.Value(k.of(listedKey), client.Equal, []byte(last))
 	}
@@ -66,10 +141,10 @@ func (v move) linkLists(ctx context.Context, refused []*client.KeyValue) (bool, 
 		return false, err
 	}
 	var lists []*client.KeyValue
-	for chunk := range slices.Chunk(refused, idsPerList) {
+	for chunk := range slices.Chunk(ids, idsPerList) {
 		value := []byte(last)
-		for _, kv := range chunk {
-			value = hex.AppendEncode(append(value, ' '), []byte(k.nameIn(liveIDs, kv.Key)))
+		for _, id := range chunk {
+			value = hex.AppendEncode(append(value, ' '), []byte(id))
 		}
 		last = nameList(revision, len(lists))
 		lists = append(lists, &client.KeyValue{Key: []byte(k.list(last)), Value: value})
@@ -84,41 +159,64 @@ func (v move) linkLists(ctx context.Context, refused []*client.KeyValue) (bool, 
 	results, err := v.purge(ctx, revision, client.Nested(client.Batch{
 		If: []client.Condition{unchanged}, Then: []client.Op{client.Put(k.of(listedKey), []byte(last))},
 	}))
-	return err == nil && results[0].Batch.Succeeded, err
+	if err != nil || results[0].Batch.Succeeded {
+		return err == nil, err
+	}
+	// Only a refused link shows that the chain will never reach these. After an error it may.
+	_, err = v.kv.DeleteRange(ctx, client.Span{Start: string(lists[0].Key), End: k.list(last) + "\x00"})
+	return false, err
 }
 
 func (k keys) list(name listName) string { return k.of(refusalLists) + string(name) }
 
-// checkLists checks that the chain from next back is whole, and that each ID in it is still refused.
-func (l *Ledger) checkLists(ctx context.Context, m Merchant, next listName) error {
-	if next == "" {
-		return nil
-	}
-	k := m.keys()
-	for kv, err := range l.kv.All(ctx, client.Span{Start: k.list(""), End: k.list(next) + "\x00"}, client.ScanOptions{Reverse: true}) {
-		if err != nil {
-			return err
+// chain yields the IDs of each list from next back, as far as the names are from since on.
+// It ends after an error, which is damage if a list is missing.
+func (l *Ledger) chain(ctx context.Context, m Merchant, next, since listName) iter.Seq2[[]string, error] {
+	return func(yield func([]string, error) bool) {
+		k, ended := m.keys(), func() bool { return next == "" || next < since }
+		if ended() {
+			return
 		}
-		if string(kv.Key) != k.list(next) {
-			continue
-		}
-		words := bytes.Split(kv.Value, []byte{' '})
-		var checks errgroup.Group
-		for _, word := range words[1:] {
-			checks.Go(func() error {
-				id, err := hex.DecodeString(string(word))
-				if err != nil {
-					return m.damaged("%q is not a list of IDs", kv.Key)
+		for kv, err := range l.kv.All(ctx, client.Span{Start: k.list(since), End: k.list(next) + "\x00"}, client.ScanOptions{Reverse: true}) {
+			var ids []string
+			if err == nil {
+				if string(kv.Key) != k.list(next) {
+					continue
 				}
-				return l.checkRefused(ctx, m, string(id))
-			})
+				next, ids, err = m.parseList(kv)
+			}
+			if !yield(ids, err) || err != nil || ended() {
+				return
+			}
 		}
-		next = listName(words[0])
-		if err := checks.Wait(); err != nil || next == "" {
+		yield(nil, m.damaged("%q is missing, so the declines that it lists may be too", k.list(next)))
+	}
+}
+
+func (m Merchant) parseList(kv *client.KeyValue) (previous listName, ids []string, _ error) {
+	words := strings.Split(string(kv.Value), " ")
+	for _, word := range words[1:] {
+		id, err := hex.DecodeString(word)
+		if err != nil {
+			return "", nil, m.damaged("%q is not a list of IDs", kv.Key)
+		}
+		ids = append(ids, string(id))
+	}
+	return listName(words[0]), ids, nil
+}
+
+// checkLists checks that the chain from last back is whole, and that each ID in it is still refused.
+func (l *Ledger) checkLists(ctx context.Context, m Merchant, last listName) error {
+	for ids, err := range l.chain(ctx, m, last, "") {
+		var checks errgroup.Group
+		for _, id := range ids {
+			checks.Go(func() error { return l.checkRefused(ctx, m, id) })
+		}
+		if err := cmp.Or(err, checks.Wait()); err != nil {
 			return err
 		}
 	}
-	return m.damaged("%q is missing, so the declines that it lists may be too", k.list(next))
+	return nil
 }
 
 func (l *Ledger) checkRefused(ctx context.Context, m Merchant, id string) error {

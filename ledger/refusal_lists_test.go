@@ -3,11 +3,11 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func declineEach(t *testing.T, l *Ledger, ids ...string) {
@@ -102,22 +102,95 @@ func TestTheListsHaveEveryDeclineOfTwoArchiversThatRace(t *testing.T) {
 	}
 }
 
-// The second archiver runs to its end just after the first has read the records.
+func wantLists(t *testing.T, c *twoRanges, want int) {
+	t.Helper()
+	page, err := c.ledger().kv.Scan(t.Context(), client.Prefix(shop.keys().of(refusalLists)), client.ScanOptions{})
+	if err != nil || len(page.KeyValues) != want {
+		t.Errorf("there are %d lists, not %d, with %v", len(page.KeyValues), want, err)
+	}
+}
+
+// The second archiver runs to its end before each request of the first in turn.
 func TestTwoArchiversListADeclineOnce(t *testing.T) {
+	for _, recovered := range []bool{false, true} {
+		for at, overtaken := int64(1), true; overtaken; at++ {
+			c := archivedShop(t)
+			if recovered {
+				// Its decline would make up the count for the one that is lost below.
+				loseWithLateCopies(t, c, payout("lost", 500))()
+				fill(t, c.ledger(), 1) // A repeat, which runs the check.
+			}
+			declineEach(t, c.ledger(), "payout")
+			var sent atomic.Int64
+			archiveAll(t, hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+				if sent.Add(1) == at {
+					if _, err := c.ledger().Archive(ctx, shop, 1); err != nil {
+						return nil, err
+					}
+				}
+				return c.do(ctx, req)
+			})))
+			overtaken = sent.Load() >= at
+			if recovered {
+				wantLists(t, c, 2) // The lost history has one.
+			} else {
+				wantLists(t, c, 1)
+			}
+			wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 6})
+			wantLossSeen(t, c, "payout")
+		}
+	}
+}
+
+func TestADeclineThatALookupPutsBackIsNotListedAgain(t *testing.T) {
+	c := archivedShop(t)
+	for _, id := range []string{"payout", "later"} {
+		declineEach(t, c.ledger(), id)
+		archiveAll(t, c.ledger())
+	}
+	c.recover(&c.group, len(c.group.writes))
+	for range 2 {
+		_, err := c.ledger().Lookup(t.Context(), shop, "payout")
+		wantError(t, err, ErrDeclined)
+		archiveAll(t, c.ledger())
+		wantLists(t, c, 2)
+	}
+	wantLossSeen(t, c, "payout")
+}
+
+// The first archiver stops at its link, which has applied or has not.
+func TestADeclineIsListedAfterALinkOfUnknownOutcome(t *testing.T) {
+	for applied, lists := range map[bool]int{true: 2, false: 3} {
+		c := archivedShop(t)
+		loseWithLateCopies(t, c, payout("lost", 500))()
+		declineEach(t, c.ledger(), "payout")
+		_, err := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if ops := req.Batch.ThenOps; len(ops) != 2 || ops[1].GetBatch() == nil {
+				return c.do(ctx, req)
+			}
+			if applied {
+				_, err := c.do(ctx, req)
+				check(t, err)
+			}
+			return nil, client.ErrOutcomeUnknown
+		})).Archive(t.Context(), shop, 1)
+		wantError(t, err, client.ErrOutcomeUnknown)
+
+		archiveAll(t, c.ledger())
+		wantLists(t, c, lists)
+		wantStatement(t, c.ledger(), Statement{Entries: 3, Balance: 6})
+		wantLossSeen(t, c, "payout")
+	}
+}
+
+func TestArchivingGoesOnPastAListThatIsMissing(t *testing.T) {
 	c := archivedShop(t)
 	declineEach(t, c.ledger(), "payout")
-	k, overtaken := shop.keys(), false
-	archiveAll(t, hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
-		if !overtaken && string(req.Batch.ThenOps[0].GetGet().GetKey()) == k.of(listedKey) {
-			overtaken = true
-			archiveAll(t, c.ledger())
-		}
-		return c.do(ctx, req)
-	})))
-	page, err := c.ledger().kv.Scan(t.Context(), client.Prefix(k.of(refusalLists)), client.ScanOptions{})
+	archiveAll(t, c.ledger())
+	c.recover(&c.group, len(c.group.writes))
+	declineEach(t, c.ledger(), "payout") // This runs the check, and puts the record back.
+	_, err := c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of(refusalLists)))
 	check(t, err)
-	if len(page.KeyValues) != 1 {
-		err = fmt.Errorf("there are %d lists", len(page.KeyValues))
-	}
-	known.Failure(t, "declines-listed-again", err)
+	archiveAll(t, c.ledger())
+	wantLists(t, c, 1)
 }
