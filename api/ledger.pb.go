@@ -702,9 +702,11 @@ func (x *LookupRequest) GetId() string {
 type StatementRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
-	// Start with this entry. The default is the first. A statement starts just after the
-	// last entry of the one before it.
+	// Start with this entry. The default is the first.
 	FirstSeq *int64 `protobuf:"varint,2,opt,name=first_seq,json=firstSeq,proto3,oneof" json:"first_seq,omitempty"`
+	// Or start at the bookmark of the page or statement before. Unlike a number, that
+	// fails with rewritten if a recovery or a restore has lost entries that it has passed.
+	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// 1 to 1,000. A page also stops at 2 MiB.
 	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -755,6 +757,13 @@ func (x *StatementRequest) GetFirstSeq() int64 {
 	return 0
 }
 
+func (x *StatementRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
 func (x *StatementRequest) GetLimit() uint32 {
 	if x != nil {
 		return x.Limit
@@ -765,8 +774,10 @@ func (x *StatementRequest) GetLimit() uint32 {
 type StatementResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
-	// The first_seq of the next page, or 0 after the last page.
-	NextSeq       int64 `protobuf:"varint,2,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`
+	// The number of the next page's first entry, or 0 after the last page.
+	NextSeq int64 `protobuf:"varint,2,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`
+	// Where this page ends. It is the next request's after.
+	Bookmark      string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -813,6 +824,13 @@ func (x *StatementResponse) GetNextSeq() int64 {
 		return x.NextSeq
 	}
 	return 0
+}
+
+func (x *StatementResponse) GetBookmark() string {
+	if x != nil {
+		return x.Bookmark
+	}
+	return ""
 }
 
 // LedgerEntry is a stored post. It never changes.
@@ -957,16 +975,18 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"U\n" +
 	"\rLookupRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x9a\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb0\x01\n" +
 	"\x10StatementRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12 \n" +
 	"\tfirst_seq\x18\x02 \x01(\x03H\x00R\bfirstSeq\x88\x01\x01\x12\x14\n" +
+	"\x05after\x18\x06 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limitB\f\n" +
 	"\n" +
-	"_first_seqJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"e\n" +
+	"_first_seqJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
 	"\x11StatementResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.LedgerEntryR\aentries\x12\x19\n" +
-	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\"\xbf\x01\n" +
+	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
+	"\bbookmark\x18\x03 \x01(\tR\bbookmark\"\xbf\x01\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +

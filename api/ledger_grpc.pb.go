@@ -43,6 +43,7 @@ const (
 //	not-found         NOT_FOUND             no entry has the ID yet
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
+//	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
@@ -150,6 +151,7 @@ func (c *ledgerClient) Statement(ctx context.Context, in *StatementRequest, opts
 //	not-found         NOT_FOUND             no entry has the ID yet
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
+//	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause

@@ -9,10 +9,10 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// fingerprint stands for the entries that have left the key group. A recovery of the archive can uncover
-// a lost history's entries under the same numbers, and they add up as well if their amounts do.
+// fingerprint stands for a run of entries, such as those that have left the key group. A recovery of the archive can
+// uncover a lost history's entries under the same numbers, and they add up as well if their amounts do.
 type fingerprint struct {
-	// It covers the entries from first to last. Any before first were archived in format 1.
+	// It covers the entries from first to last. In movedKey, any before first were archived in format 1.
 	first, last int64
 	hash        int64
 }

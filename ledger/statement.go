@@ -1,32 +1,49 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"iter"
+	"math"
 )
 
 // errEnough ends a walk whose caller wants no more entries.
 var errEnough = errors.New("the caller has enough entries")
 
-// Entries yields m's entries from first to last, oldest first. It ends earlier at the
-// newest entry as of its start, and after yielding an error. Its cost follows the
-// number of entries, wherever they start. If a recovery of m's key group comes between
-// its reads, the error matches client.ErrUnavailable, and what it has yielded may be lost.
+// Bookmark is where a merchant's statements have got to. A number alone cannot say that, since a
+// recovery or a restore gives the numbers of lost entries to others. Store all of its fields.
 //
-// A statement starts just after the last entry of the one before it. Only numbers can
-// divide statements: times are the callers' own, and a post can arrive at any time.
-func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) iter.Seq2[Entry, error] {
+// The zero Bookmark is before the first entry. Before gives one for another number.
+type Bookmark struct {
+	// Hash stands for the entries from First to Last. First is 0 until there is one.
+	First, Last, Hash int64
+	// LeaseSequence is that of the key group when it was last known to have them.
+	LeaseSequence uint64
+}
+
+func (b Bookmark) fingerprint() fingerprint {
+	return fingerprint{first: b.First, last: b.Last, hash: b.Hash}
+}
+
+// EntriesAfter yields m's entries from just after mark up to last, oldest first, and moves
+// mark past each. It ends earlier at the newest entry as of its start, and after yielding an error.
+// A statement starts at the bookmark of the one before it. Times cannot divide statements:
+// they are the callers' own, and a post can arrive at any time.
+//
+// After a recovery or a restore it first reads again all that mark has passed, and the error
+// is ErrRewritten if any of that has been lost. If a recovery of m's key group comes between
+// its reads, the error matches client.ErrUnavailable.
+func (l *Ledger) EntriesAfter(ctx context.Context, m Merchant, mark *Bookmark, last int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		if first < 1 {
-			yield(Entry{}, fmt.Errorf("%w: entries are numbered from 1, not %d", ErrInvalid, first))
-			return
-		}
 		in := l.history(m)
-		newest, err := in.newest(ctx)
+		newest, err := in.resume(ctx, mark)
 		if err == nil {
-			err = m.walk(ctx, in.scanGroup, in.scanArchive, first, min(last, newest), func(e storedEntry) error {
+			err = m.walk(ctx, in.scanGroup, in.scanArchive, mark.Last+1, min(last, newest), func(e storedEntry) error {
+				passed := mark.fingerprint()
+				passed.add(e.Entry)
+				mark.First, mark.Last, mark.Hash = cmp.Or(mark.First, e.Seq), passed.last, passed.hash
 				if !yield(e.Entry, nil) {
 					return errEnough
 				}
@@ -39,11 +56,55 @@ func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) ite
 	}
 }
 
-// newest returns the number of the latest entry, or 0.
-func (in *history) newest(ctx context.Context) (int64, error) {
+// Entries is EntriesAfter from the number first, with no check of the entries before it. Its
+// cost follows the number of entries, wherever they start.
+func (l *Ledger) Entries(ctx context.Context, m Merchant, first, last int64) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		mark, err := Before(first)
+		if err != nil {
+			yield(Entry{}, err)
+			return
+		}
+		l.EntriesAfter(ctx, m, &mark, last)(yield)
+	}
+}
+
+// Before returns a bookmark that is just before the number first, and has passed no entry.
+func Before(first int64) (Bookmark, error) {
+	if first < 1 {
+		return Bookmark{}, fmt.Errorf("%w: entries are numbered from 1, not %d", ErrInvalid, first)
+	}
+	return Bookmark{Last: first - 1}, nil
+}
+
+// resume checks that the history has what mark has passed, and returns the number of its latest entry, or 0.
+func (in *history) resume(ctx context.Context, mark *Bookmark) (int64, error) {
 	if err := in.m.check(); err != nil {
 		return 0, err
 	}
+	if mark.First < 0 || mark.Last < mark.First || mark.Last == math.MaxInt64 || mark.First == 0 && mark.Hash != 0 {
+		return 0, fmt.Errorf("%w: %+v is not a bookmark", ErrInvalid, *mark)
+	}
 	h, _, err := in.readHead(ctx)
-	return h.seq, err
+	if err != nil {
+		return 0, err
+	}
+	// The mark's can be the higher one, if it is from a restored copy of this cluster.
+	now := uint64(*in.began)
+	if apart := max(now, mark.LeaseSequence) - min(now, mark.LeaseSequence); mark.First > 0 && apart >= recoveryLeap {
+		found := fingerprint{first: mark.First}
+		if mark.Last <= h.seq {
+			err = in.m.walk(ctx, in.scanGroup, in.scanArchive, mark.First, mark.Last, func(e storedEntry) error {
+				found.add(e.Entry)
+				return nil
+			})
+		}
+		if err != nil {
+			return 0, err
+		} else if found != mark.fingerprint() {
+			return 0, ErrRewritten
+		}
+	}
+	mark.LeaseSequence = now
+	return h.seq, nil
 }

@@ -30,6 +30,9 @@ var (
 	ErrConflict = errors.New("the ID belongs to a post with other content: use a new ID")
 	// ErrNotFound means that no entry has the ID.
 	ErrNotFound = errors.New("no entry has this ID")
+	// ErrRewritten means that a recovery or a restore has lost entries that a Bookmark
+	// has passed. Go back to the latest bookmark that is still accepted.
+	ErrRewritten = errors.New("entries before the bookmark have been lost: issue their statements again, from an earlier bookmark")
 
 	errOverflow error = overflowError{}
 )

@@ -16,7 +16,7 @@ const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, 
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // No repeat can change these errors.
-const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged']);
+const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 
@@ -69,7 +69,7 @@ const requests = {
   Balance: message({ merchant }),
   List: message({ merchant, limit: uint32 }),
   Lookup: message({ merchant, id: text }),
-  Statement: message({ merchant, firstSeq: optional(integer), limit: uint32 }),
+  Statement: message({ merchant, firstSeq: optional(integer), after: optional(text), limit: uint32 }),
 };
 
 class Ledger {

@@ -34,7 +34,9 @@ async function main([region, number, ...addresses]) {
     await assert.rejects(books.post({ region, number: wrong }, sale), { kind: 'invalid' });
   }
   assert.equal((await books.call('PostAll', { merchant: shop, postings: [{ ...sale, amount: 4000n }] })).answers[0].receipt.seq, receipt.seq);
-  assert.equal((await books.call('Statement', { merchant: shop, firstSeq: receipt.seq, limit: 1 })).entries[0].id, sale.id);
+  const page = await books.call('Statement', { merchant: shop, firstSeq: receipt.seq, limit: 1 });
+  assert.equal(page.entries[0].id, sale.id);
+  assert.notEqual((await books.call('Statement', { merchant: shop, after: page.bookmark, limit: 1 })).entries[0]?.id, sale.id);
 
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();

@@ -32,6 +32,7 @@ var kinds = []struct {
 	{ledger.ErrDeclined, kind{"declined", codes.FailedPrecondition}},
 	{ledger.ErrConflict, kind{"conflict", codes.AlreadyExists}},
 	{ledger.ErrNotFound, kind{"not-found", codes.NotFound}},
+	{ledger.ErrRewritten, kind{"rewritten", codes.OutOfRange}},
 	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrUnavailable, kind{"unavailable", codes.Unavailable}},

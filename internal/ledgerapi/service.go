@@ -109,31 +109,54 @@ func (s *Service) Lookup(ctx context.Context, req *api.LookupRequest) (*api.Ledg
 	})
 }
 
-// Statement is one page of ledger.Entries.
+// Statement is one page of ledger.EntriesAfter.
 func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*api.StatementResponse, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.StatementResponse, error) {
 		if req.Limit < 1 || req.Limit > ledger.MaxList {
 			return nil, fmt.Errorf("%w: a page has 1 to %d entries, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
 		}
-		first := int64(1)
-		if req.FirstSeq != nil {
-			first = *req.FirstSeq
+		mark, err := startOf(req)
+		if err != nil {
+			return nil, err
 		}
 		// One entry past the page shows whether there is a next page.
-		last := min(first, math.MaxInt64-ledger.MaxList) + int64(req.Limit)
-		resp, size := new(api.StatementResponse), 0
-		for e, err := range s.books.Entries(ctx, m, first, last) {
-			switch {
-			case err != nil:
+		last := min(mark.Last, math.MaxInt64-ledger.MaxList-1) + int64(req.Limit) + 1
+		resp, size, end := new(api.StatementResponse), 0, mark
+		for e, err := range s.books.EntriesAfter(ctx, m, &mark, last) {
+			if err != nil {
 				return nil, err
-			case e.Seq == last || size >= pageBytes:
-				resp.NextSeq = e.Seq
-				return resp, nil
 			}
-			resp.Entries, size = append(resp.Entries, entry(e)), size+len(e.ID)+len(e.Data)
+			if e.Seq == last || size >= pageBytes {
+				resp.NextSeq, mark = e.Seq, end
+				break
+			}
+			resp.Entries, size, end = append(resp.Entries, entry(e)), size+len(e.ID)+len(e.Data), mark
 		}
+		resp.Bookmark = bookmark(mark)
 		return resp, nil
 	})
+}
+
+// bookmarkForm ends with a full stop, so that a bookmark which has been cut short is refused.
+const bookmarkForm = "%d:%d:%d:%d."
+
+func bookmark(b ledger.Bookmark) string {
+	return fmt.Sprintf(bookmarkForm, b.First, b.Last, b.Hash, b.LeaseSequence)
+}
+
+func startOf(req *api.StatementRequest) (b ledger.Bookmark, _ error) {
+	switch {
+	case req.FirstSeq != nil && req.After != "":
+		return b, fmt.Errorf("%w: give first_seq or after, not both", ledger.ErrInvalid)
+	case req.FirstSeq != nil:
+		return ledger.Before(*req.FirstSeq)
+	case req.After == "":
+		return b, nil
+	}
+	if _, err := fmt.Sscanf(req.After, bookmarkForm, &b.First, &b.Last, &b.Hash, &b.LeaseSequence); err != nil || bookmark(b) != req.After {
+		return b, fmt.Errorf("%w: %.100q is not a bookmark", ledger.ErrInvalid, req.After)
+	}
+	return b, nil
 }
 
 func posting(p *api.Posting) ledger.Posting {

@@ -154,6 +154,39 @@ func TestTheLedgerServiceNamesItsErrorsAndBoundsItsPages(t *testing.T) {
 	}
 }
 
+func TestTheLedgerServicePagesAStatementByBookmarks(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 5, 3)
+	s, shop := c.servedLedger(t), &api.Merchant{Region: "east", Number: 1}
+	for n := range 6 {
+		must(s.Post(c.ctx, ledger.Merchant{Region: "east", Number: 1}, ledger.Posting{ID: fmt.Sprint(n)}))(t)
+	}
+	ask := func(req *api.StatementRequest) (*api.StatementResponse, error) {
+		req.Merchant, req.Limit = shop, 2
+		return s.nodes[0].Statement(c.ctx, req)
+	}
+	page := must(ask(&api.StatementRequest{FirstSeq: new(int64(2))}))(t)
+	for _, want := range []string{"[2 3] 4", "[4 5] 6", "[6] 0", "[] 0"} {
+		var seqs []int64
+		for _, e := range page.Entries {
+			seqs = append(seqs, e.Seq)
+		}
+		if got := fmt.Sprint(seqs, page.NextSeq); got != want {
+			t.Fatalf("a page and the next number are %s, not %s", got, want)
+		}
+		page = must(ask(&api.StatementRequest{After: page.Bookmark}))(t)
+	}
+	for req, want := range map[*api.StatementRequest]codes.Code{
+		{After: page.Bookmark, FirstSeq: new(int64(1))}: codes.InvalidArgument,
+		{After: page.Bookmark[:len(page.Bookmark)-1]}:   codes.InvalidArgument,
+		{After: "1:2:3:4294967296."}:                    codes.OutOfRange, // As from another history.
+	} {
+		if _, err := ask(req); status.Code(err) != want {
+			t.Errorf("%v got %v, want %v", req, err, want)
+		}
+	}
+}
+
 func TestAnImportIsQuickAndInOrder(t *testing.T) {
 	const count = 30_000
 	c := newClusterOf(t, 5, 3)
