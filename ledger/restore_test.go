@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -62,4 +63,37 @@ func TestAnArchiveCanBeReadOnFullDisksAfterARestore(t *testing.T) {
 		check(t, err)
 	}
 	known.Failure(t, "check-on-a-full-disk", err)
+}
+
+// An archiver's copies are lost, and its delete arrives in a moment when the disks have room.
+func TestAListBetweenFullDisksGivesNoEntryOfALostHistory(t *testing.T) {
+	c := archivedShop(t)
+	loseWithLateCopies(t, c, Posting{ID: "lost", Amount: 1}, Posting{ID: "lost too", Amount: 1})()
+	postEach(t, c.ledger(), 1, "new", "newer")
+	var kept int
+	var purge *api.Request
+	_, err := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		ops := req.Batch.ThenOps
+		if len(ops) == 2 && ops[1].GetBatch() != nil {
+			if ops[1].GetBatch().ThenOps[0].GetDeleteRange() != nil {
+				purge = req
+				return nil, client.ErrOutcomeUnknown
+			}
+			kept = len(c.archive.writes) // The IDs have been copied, and the entries have not.
+		}
+		return c.do(ctx, req)
+	})).Archive(t.Context(), shop, 1)
+	wantError(t, err, client.ErrOutcomeUnknown)
+	c.recover(&c.archive, kept)
+
+	l := c.ledger()
+	for range 2 {
+		c.group.store.intercept.Store(new(func(*api.Request) bool { return true }))
+		if listed, err := l.List(t.Context(), shop, 5); err == nil && listed[1].ID != "new" {
+			t.Errorf("entry 4 is %q", listed[1].ID)
+		}
+		c.group.store.intercept.Store(nil)
+		_, err = c.do(t.Context(), purge)
+		check(t, err)
+	}
 }
