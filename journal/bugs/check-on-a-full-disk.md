@@ -10,9 +10,14 @@ A merchant with an archive was restored, and the disks fell below their reserve 
 
 The archive is read only as of a check, and a check writes to the key group.
 
-## What was considered
+## An attempt that failed
 
-No change was tried. A client could keep a check that it cannot store. But the check's first write is what [stops an earlier archiver's deletes](delete-during-a-check.md), so that would be a second, weaker kind of check, which no post may rely on.
+On `DISK_FULL`, a read ran the check without its writes, and the client remembered that it had passed. The marked test then passed, and a `List` gave an entry of a lost history.
+
+The check's first write is what [stops an earlier archiver's deletes](delete-during-a-check.md). Without it, such a delete applied in a moment when the disks had room, and took the only sound copy of an entry.
+The remembered check then vouched for the lost entry with that number. That swaps an error for a wrong answer, so it was undone. `TestAListBetweenFullDisksGivesNoEntryOfALostHistory` keeps the case.
+
+Remembering nothing would mean reading the merchant's whole history for each page. That was not built.
 
 ## Test
 

@@ -27,6 +27,13 @@ The others are upgraded as the command ends, which is before the runbook has any
 
 A node cannot refuse the post by itself. The group's range does not know that the archive's was rebuilt, and the archive's sees a plain get, the same as the present package sends.
 
+## An attempt that failed
+
+The second case was tried by voiding the lost records straight after the upgrade, as a check does. That package's repeat then got an error in place of the lost receipt.
+
+But the runbooks have an operator put lost keys back from a backup after the command. With the key group put back, a merchant that reconciled before was now damaged, since the command had voided sound records
+that the group had only seemed to lack. It would also have left the window until the command ends, and late copies. It was not kept.
+
 ## Cost
 
 The earlier package is shut out of such a merchant even if nothing was lost. Where a rebuilt range's edge cuts an archive whose key group is down too, `recover` starts 3 s later.
