@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -55,8 +56,11 @@ func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
 						archiveAll(t, c.ledger())
 					}
 
+					var mu sync.Mutex
 					reads := 0
 					ids, err := call(t.Context(), hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+						mu.Lock()
+						defer mu.Unlock()
 						if reads++; reads == at {
 							c.recover(&c.group, kept)
 							c.recover(&c.archive, 0)
