@@ -282,7 +282,7 @@ func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) ([]*c
 	k := v.m.keys()
 	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead(), client.Nested(client.Batch{
 		If: []client.Condition{
-			client.ModRevision(k.of(headKey), client.Less, revision+recoveryLeap),
+			k.notRebuiltSince(revision),
 			client.Integer(k.of(checkedKey), client.Less, int64(v.asOf)+1),
 			client.Integer(k.of(checkingKey), client.Less, v.checking+1),
 		},

@@ -15,18 +15,21 @@ type history struct {
 	m Merchant
 	// began is the lease sequence of the first read, if there has been one.
 	began *checkpoint
+	// revision is the highest that a write to the group has shown, or 0.
+	revision int64
 }
 
 func (l *Ledger) history(m Merchant) *history { return &history{l: l, m: m} }
 
-// saw takes the lease sequence of a read of the group, and fails if that is of another history.
-func (in *history) saw(leaseSequence uint64) error {
+// saw takes a result from the group, and fails if that is of another history.
+func (in *history) saw(result client.Result) error {
 	if in.began == nil {
-		in.began = new(checkpoint(leaseSequence))
+		in.began = new(checkpoint(result.LeaseSequence))
 	}
-	if !in.began.covers(client.Result{LeaseSequence: leaseSequence}) {
-		return fmt.Errorf("%w: %w, so read the ledger of %v again", client.ErrUnavailable, errRecovered, in.m)
+	if !in.began.covers(result) {
+		return fmt.Errorf("%w: %w, so repeat the call for %v", client.ErrUnavailable, errRecovered, in.m)
 	}
+	in.revision = max(in.revision, result.Revision)
 	return nil
 }
 
@@ -36,7 +39,7 @@ func (in *history) read(ctx context.Context, ops ...client.Op) ([]*client.OpResu
 	if err != nil {
 		return nil, err
 	}
-	return result.Ops, in.saw(result.LeaseSequence)
+	return result.Ops, in.saw(result)
 }
 
 // lasts fails if the group has been rebuilt since the first read.
@@ -57,7 +60,7 @@ func (in *history) unlessRebuilt(ctx context.Context, failure error) error {
 func (in *history) scanGroup(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
 	page, err := in.l.kv.Scan(ctx, span, opts)
 	if err == nil {
-		err = in.saw(page.LeaseSequence)
+		err = in.saw(client.Result{LeaseSequence: page.LeaseSequence})
 	}
 	if err != nil {
 		return client.Page{}, err

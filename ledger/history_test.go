@@ -86,3 +86,44 @@ func TestACallAcrossARecoveryAnswersFromOneHistory(t *testing.T) {
 		}
 	}
 }
+
+// The group loses every post before each request of an import of two waves in turn.
+func TestAnImportAcrossARecoveryLeavesNoHole(t *testing.T) {
+	posts := firstPosts(batchesPerWave*postsPerBatch + 1)
+	for at, recovered := 1, true; recovered; at++ {
+		c := newTwoRanges(t)
+		sent := 0
+		c.before = func(*api.Request) {
+			if sent++; sent == at {
+				c.recover(&c.group, 0)
+			}
+		}
+		_, err := hasty(inOrder{client.Through(c.do)}).PostAll(t.Context(), shop, posts)
+		recovered, c.before = sent >= at, func(*api.Request) {}
+		if recovered && errors.Is(err, client.ErrUnavailable) {
+			_, err = c.ledger().PostAll(t.Context(), shop, posts)
+		}
+		check(t, err)
+		wantEntries(t, c.ledger(), int64(len(posts)))
+	}
+}
+
+// inOrder delivers the batches that are started together one at a time.
+type inOrder struct{ client.Requester }
+
+func (o inOrder) Start(ctx context.Context, b client.Batch, done func(client.Result, error)) {
+	done(o.Do(ctx, b))
+}
+
+func TestAnImportGoesOnAfterMoreWritesThanARecoveryWouldAdd(t *testing.T) {
+	const count = (batchesPerWave + 2) * postsPerBatch
+	c, sent := newTwoRanges(t), 0
+	c.before = func(*api.Request) {
+		if sent++; sent == 2+batchesPerWave { // The first read and the first wave have been sent.
+			c.group.store.state.Revision += 2 * recoveryLeap
+		}
+	}
+	_, err := hasty(inOrder{client.Through(c.do)}).PostAll(t.Context(), shop, firstPosts(count))
+	check(t, err)
+	wantEntries(t, c.ledger(), count)
+}

@@ -21,7 +21,7 @@ const (
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
 	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
-	// last has 500 conditions on the others and 202 of its own, of the 1,024 allowed.
+	// last has 500 conditions on the others and 203 of its own, of the 1,024 allowed.
 	batchesPerWave = 6
 )
 
@@ -45,7 +45,8 @@ type Answer struct {
 // A decline or a conflict does not stop the posts after it.
 //
 // It is not atomic. After an error, any first part of posts may have been posted.
-// Repeat the call to post the rest, in order.
+// Repeat the call to post the rest, in order. A recovery of m's key group during the
+// call may have lost its earlier posts, and so ends it with client.ErrUnavailable.
 func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]Answer, error) {
 	if err := m.check(); err != nil {
 		return nil, err
@@ -58,9 +59,13 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 		}
 		open[i] = &openPost{attempt: a, into: &answers[i]}
 	}
+	in := l.history(m)
+	if err := in.lasts(ctx); err != nil { // The first answers may come from the archive.
+		return nil, err
+	}
 	for fruitless := 0; len(open) > 0; {
 		wave := open[:min(len(open), batchesPerWave*postsPerBatch)]
-		if err := l.postWave(ctx, m, wave); err != nil {
+		if err := l.postWave(ctx, in, wave); err != nil {
 			return nil, err
 		}
 		left := unanswered(wave)
@@ -71,6 +76,9 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 		}
 		open = open[len(wave)-len(left):]
 		copy(open, left)
+	}
+	if err := in.lasts(ctx); err != nil {
+		return nil, err
 	}
 	return answers, nil
 }
@@ -97,7 +105,8 @@ func unanswered(posts []*openPost) []*openPost {
 
 // postWave answers some of posts. It sends several batches at once, and they may arrive
 // in any order. So each one applies only if the IDs of all those before it have records.
-func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) error {
+func (l *Ledger) postWave(ctx context.Context, in *history, posts []*openPost) error {
+	m := in.m
 	copied, checked := l.rounds.get(m), checkpoint(0)
 	if copied > 0 {
 		if err := l.settleArchived(ctx, m, posts); err != nil {
@@ -117,7 +126,7 @@ func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) er
 	var pending sync.WaitGroup
 	for done := 0; done < len(posts) && len(batches) < batchesPerWave; {
 		s := &sent{posts: firstBatch(posts[done:])}
-		b := manyBatch(m.keys(), copied, checked, posts[:done], s.posts)
+		b := manyBatch(m.keys(), in.revision, copied, checked, posts[:done], s.posts)
 		pending.Add(1)
 		l.kv.Start(ctx, b, func(result client.Result, err error) {
 			s.result, s.err = result, err
@@ -127,6 +136,9 @@ func (l *Ledger) postWave(ctx context.Context, m Merchant, posts []*openPost) er
 	}
 	pending.Wait()
 	for _, s := range batches {
+		if s.err == nil {
+			s.err = in.saw(s.result)
+		}
 		var err error
 		switch {
 		case errors.Is(s.err, client.ErrNotInteger), errors.Is(s.err, client.ErrOverflow):
@@ -188,34 +200,44 @@ func firstBatch(posts []*openPost) []*openPost {
 // sentSize is roughly what p adds to a batch, in which every key repeats the region.
 func (p *openPost) sentSize() int64 { return p.size() + int64(keysPerPost*len(p.keys)) }
 
-// manyBatch posts each of posts in turn, if all of earlier have been answered.
-func manyBatch(k keys, copied int64, checked checkpoint, earlier, posts []*openPost) client.Batch {
+// manyBatch posts each of posts in turn, if all of earlier have been answered, and the group has not
+// been rebuilt since revision. Otherwise they could go ahead of posts that a recovery has lost.
+func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, posts []*openPost) client.Batch {
 	head := k.head()
 	getHead := client.Get(string(head))
-	b := client.Batch{If: []client.Condition{head.nonePurgedSince(copied)}, Then: make([]client.Op, manyPosts), Else: []client.Op{getHead}}
+	b := client.Batch{If: []client.Condition{head.nonePurgedSince(copied)}, Then: make([]client.Op, manyPosts+1), Else: []client.Op{getHead}}
 	b.If = append(b.If, k.stillChecked(checked)...)
 	for _, p := range earlier {
 		b.If = append(b.If, client.Exists(k.id(liveIDs, p.ID)))
 	}
 	var size int64
+	var each client.Batch
+	if revision > 0 {
+		each.If = []client.Condition{k.notRebuiltSince(revision)}
+	}
 	for _, p := range posts {
 		id := k.id(liveIDs, p.ID)
 		size += p.size()
-		b.Then = append(b.Then, client.Nested(client.Batch{
+		each.Then = append(each.Then, client.Nested(client.Batch{
 			If: []client.Condition{client.Missing(id)}, Then: []client.Op{p.verdict(id, head)}, Else: []client.Op{client.Get(id)},
 		}))
 	}
 	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = k.fenceIfNew(), head.field(writtenField).Add(size), getHead
+	b.Then[manyPosts] = client.Nested(each)
 	return b
 }
 
 // settleBatch reads the results of a manyBatch that succeeded.
 func (l *Ledger) settleBatch(m Merchant, posts []*openPost, results []*client.OpResult) error {
 	var size int64
+	each := results[manyPosts].Batch
 	for i, p := range posts {
 		size += p.size()
+		if !each.Succeeded {
+			continue // The revision was old, and the next wave has a new one.
+		}
 		var err error
-		if one := results[manyPosts+i].Batch; one.Succeeded {
+		if one := each.Results[i].Batch; one.Succeeded {
 			err = p.settle(p.answer(one.Results[0]))
 		} else {
 			err = p.settle(m.repeat(p.ID, p.content, one.Results[0].Kvs[0]))

@@ -88,6 +88,12 @@ func (k keys) stillChecked(c checkpoint) []client.Condition {
 	return []client.Condition{client.Integer(k.of(checkedKey), client.Greater, int64(c)-1)}
 }
 
+// notRebuiltSince holds, after a write to the head in the same batch, only if the group has not been
+// rebuilt since it had the given revision. Very many writes since then make it fail too.
+func (k keys) notRebuiltSince(revision int64) client.Condition {
+	return client.ModRevision(k.of(headKey), client.Less, revision+recoveryLeap)
+}
+
 // witness keeps the result of Do that has the highest lease sequence. It serves one goroutine.
 type witness struct {
 	client.Requester
