@@ -127,3 +127,33 @@ func TestAnImportGoesOnAfterMoreWritesThanARecoveryWouldAdd(t *testing.T) {
 	check(t, err)
 	wantEntries(t, c.ledger(), count)
 }
+
+// The post's ID has been archived and its entry has not. The group loses it before each request of a repeat in turn.
+func TestARepeatAcrossARecoveryReportsNoDamage(t *testing.T) {
+	for at, recovered := 1, true; recovered; at++ {
+		c := archivedShop(t)
+		c.recover(&c.group, len(c.group.writes))
+		l := c.ledger()
+		fill(t, l, 1) // A repeat, which runs the check.
+		kept := len(c.group.writes)
+		postEach(t, l, 1, "lost", "lost too")
+		_, err := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if string(req.Batch.ThenOps[0].GetGet().GetKey()) == shop.keys().of(movedKey) {
+				return nil, client.ErrOutcomeUnknown
+			}
+			return c.do(ctx, req)
+		})).Archive(t.Context(), shop, 1)
+		wantError(t, err, client.ErrOutcomeUnknown)
+
+		sent := 0
+		c.before = func(*api.Request) {
+			if sent++; sent == at {
+				c.recover(&c.group, kept)
+			}
+		}
+		if r, err := l.Post(t.Context(), shop, Posting{ID: "lost", Amount: 1}); err != nil || r.Seq != 4 {
+			t.Errorf("with the recovery before request %d, the repeat got %+v and %v", at, r, err)
+		}
+		recovered = sent >= at
+	}
+}

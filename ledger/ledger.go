@@ -192,10 +192,14 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 // archived, because Archive copies before it deletes. Looking in the other order could.
 func (l *Ledger) entry(ctx context.Context, m Merchant, seq int64) (storedEntry, error) {
 	k := m.keys()
-	kv, err := l.kv.Get(ctx, k.entry(liveEntries, seq))
-	if errors.Is(err, client.ErrNotFound) {
-		kv, err = l.lastIn(ctx, k.entries(archiveEntries, seq, seq))
+	live, err := l.get(ctx, k.entry(liveEntries, seq)) // A witness would not see kv.Get.
+	if err != nil {
+		return storedEntry{}, err
 	}
+	if found := live.Ops[0].Kvs; len(found) > 0 {
+		return m.parseEntry(found[0])
+	}
+	kv, err := l.lastIn(ctx, k.entries(archiveEntries, seq, seq))
 	if errors.Is(err, client.ErrNotFound) {
 		return storedEntry{}, m.damaged("entry %d is missing", seq)
 	} else if err != nil {
