@@ -222,6 +222,10 @@ func (g *gatherer) takePages(ctx context.Context, first page) error {
 		if err != nil {
 			return err
 		}
+		// Under another lease the range may have been recovered, and a key that went back looks unchanged.
+		if got.lease != first.lease {
+			return errChanged
+		}
 		existed := slices.DeleteFunc(got.Kvs, func(kv *api.KeyValue) bool { return kv.CreateRevision > first.revision })
 		unchanged := existed
 		if i := slices.IndexFunc(existed, func(kv *api.KeyValue) bool { return kv.ModRevision > first.revision }); i >= 0 {

@@ -64,6 +64,8 @@ func (s *service) run(ctx context.Context, b *api.Batch) (*api.Response, error) 
 type answer struct {
 	*api.OpResult
 	revision int64
+	// lease is the sequence of the lease under which it ran.
+	lease uint64
 }
 
 func (s *service) runOne(ctx context.Context, op *api.Op) (answer, error) {
@@ -71,7 +73,7 @@ func (s *service) runOne(ctx context.Context, op *api.Op) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	return answer{resp.Result.Results[0], resp.Revision}, nil
+	return answer{resp.Result.Results[0], resp.Revision, resp.LeaseSequence}, nil
 }
 
 func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {

@@ -28,6 +28,7 @@ type fakeCluster struct {
 	mu       sync.Mutex
 	records  map[string]batch.Record
 	revision int64
+	lease    uint64
 	// edges are where ranges meet, and listed where the directory says they do.
 	edges, listed []string
 	// before runs ahead of each request, counted from 1, and may refuse it.
@@ -86,7 +87,7 @@ func (c *fakeCluster) Do(_ context.Context, req *api.Request) (*api.Response, er
 		c.revision++
 	}
 	var e batch.Evaluator
-	spans, resp := spansBetween(c.edges), &api.Response{Revision: c.revision}
+	spans, resp := spansBetween(c.edges), &api.Response{Revision: c.revision, LeaseSequence: c.lease}
 	err = e.Run(req.Batch, c, spans[slices.IndexFunc(spans, shape.In)], c.revision, resp)
 	for key, r := range e.Writes() {
 		if c.records[string(key)] = r; !r.Exists() {
@@ -180,6 +181,28 @@ func TestPagesOfOneRangeShowOneInstant(t *testing.T) {
 		resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd})
 		if err != nil || names(resp) != test.want {
 			t.Errorf("%s: got %s and %v, want %v", name, names(resp), err, test.want)
+		}
+	}
+}
+
+func TestPagesDoNotMixTwoHistories(t *testing.T) {
+	c, s := newFake(make([]byte, batch.MaxValueBytes), "a", "b", "c", "d", "e")
+	survivor := maps.Clone(c.records)
+	c.put("a", survivor["a"].Value)
+	c.put("e", survivor["e"].Value)
+	c.before = func(request int) api.Code {
+		if request == 2 {
+			c.records, c.lease = survivor, c.lease+1
+		}
+		return 0
+	}
+	resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd})
+	if err != nil || c.requests < 2 || names(resp) != "abcde of 5" {
+		t.Fatalf("got %s and %v, in %d requests", names(resp), err, c.requests)
+	}
+	for _, kv := range resp.Kvs {
+		if want := survivor[string(kv.Key)].ModRevision; kv.ModRevision != want {
+			t.Errorf("%s is from revision %d, and the recovered range has it from %d", kv.Key, kv.ModRevision, want)
 		}
 	}
 }
