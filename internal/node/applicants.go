@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
 	"sync"
 
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 )
@@ -18,6 +20,8 @@ type applicants struct {
 	mu sync.Mutex
 	// addrs is by the node that each directory was. It is nil until the file has been read.
 	addrs map[uint32]string
+	// unsaved means that the file may lack some of them.
+	unsaved bool
 }
 
 // savedApplicants is the file's content.
@@ -36,17 +40,34 @@ func (p *process) noteApplicant(hello *peerpb.HelloRequest) {
 	p.applicants.mu.Lock()
 	defer p.applicants.mu.Unlock()
 	addrs := p.loadApplicants()
-	if addrs[hello.GetReplaces()] == hello.GetAddr() {
-		return
+	if addrs[hello.GetReplaces()] != hello.GetAddr() {
+		addrs[hello.GetReplaces()], p.applicants.unsaved = hello.GetAddr(), true
 	}
-	addrs[hello.GetReplaces()] = hello.GetAddr()
-	data, err := json.Marshal(savedApplicants{p.advertise, addrs})
+	if err := p.saveApplicants(); err != nil {
+		p.log.Warn("cannot save which nodes wait for a new ID", "error", err)
+	}
+}
+
+// keepApplicants repeats a save that has failed, since the waiter may not call again.
+func (p *process) keepApplicants(ctx context.Context) {
+	system.Repeat(ctx, p.log, "saving which nodes wait for a new ID", saveEvery, func(context.Context) error {
+		p.applicants.mu.Lock()
+		defer p.applicants.mu.Unlock()
+		return p.saveApplicants()
+	})
+}
+
+// saveApplicants needs the applicants' mutex.
+func (p *process) saveApplicants() error {
+	if !p.applicants.unsaved {
+		return nil
+	}
+	data, err := json.Marshal(savedApplicants{p.advertise, p.applicants.addrs})
 	if err == nil {
 		err = p.dir.Write(datadir.ApplicantsFile, data)
 	}
-	if err != nil {
-		p.log.Warn("cannot save which nodes wait for a new ID", "error", err)
-	}
+	p.applicants.unsaved = err != nil
+	return err
 }
 
 func (p *process) listApplicants() map[uint32]string {
