@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 )
@@ -20,5 +21,44 @@ func TestAFullDiskTakesAnUrgentSnapshotOnlyOfARangeThatIsShortOfReplicas(t *test
 		if got := full.replicas[theRange].state.Applied.Index == later.Applied.Index; got != taken {
 			t.Errorf("with %d replicas, taking the snapshot is %t: %v", replicas, got, err)
 		}
+	}
+}
+
+// The node was away while its keys changed, so no entry will ever tell it of that.
+func TestAFullDiskTakesASnapshotThatFreesSpace(t *testing.T) {
+	random := make([]byte, 64<<10)
+	_, _ = rand.Read(random)
+	for name, tc := range map[string]struct {
+		before, after []byte
+		split, taken  bool
+	}{
+		"the range has shrunk, and compresses well": {before: make([]byte, len(random)), after: make([]byte, len(random)/2), taken: true},
+		"it has shrunk and split":                   {before: random, after: random[:100], split: true, taken: true},
+		"it has grown":                              {before: random[:100], after: random},
+		"it has grown and split":                    {before: random[:100], after: random, split: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, holder := newSite(t, voters(5)...)
+			full := c.other(holder)
+			holder.put(1, "a", tc.before)
+			holder.put(2, "z", random[:1000])
+			full.SetDiskFull(true)
+			c.advance(5 * time.Second)
+			c.must(full.cfg.Engine.Flush())
+			full.deaf = true
+			holder.put(3, "a", tc.after)
+			if tc.split {
+				holder.Split(theRange, []byte("m"), theRange+1, c.must)
+				c.advance(time.Second)
+				holder.Measure(theRange, func(_ int64, err error) { c.must(err) })
+			}
+			c.advance(5 * time.Second)
+
+			later := holder.replicas[theRange].state
+			err := c.offer(full, holder.urgentSnapshot(later, full))
+			if taken := full.applied() == later.Applied.Index; taken != tc.taken {
+				t.Errorf("taking the snapshot is %t: %v", taken, err)
+			}
+		})
 	}
 }

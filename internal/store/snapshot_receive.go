@@ -24,7 +24,9 @@ func (s *Store) ReceiveSnapshot(r io.Reader, done func(error)) {
 	s.inbox.post(func() {
 		in := s.track(&incoming{done: done})
 		in.step(func() (err error) {
-			in.Incoming, err = s.cfg.Engine.Receive(r)
+			if in.Incoming, err = s.cfg.Engine.Receive(r); err == nil && s.board.diskFull.Load() {
+				in.occupied, _ = s.cfg.Engine.Estimate(in.State.Desc) // Tables that cannot be read count as empty.
+			}
 			return err
 		}, in.stage)
 	}, func() { done(ErrStopped) })
@@ -41,6 +43,8 @@ type incoming struct {
 	working bool
 	// accepted means that its header has been read, and fitted when it was.
 	accepted bool
+	// occupied is the space that its keys take on this disk already. Only a full node measures it.
+	occupied int64
 
 	// replaced is the same replica, closed, while the snapshot is installed over it.
 	replaced *localReplica
@@ -151,12 +155,9 @@ func (in *incoming) checkOwners() error {
 
 func (in *incoming) stage() {
 	s, err := in.store, in.check()
-	member, _ := in.State.Desc.On(s.cfg.Node)
 	switch {
 	case err != nil, in.State.Desc.System():
-	// A rebuilt range with no majority takes no deletes, which may be the only way to make room.
-	// One with all its replicas is urgent after any change of leader, and can do without this one.
-	case s.self.diskFull && (!in.Urgent || !member.Votes() || len(in.State.Desc.Replicas) >= placement.Replicas):
+	case s.self.diskFull && !in.shrinks() && !in.revives():
 		err = errors.New("the disk is nearly full")
 	case len(s.snapshots.incoming) > maxSnapshotsIn:
 		err = fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn)
@@ -167,6 +168,24 @@ func (in *incoming) stage() {
 	}
 	in.accepted = true
 	in.step(in.Stage, in.install)
+}
+
+// shrinks reports whether the snapshot is smaller than what it replaces. A replica that is
+// behind the log learns of deletes in no other way.
+func (in *incoming) shrinks() bool {
+	replaced := in.occupied
+	// That counts compressed bytes, which Size does not, so a replica of the same keys says more.
+	if r := in.store.replicas[in.State.Desc.ID]; r != nil && !r.state.Unmeasured && in.State.Desc.Span.Covers(r.state.Desc.Span) {
+		replaced = max(replaced, r.state.Size)
+	}
+	return !in.State.Unmeasured && in.State.Size < replaced
+}
+
+// revives reports whether a rebuilt range may need the snapshot for a majority. Without one it takes no deletes, which may
+// be the only way to make room. A range with all its replicas is urgent after any change of leader, and can do without this one.
+func (in *incoming) revives() bool {
+	member, _ := in.State.Desc.On(in.store.cfg.Node)
+	return in.Urgent && member.Votes() && len(in.State.Desc.Replicas) < placement.Replicas
 }
 
 func (in *incoming) install() {

@@ -18,7 +18,7 @@ The finder suggested judging urgency by how long the range has failed to commit.
 
 ## Cost
 
-A range that has five replicas and needs a full node for its majority waits for room, as it did before.
+A range that has five replicas and needs a full node for its majority waits for room, as it did before. That was [narrowed later](full-node-never-hears-of-deletes.md).
 
 ## Test
 
