@@ -93,11 +93,18 @@ func (w *diskWatch) reclaim(ctx context.Context) {
 	var sweeping sync.WaitGroup
 	defer sweeping.Wait()
 	sweeping.Go(func() { w.sweep(ctx) })
+	sweeping.Go(func() {
+		system.Repeat(ctx, w.log, "flushing deletions", reclaimEvery, func(context.Context) error {
+			if roomy, err := w.canCompact(); !roomy || !w.store.Status().DiskFull {
+				return err
+			}
+			return w.engine.FlushDeletions()
+		})
+	})
 	for round := 1; system.Pause(ctx, reclaimEvery); round++ {
-		// With no room to compact, its flushes would only pile up until writes stall.
-		usage, err := w.fs.GetDiskUsage(w.path)
+		roomy, err := w.canCompact()
 		switch {
-		case err != nil || usage.AvailBytes < logReserve(usage.TotalBytes):
+		case !roomy:
 		case w.store.Status().DiskFull:
 			err = w.engine.Reclaim(ctx)
 		case round%roundsToTidy == 0:
@@ -107,6 +114,12 @@ func (w *diskWatch) reclaim(ctx context.Context) {
 			w.log.Warn("cannot free the space of deleted keys", "error", err)
 		}
 	}
+}
+
+// canCompact comes before a flush. With no room to compact, flushes would only pile up until writes stall.
+func (w *diskWatch) canCompact() (bool, error) {
+	usage, err := w.fs.GetDiskUsage(w.path)
+	return err == nil && usage.AvailBytes >= logReserve(usage.TotalBytes), err
 }
 
 // sweep clears away the deleted keys that requests keep stepping over.

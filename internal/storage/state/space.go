@@ -57,6 +57,15 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 	return err
 }
 
+// FlushDeletions starts a flush if keys have been deleted since its last call or Tidy's. Pebble repeats a compaction
+// that finds no room, and Reclaim waits behind it. Only deletions that have been flushed can make it fit.
+func (e *Engine) FlushDeletions() (err error) {
+	if e.tidiness.deleted.Swap(false) {
+		_, err = e.db.AsyncFlush()
+	}
+	return err
+}
+
 // garbageUnder estimates the bytes that a table's deletions would free.
 func garbageUnder(t *pebble.SSTableInfo) uint64 {
 	return t.TableStats.PointDeletionsBytesEstimate + t.TableStats.RangeDeletionsBytesEstimate
@@ -64,7 +73,7 @@ func garbageUnder(t *pebble.SSTableInfo) uint64 {
 
 // tidiness is what Tidy knows of the deletions that Pebble has not weighed yet.
 type tidiness struct {
-	// deleted is set by each commit that deletes, and cleared when Tidy flushes.
+	// deleted is set by each commit that deletes, and cleared when Tidy or FlushDeletions flushes.
 	deleted atomic.Bool
 	// flushes is how many there had been at the end of Tidy's last call, and is Tidy's alone.
 	flushes int64
@@ -147,20 +156,26 @@ func (e *Engine) checkRoom(needed uint64) error {
 type sparingFS struct {
 	vfs.FS
 	spare uint64
+	// refused makes the next table wait. The compaction that is refused must not, since
+	// until it fails its output takes the space, and the disk looks too full for Reclaim.
+	refused atomic.Bool
 }
 
-func (fs sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *sparingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	if category == compactionWrite {
+		if fs.refused.Swap(false) {
+			time.Sleep(refusalPause)
+		}
 		usage, err := fs.GetDiskUsage(fs.PathDir(name))
 		if err != nil {
 			return nil, err
 		}
 		if usage.AvailBytes < fs.spare {
-			time.Sleep(refusalPause)
+			fs.refused.Store(true)
 			return nil, fmt.Errorf("putting off a compaction, to leave %d MiB for the log: %w", fs.spare>>20, syscall.ENOSPC)
 		}
 	}
 	return fs.FS.Create(name, category)
 }
 
-func (fs sparingFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *sparingFS) Unwrap() vfs.FS { return fs.FS }

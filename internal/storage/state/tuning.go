@@ -66,7 +66,7 @@ func pebbleOptions(opts Options, corrupt func(pebble.DataCorruptionInfo), failur
 		},
 	}
 	if opts.SpareBytes > 0 {
-		o.FS = sparingFS{o.FS, opts.SpareBytes}
+		o.FS = &sparingFS{FS: o.FS, spare: opts.SpareBytes}
 	}
 	// Otherwise an ingest that overlaps a memtable is durable only through the WAL.
 	o.Experimental.DisableIngestAsFlushable = func() bool { return true }
