@@ -135,7 +135,8 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		}
 		layout := bootstrap.LayoutFromProto(req)
 		if layout.Source.Backup != "" {
-			layout.Source.Began = bootstrap.RestoreTime(req.GetRestore(), l.process.cfg.Clock.Now().Wall)
+			now := l.process.cfg.Clock.Now().Wall
+			layout.Source.Planned, layout.Source.Began = bootstrap.PlanTime(req.GetRestore(), now), bootstrap.RestoreTime(req.GetRestore(), now)
 			// That is far above every sequence that the backup's keys can name, whatever the clocks say.
 			layout.Source.Term = uint64(layout.Source.Revision)
 		}

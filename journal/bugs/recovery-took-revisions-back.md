@@ -11,7 +11,7 @@ three. Its revisions and lease sequences fell by 16 million, so the ledger made 
 2 µs since, whichever copy it has. A copy's age now counts at the same rate, so it never exceeds that. At one for each microsecond the lead would have lasted for ever, and a later
 restore of an old backup could have begun below it.
 
-**Left.** If a backup's request IDs were dated ahead, the recorded date is too, by 20 minutes at most. A copy from before that date still decides by its own age.
+**Left.** If a backup's request IDs were dated ahead, the recorded date is too, by 20 minutes at most. That [was fixed later](recoveries-out-of-order.md).
 
 **Cost.** One more field in the record of a restore. It assumes that no range uses 500,000 revisions a second, where it was a million.
 

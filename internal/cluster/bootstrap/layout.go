@@ -36,6 +36,8 @@ type Source struct {
 	Backup string
 	// Revision is where the logs begin, so that every write has a higher one.
 	Revision int64
+	// Planned is the PlanTime.
+	Planned clock.Wall `json:",omitzero"`
 	// Began is the RestoreTime. A backup has no request IDs, so the ranges refuse earlier ones,
 	// whose writes it may hold.
 	Began clock.Wall `json:",omitzero"`
@@ -45,19 +47,23 @@ type Source struct {
 	Term uint64 `json:",omitzero"`
 }
 
-// RestoreTime is the median of the backup's instant, the command's clock and the planning node's.
+// PlanTime is the median of the backup's instant, the command's clock and the planning node's.
 // Whichever one of them is wrong, it lies between the backup and the present.
-//
-// It is later if the backup holds writes whose IDs were dated further ahead. A date that no
-// range would have accepted by now is from a wrong clock, and would hold up honest IDs for as long.
-func RestoreTime(source *api.RestoreSource, now clock.Wall) clock.Wall {
+func PlanTime(source *api.RestoreSource, now clock.Wall) clock.Wall {
 	began := cmp.Or(clock.Wall(source.GetBeganUnixNanos()), now)
 	times := []clock.Wall{cmp.Or(clock.Wall(source.GetTakenUnixNanos()), began), began, now}
 	slices.Sort(times)
-	if ids := clock.Wall(source.GetIdsBeforeUnixNanos()); ids <= times[1].Add(2*batch.IDLifetime) {
-		return max(times[1], ids)
-	}
 	return times[1]
+}
+
+// RestoreTime is the PlanTime, or later if the backup holds writes whose IDs were dated further ahead. A date that no
+// range would have accepted by now is from a wrong clock, and would hold up honest IDs for as long.
+func RestoreTime(source *api.RestoreSource, now clock.Wall) clock.Wall {
+	planned := PlanTime(source, now)
+	if ids := clock.Wall(source.GetIdsBeforeUnixNanos()); ids <= planned.Add(2*batch.IDLifetime) {
+		return max(planned, ids)
+	}
+	return planned
 }
 
 // maxRevision leaves a log more room than it can use.

@@ -75,7 +75,9 @@ func (p *Plan) lay(layout Layout) (err error) {
 	}
 	p.source = layout.Source
 	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
-	p.rules.Restore = placement.Restore{Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision}
+	p.rules.Restore = placement.Restore{
+		Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision, Planned: p.source.Planned,
+	}
 	if p.topology, err = p.viewWithoutRanges().Topology(); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -19,6 +20,9 @@ const (
 // microseconds, which so catches up with a cluster that was ahead of it.
 const revisionEvery = 2 * time.Microsecond
 
+// clocksAgree is how far a holder's clock may be ahead of the command's, with both taken to be right.
+const clocksAgree = time.Second
+
 // outset is where the counters of a rebuilt range begin: past all that the lost nodes can have used.
 //
 // Those may have been through a recovery that no survivor knows of, and leapt just as far. Only
@@ -30,34 +34,38 @@ type outset struct {
 	term uint64
 	// revision keeps a condition on a lost write's revision from holding by chance.
 	revision int64
+	// timely is the revision that the time alone gives. No range has reached it, unless a clock is wrong.
+	timely int64
 }
 
 // outsetAt returns the outset of a range that has no copy.
 func outsetAt(now time.Time) outset {
 	micros := max(now.UnixMicro(), 1)
-	return outset{generation: max(uint64(micros/1000), generationLeap), term: uint64(micros), revision: micros}
+	return outset{generation: max(uint64(micros/1000), generationLeap), term: uint64(micros), revision: micros, timely: micros}
 }
 
 // passRestore raises o above all that a restored cluster can have reached by now, which matters while that is
 // ahead of the clock. What each copy shows depends on its age, so a later recovery could begin below an earlier one.
 func (o *outset) passRestore(r placement.Restore, now time.Time) {
 	if r.Revision != 0 {
-		o.revision = max(o.revision, r.Revision+int64(now.Sub(time.Unix(0, int64(r.FirstID)))/revisionEvery))
+		restored := time.Unix(0, int64(cmp.Or(r.Planned, r.FirstID))) // Earlier versions recorded only the second.
+		o.timely = max(o.timely, r.Revision+int64(now.Sub(restored)/revisionEvery))
+		o.revision = max(o.revision, o.timely)
 		o.term = max(o.term, uint64(o.revision))
 	}
 }
 
-// pass raises o above all that the copy's range can have reached by now.
+// pass raises o above all that the copy's range can have reached by now. It follows passRestore.
 func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	o.generation = max(o.generation, held.GetRange().GetGeneration()+generationLeap)
 	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
 
-	// A leap would take the revision past the time, and so past the start of the next restore.
-	// It is kept for a copy whose age the clocks cannot tell.
+	// A leap would take the revision past the start of the next restore or recovery.
+	// It is kept for a copy that shows this clock to be behind.
 	switch heard := time.UnixMilli(held.GetHeardUnixMilli()); {
 	case held.GetHeardUnixMilli() != 0 && heard.Before(now):
 		o.revision = max(o.revision, held.GetRevision()+int64(now.Sub(heard)/revisionEvery))
-	case held.GetRevision() >= now.UnixMicro():
+	case held.GetRevision() >= o.timely, held.GetRevision() >= now.UnixMicro() && heard.Sub(now) > clocksAgree:
 		o.revision = max(o.revision, held.GetRevision()+revisionLeap)
 	}
 	// A restored cluster's terms begin at its revision, which can be ahead of the clock. The leap

@@ -90,3 +90,38 @@ func TestARecoveryFromAFresherCopyPassesAnEarlierOne(t *testing.T) {
 		t.Errorf("six hours on it begins at %d, at the time %d", got, now)
 	}
 }
+
+// The cluster was restored at noon, three hours ahead of the clock, from a backup with IDs that were dated 15 minutes ahead.
+func TestNoCopyOfARestoredClusterTakesARecoveryPastTheNext(t *testing.T) {
+	ahead := noon.Add(3 * time.Hour).UnixMicro()
+	restore := placement.Restore{Revision: ahead, Planned: clock.Wall(noon.UnixNano()), FirstID: clock.Wall(noon.Add(15 * time.Minute).UnixNano())}
+	recoverFrom := func(heard, now time.Time) outset {
+		census := censusOf([]uint32{1}, []held{{node: 1, id: 9, generation: 3, term: uint64(ahead), edit: func(c *api.RangeCopy) {
+			c.Revision, c.HeardUnixMilli = ahead+100, max(heard.UnixMilli(), 0)
+		}}})
+		census.Taken, census.View.Rules.Restore = now, restore
+		plan, err := NewPlan(census, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return plan.outset
+	}
+	for _, after := range []time.Duration{5 * time.Minute, time.Hour} {
+		now := noon.Add(after)
+		second := recoverFrom(now, now.Add(time.Minute))
+		for name, heard := range map[string]time.Time{
+			"from before the first ID":              noon.Add(time.Minute),
+			"that never had a holder":               {},
+			"whose holder's clock is a little fast": now.Add(200 * time.Millisecond),
+		} {
+			if first := recoverFrom(heard, now); second.revision <= first.revision+60*100_000 || second.term < first.term+termLeap {
+				t.Errorf("after %v, from a copy %s: the first begins at %+v, and the second at %+v", after, name, first, second)
+			}
+		}
+	}
+	for _, now := range []time.Time{noon.Add(-time.Hour), noon.Add(time.Minute)} {
+		if got := recoverFrom(noon.Add(10*time.Minute), now); got.revision < ahead+revisionLeap {
+			t.Errorf("with a clock that is behind, at %v, it begins at %+v", now, got)
+		}
+	}
+}

@@ -23,8 +23,9 @@ type Restore struct {
 	Unfinished bool
 	// FirstID is the earliest date of a request ID that the restored ranges take.
 	FirstID clock.Wall `json:",omitzero"`
-	// Revision is where the restored ranges began, at about that date.
-	Revision int64 `json:",omitzero"`
+	// Revision is where the restored ranges began, and Planned is when. FirstID can be later.
+	Revision int64      `json:",omitzero"`
+	Planned  clock.Wall `json:",omitzero"`
 }
 
 // MarshalJSON encodes the table as its policies.
