@@ -13,8 +13,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
-// saveEvery spaces the writes of the cached view.
-const saveEvery = time.Second
+const (
+	// saveEvery spaces the writes of the cached view.
+	saveEvery = time.Second
+	// refreshPatience is how long a move waits for the list of nodes.
+	refreshPatience = time.Second
+)
 
 // obeyView passes what the cluster has decided on to the store.
 func (m *member) obeyView(ctx, stop context.Context) {
@@ -114,11 +118,23 @@ func (m *member) beat(ctx context.Context) {
 	})
 }
 
+// refreshView keeps no repair waiting for system ranges that are down.
+func (m *member) refreshView(ctx context.Context) {
+	if m.tracker.Stale() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	defer cancel()
+	if err := m.tracker.RefreshNodes(ctx); err != nil {
+		m.log.Debug("a move goes on with the cached list of nodes", "error", err)
+	}
+}
+
 // allocate splits and moves the ranges that the node holds.
 func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
 		Node: m.id.Node, Limits: m.cfg.Limits, Store: m.store, Engine: m.engine, Sampler: &m.sampler, Places: m.store.Admission().Places,
-		View: m.tracker.View, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
+		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)
 		},

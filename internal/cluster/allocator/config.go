@@ -97,7 +97,9 @@ type Config struct {
 	// Places says how many jobs of a lane the node can spare the CPU for, of the usual number.
 	Places func(usual int) int
 
-	View         func() *membership.View
+	View func() *membership.View
+	// RefreshView brings View's nodes up to date, unless that cannot be done soon.
+	RefreshView  func(context.Context)
 	ReadLiveness func(context.Context) (membership.Liveness, error)
 	NextRangeID  func(context.Context) (ranges.ID, error)
 	Locate       func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)

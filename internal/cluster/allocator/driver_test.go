@@ -84,6 +84,7 @@ func (f *fake) config() Config {
 		Node: 1, Store: fakeStore{f}, Engine: f, Sampler: new(Sampler), Clock: fakeClock{f.began}, Logger: slog.New(slog.DiscardHandler),
 		Places:       func(usual int) int { return usual },
 		View:         func() *membership.View { return f.view },
+		RefreshView:  func(context.Context) {},
 		ReadLiveness: func(context.Context) (membership.Liveness, error) { return f.live, nil },
 		NextRangeID: func(context.Context) (ranges.ID, error) {
 			defer f.lock()()

@@ -49,7 +49,7 @@ func (cfg *Config) stepJob(desc *ranges.Descriptor, p plan, pause time.Duration)
 	return func(ctx context.Context) (o outcome) {
 		if p.action == watch {
 			system.Pause(ctx, pause)
-		} else if o.err = await(func(done func(error)) { cfg.Store.Reconfigure(desc.ID, desc.Generation, p.step, done) }); o.err != nil {
+		} else if o.err = cfg.takeStep(ctx, desc, p.step); o.err != nil {
 			return o
 		}
 		o.report = await(func(done func(*store.Report)) {
@@ -63,6 +63,19 @@ func (cfg *Config) stepJob(desc *ranges.Descriptor, p plan, pause time.Duration)
 		})
 		return o
 	}
+}
+
+// takeStep gives no vote to a node whose decommission may have been reported as done. The list of nodes is read
+// once the learner is in the range, so either that shows the mark, or the decommission sees the learner.
+func (cfg *Config) takeStep(ctx context.Context, desc *ranges.Descriptor, step ranges.Step) error {
+	if node, _ := cfg.View().Node(step.Node); node.Decommissioning && step.Kind != ranges.RemoveLearner {
+		return errNoUse
+	}
+	err := await(func(done func(error)) { cfg.Store.Reconfigure(desc.ID, desc.Generation, step, done) })
+	if err == nil && step.Kind == ranges.AddLearner {
+		cfg.RefreshView(ctx)
+	}
+	return err
 }
 
 func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job {

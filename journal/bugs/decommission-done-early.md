@@ -1,0 +1,16 @@
+# Ranges gave a node a vote after its decommission was done
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** A node was decommissioned half a second after it joined. The command said that its directory could be deleted, and in 9 of 88 trials ranges then took it as a voter for a few seconds.
+
+**Cause.** The command counts the ranges that name the node. A holder's list of nodes is up to a second old, and its last survey older, so it went on adding and promoting the node.
+
+**Fix.** A holder reads the list once it has added a learner, and adds or promotes no node that the latest list marks. Either that read shows the mark, or the learner was there before it, and the command waits.
+
+**Left.** The read is skipped while the list is out of reach, and given up after a second, so that repairs go on without the system ranges. Nor does a holder that takes over a learner read again.
+In those cases the window remains.
+
+**Cost.** One small read for each move, while the learner gets its snapshot.
+
+**Test.** `TestAHolderThatMissedADecommissionGivesThatNodeNoVote` in `internal/cluster/allocator`. The finder's script had no such voter in 30 trials.
