@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -69,6 +70,9 @@ type Census struct {
 	Silences map[string]string
 	// Busy has the addresses at which a process took the call or its connection, and did not list its copies in time.
 	Busy []string
+	// Refusing has those at which a process answered with an error, or failed the TLS handshake. That may
+	// be a node which serves, with another version or another authority's certificate.
+	Refusing []string
 	// answered has the address of every host, under each of its names.
 	answered []string
 	// Taken is by this machine's clock, and follows the last answer.
@@ -87,6 +91,12 @@ func (c *Census) host(id ranges.NodeID) *Host {
 // barred reports whether a recovery has given the node up, so that it can never return as itself.
 func (c *Census) barred(id ranges.NodeID) bool {
 	return slices.ContainsFunc(c.Hosts, func(h *Host) bool { return slices.Contains(h.GetBarred(), uint32(id)) })
+}
+
+// claims reports false for an address that only nodes which have left are known by. Any program may have it now.
+func (c *Census) claims(addr string) bool {
+	there := slices.DeleteFunc(slices.Clone(c.View.Nodes), func(n membership.Node) bool { return n.Addr != addr })
+	return len(there) == 0 || slices.ContainsFunc(there, func(n membership.Node) bool { return !n.Gone() && !n.Decommissioning && !c.barred(n.ID) })
 }
 
 // members returns the hosts that have a node ID.
@@ -136,6 +146,8 @@ type answer struct {
 	silence string
 	// busy means that a process is there, which may yet answer.
 	busy bool
+	// refused means that a process is there, and will not answer as things are.
+	refused bool
 	// unreached means that the call had no connection.
 	unreached bool
 }
@@ -183,11 +195,18 @@ func ask(ctx context.Context, opts Options, addr string) answer {
 		a.silence, a.busy = "it takes connections and says nothing, as a paused process does", true
 	case rpc.Awake:
 		// It may have woken since, and calls repeat the last failure until the next attempt to connect.
-		if again := list(ctx, opts, addr, grpc.WaitForReady(true)); !again.unreached {
+		again := list(ctx, opts, addr, grpc.WaitForReady(true))
+		if !again.unreached {
 			return again
 		}
+		a.refused = failedTLS(a.silence) || failedTLS(again.silence)
 	}
 	return a
+}
+
+// failedTLS tells a refused handshake from a proxy that hangs up for a dead machine. gRPC keeps only the error's text.
+func failedTLS(why string) bool {
+	return strings.Contains(why, "tls: ") || strings.Contains(why, "x509: ")
 }
 
 func list(ctx context.Context, opts Options, addr string, how ...grpc.CallOption) answer {
@@ -201,6 +220,8 @@ func list(ctx context.Context, opts Options, addr string, how ...grpc.CallOption
 		a.silence = cmp.Or(status.Convert(err).Message(), err.Error())
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
 			a.busy, a.unreached = reached.Addr != nil, reached.Addr == nil
+		} else {
+			a.refused = reached.Addr != nil
 		}
 	}
 	return a
@@ -213,6 +234,8 @@ func (c *Census) add(a answer, given bool) error {
 	case a.silence != "":
 		if c.Silences[h.Addr] = a.silence; a.busy {
 			c.Busy = append(c.Busy, h.Addr)
+		} else if a.refused {
+			c.Refusing = append(c.Refusing, h.Addr)
 		}
 		return nil
 	case h.GetClusterId() == "":

@@ -338,7 +338,10 @@ func (p *Plan) adviseOn(silent membership.Node) error {
 // Obstacle is a refusal that no choice of lost nodes should get round, or nil. Each is
 // about a disk that is still there, so it comes before any advice to give a node up.
 func (p *Plan) Obstacle() error {
-	switch {
+	switch i := slices.IndexFunc(p.Refusing, p.claims); {
+	case i >= 0 && len(p.Ranges) > 0:
+		return fmt.Errorf("the process at %s is running, may be serving, and refuses to list its copies (%s): "+
+			"give it this version and certificates of the same authority. Stop it only if its files are to be given up", p.Refusing[i], p.Silences[p.Refusing[i]])
 	case len(p.Busy) > 0 && len(p.Ranges) > 0:
 		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be. "+
 			"Stop it only if it will never answer, and its files are to be given up", p.Busy[0], p.Silences[p.Busy[0]])
@@ -358,6 +361,9 @@ func (p *Plan) FromCaches() bool {
 func (p *Plan) WhySilent(node membership.Node) string {
 	if why, silent := p.Silences[node.Addr]; silent {
 		return why
+	}
+	if node.Addr == "" {
+		return "no survivor knows its address, so name it in --addr if it runs"
 	}
 	return "another node runs at its address"
 }

@@ -1,16 +1,25 @@
 package recovery
 
 import (
+	"crypto/x509"
 	"fmt"
+	"log/slog"
 	"net"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/status"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestAPausedProcessIsNotTakenForLost(t *testing.T) {
@@ -30,6 +39,49 @@ func TestAPausedProcessIsNotTakenForLost(t *testing.T) {
 	if plan, err := Look(t.Context(), opts); err != nil || plan.Refusal() != nil {
 		t.Errorf("once it has gone: got %+v, %v", plan, err)
 	}
+}
+
+func TestAProcessThatAnswersWithAnErrorIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	_, _, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return status.Error(codes.Unimplemented, "unknown service") })
+	if plan, err := Look(t.Context(), opts); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "refuses to list its copies (unknown service)") {
+		t.Errorf("got %+v, %v", plan, err)
+	}
+}
+
+func TestAProcessWithAnotherAuthoritysCertificateIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	other := httptest.NewUnstartedServer(nil)
+	other.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	other.StartTLS()
+	defer other.Close()
+	addr := other.Listener.Addr().String()
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(credentials.NewClientTLSFromCert(x509.NewCertPool(), "")))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	opts := Options{Dial: func(string) (api.RecoveryClient, error) { return api.NewRecoveryClient(conn), nil }}
+	if got := ask(t.Context(), opts, addr); !got.refused {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAnotherProgramAtADecommissionedNodesAddress(t *testing.T) {
+	refusal := func(found func(*Census)) error {
+		census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
+		census.View.Nodes[5].Addr, census.View.Nodes[5].Decommissioning = "n6", true
+		found(census)
+		plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return plan.Refusal()
+	}
+	if err := refusal(func(c *Census) { c.Refusing = []string{"n6"} }); err != nil {
+		t.Errorf("if it answers with an error: %v", err)
+	}
+	known.Failure(t, "mute-service-blocks-recover", refusal(func(c *Census) { c.Busy = []string{"n6"} }))
 }
 
 func TestOnlyANodeThatCannotBeWaitedForIsAdvisedAsLost(t *testing.T) {

@@ -1,0 +1,11 @@
+# A program at a decommissioned node's address holds `recover` up
+
+**Found by** an independent test of the operator's tools, by a model. It is open, as `mute-service-blocks-recover`.
+
+**How it shows.** Another program has the port of a node that was decommissioned, accepts connections and says nothing. `recover` refuses for as long as it does, whatever `--lost` names. Nothing is lost.
+
+**Cause.** A [paused node](recover-gave-up-a-paused-node.md) looks the same. Nothing records that a decommission has finished, so a marked node [may have the newest copy](recover-passed-over-leaving-nodes.md).
+
+**What a fix would take.** That record, or a flag that gives an address up. Passing over every marked node would trade a refusal for lost writes, so no code was tried.
+
+**Test.** `TestAnotherProgramAtADecommissionedNodesAddress` in `internal/ops/recovery` is expected to fail.

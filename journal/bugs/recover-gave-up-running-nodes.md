@@ -1,0 +1,16 @@
+# `recover` gave up nodes that were serving, if their answer was an error
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** Three nodes of five still ran 6117f8f, or already had another authority's certificates. `recover`, run at the other two, called them silent and advised `--lost`. Every range
+then had two holders, and in the end the writes of the true majority were gone.
+
+**Cause.** Only a process that was slow or paused counted as present. Any other error was a silence.
+
+**Fix.** An error from a server, or a failed TLS handshake, is an obstacle that no `--lost` gets round. An address whose nodes were all replaced, decommissioned or barred is exempt.
+
+**Left.** A process that only hangs up still counts as dead, since a proxy does that for a dead machine. So does a node with TLS if the command has none.
+
+**Cost.** Another program that answers at a lost node's address must be stopped, or made unreachable from the command's machine.
+
+**Test.** `TestAProcessThatAnswersWithAnErrorIsNotTakenForLost` and `TestAProcessWithAnotherAuthoritysCertificateIsNotTakenForLost` in `internal/ops/recovery`. In both of the finder's cases the command now refuses, and no write is lost.
