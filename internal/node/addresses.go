@@ -79,6 +79,18 @@ func (b *addressBook) moves() (moves []*api.NodeAddress) {
 	return moves
 }
 
+// unlistedCallers returns the addresses from which nodes have called whose records have none.
+func (b *addressBook) unlistedCallers() (addrs []string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id := range b.moved {
+		if _, m, _ := b.current(id); m.firstHand && m.from == "" {
+			addrs = append(addrs, m.to)
+		}
+	}
+	return addrs
+}
+
 // addresses lists the nodes of a view that may still answer.
 func addresses(view *membership.View) (addrs []*api.NodeAddress) {
 	for _, n := range view.Nodes {

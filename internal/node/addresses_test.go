@@ -131,3 +131,16 @@ func TestARecordFollowsANodeBackToItsOldAddress(t *testing.T) {
 	n.start()
 	listedAt(t, operator, home)
 }
+
+func TestACopyWithNobodyToAskLearnsAddressesFromItsCallers(t *testing.T) {
+	t.Parallel()
+	nodes := newCluster(t)
+	seed := nodes[0] // Its --join names only itself.
+	seed.stop()
+	seed.cfg.Moved = true
+	seed.start()
+	operator := api.NewAdminClient(seed.conn())
+	for _, n := range nodes {
+		listedAt(t, operator, n.cfg.Addr)
+	}
+}

@@ -55,6 +55,7 @@ func (m *member) announce(ctx context.Context) {
 // gossip asks the --join nodes where everybody is, for as long as the node's own list
 // is wrong, incomplete or out of reach. It also does while its start waits for silent peers.
 // Those may all have been replaced, by nodes that can prove this directory old.
+// A copy asks its callers too, since the --join nodes may all be copies that have no addresses either.
 //
 // While the list is out of reach it also calls the nodes on it. One that was away when this node
 // joined has no other way to hear of it, and a recovery that began there would miss its copies.
@@ -69,6 +70,9 @@ func (m *member) gossip(ctx context.Context) {
 		}
 		pause = min(pause*3/2, maxGossipPause)
 		addrs := someOf(others)
+		if lacksAddresses(m.tracker.View()) {
+			addrs = append(addrs, someOf(m.book.unlistedCallers())...)
+		}
 		if m.tracker.Stale() {
 			addrs = append(addrs, someOf(m.beyondJoin())...)
 		}
