@@ -2,11 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
@@ -60,16 +63,49 @@ func (m *member) recovery() *recovery.Service {
 			Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do,
 			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts),
 		},
-		Hold: func(_ context.Context, use func(recovery.Directory) error) error {
+		Hold: func(ctx context.Context, use func(recovery.Directory) error) error {
 			m.files.Lock()
 			defer m.files.Unlock()
 			stores, err := m.dir.SetAside()
 			if err != nil {
 				return err
 			}
-			return use(m.forRecovery(m.tracker.View(), stores))
+			return use(m.forRecovery(m.viewForRecovery(ctx), stores))
 		},
 	}
+}
+
+// viewForRecovery falls back on the node's own replicas if it has lost its cache, and nobody could replace that.
+func (m *member) viewForRecovery(ctx context.Context) *membership.View {
+	view := m.tracker.View()
+	if view.Version != 0 {
+		return view
+	}
+	stored, err := view.WithStored(ctx, m.readOwnReplica)
+	if err != nil {
+		m.log.Warn("cannot read the list of nodes from this node's replicas", "error", err)
+		return view
+	}
+	return stored
+}
+
+// readOwnReplica runs one get or scan within a key group of the system space, with no lease.
+func (m *member) readOwnReplica(_ context.Context, req *api.Request) (*api.Response, error) {
+	op := req.GetBatch().GetThenOps()[0]
+	key := op.GetGet().GetKey()
+	if key == nil {
+		key = op.GetScan().GetStart()
+	}
+	for desc := range m.store.Descriptors(api.Space_SPACE_SYSTEM) {
+		if desc.Span.Contains(key) {
+			resp, err := m.engine.Read(req, desc)
+			if err == nil && resp.GetError() != nil {
+				err = errors.New(resp.GetError().GetMessage())
+			}
+			return resp, err
+		}
+	}
+	return nil, fmt.Errorf("the node has no replica of %q", key)
 }
 
 func (p *process) forRecovery(view *membership.View, unused []datadir.Store) recovery.Directory {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +24,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/recovery"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // The lost node's disk is intact, and no node that ran during the recovery is left to refuse it.
@@ -129,6 +127,24 @@ func (n *testNode) runUntilItTakesAnID() <-chan error {
 
 func TestSurvivorsBelowTheirReserveAreRecovered(t *testing.T) {
 	t.Parallel()
+	recoverOntoTwo(t, func(n *testNode) {
+		n.gaugeDisk(maxReserve / 2)
+		n.start()
+		n.awaitLog("has crossed the reserve")
+	})
+}
+
+func TestSurvivorsThatHaveLostTheirCachesAreRecovered(t *testing.T) {
+	t.Parallel()
+	recoverOntoTwo(t, func(n *testNode) {
+		must(t, os.Remove(filepath.Join(n.cfg.Dir, string(datadir.CacheFile))))
+		n.start()
+		n.awaitLog("cannot read the cached list of nodes")
+	})
+}
+
+// recoverOntoTwo stops a cluster, has restart bring two of its nodes back, and gives up the others.
+func recoverOntoTwo(t *testing.T, restart func(*testNode)) {
 	nodes := newCluster(t)
 	pool := rpc.NewPool(nil)
 	defer pool.Close()
@@ -141,9 +157,7 @@ func TestSurvivorsBelowTheirReserveAreRecovered(t *testing.T) {
 	}
 	stopAll(nodes)
 	for _, n := range nodes[:2] {
-		n.gaugeDisk(maxReserve / 2)
-		n.start()
-		n.awaitLog("has crossed the reserve")
+		restart(n)
 		opts.Addrs = append(opts.Addrs, n.cfg.Addr)
 	}
 	plan, err := recovery.Look(t.Context(), opts)
@@ -210,9 +224,7 @@ func TestACrashWhileJoiningAndThenANewAddress(t *testing.T) {
 	damaged.awaitValue()
 	view, err := membership.DecodeView(damaged.listCopies().View)
 	must(t, err)
-	var phantom error
 	if staying := slices.DeleteFunc(view.Nodes, func(n membership.Node) bool { return !n.Staying() }); len(staying) != len(nodes) {
-		phantom = fmt.Errorf("five directories are %d nodes", len(staying))
+		t.Errorf("five directories are %d nodes", len(staying))
 	}
-	known.Failure(t, "untaken-node-id", phantom)
 }

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -33,6 +34,9 @@ func (t *Tracker) reconcile(ctx context.Context, cached *View) (*View, error) {
 		}
 		stored := new(View).withNodes(records)
 		if records = stored.correction(cached); len(records) == 0 {
+			records = stored.overlooked()
+		}
+		if len(records) == 0 {
 			return stored, nil
 		}
 		b, err := stored.write(records, max(stored.Version, cached.Version))
@@ -65,6 +69,26 @@ func (v *View) correction(cached *View) []Node {
 			return []Node{stored}
 		case known.Version >= stored.Version && !cached.has(stored):
 			return []Node{stored}
+		}
+	}
+	return nil
+}
+
+// overlooked returns what to write to the stored list v for the first record, if any, that a recovery found only in
+// a log, and whose directory or address it gave to a later node. That node succeeds it, as Register would have had it.
+func (v *View) overlooked() []Node {
+	for i, old := range v.Nodes {
+		if old.Gone() || old.Version+reseeded > v.Version {
+			continue
+		}
+		later := slices.DeleteFunc(slices.Clone(v.Nodes[i+1:]), Node.Gone)
+		if j := slices.IndexFunc(later, func(n Node) bool { return n.Directory == old.Directory }); j >= 0 {
+			old.Directory, old.ReplacedBy = "", later[j].ID // Register must find the ID that the directory took.
+			return []Node{old}
+		}
+		if j := slices.IndexFunc(later, func(n Node) bool { return n.Addr == old.Addr && n.Former == old.Former && n.Former != 0 }); j >= 0 {
+			old.ReplacedBy = later[j].ID
+			return []Node{old}
 		}
 	}
 	return nil

@@ -86,7 +86,7 @@ func (h *Heart) Beat(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	beat := system.Put(fmt.Appendf(nil, "%s%010d", beatPrefix, h.Node), value)
+	beat := system.Put(beatKey(h.Node), value)
 	_, err = h.Do(ctx, &api.Request{Space: api.Space_SPACE_SYSTEM, Background: true, Batch: &api.Batch{
 		Conditions: system.If([]byte(clockKey), api.Comparison_COMPARISON_LESS, encodeReading(at)),
 		ThenOps:    []*api.Op{beat, system.Put([]byte(clockKey), encodeReading(at))},
@@ -98,6 +98,8 @@ func (h *Heart) Beat(ctx context.Context) error {
 	h.lastAt, h.lastMono, h.since = at, now, since
 	return nil
 }
+
+func beatKey(node ranges.NodeID) []byte { return fmt.Appendf(nil, "%s%010d", beatPrefix, node) }
 
 // encodeReading makes readings compare as bytes.
 func encodeReading(at time.Duration) []byte { return binary.BigEndian.AppendUint64(nil, uint64(at)) }

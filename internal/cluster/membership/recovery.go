@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"math"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 // reseeded is the least leap that Reseed is given, and more changes than a list of nodes ever has.
@@ -30,6 +32,20 @@ func (v *View) nextID(now time.Time) ranges.NodeID {
 func (v *View) nextIDAfterLoss(now time.Time) ranges.NodeID {
 	seconds := min(max(now.Sub(idEpoch)/time.Second, 0), math.MaxInt32)
 	return max(v.Nodes[len(v.Nodes)-1].ID+1, ranges.NodeID(seconds))
+}
+
+// WithStored returns v with the nodes and rules that do reads, which may be from a stale replica. It leaves
+// out their addresses, since that replica may be in a copied directory.
+func (v *View) WithStored(ctx context.Context, do system.Do) (*View, error) {
+	records, err := readRecords(ctx, do, 0)
+	if err != nil {
+		return nil, err
+	}
+	rules, err := refreshRules(ctx, do, placement.Rules{})
+	if err != nil {
+		return nil, err
+	}
+	return v.Merge((&View{Rules: rules}).withNodes(records).WithoutAddresses()), nil
 }
 
 // Merge returns v with whatever is later in other, which must be of the same cluster.

@@ -50,6 +50,10 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 		return Node{}, err
 	}
 	err = t.change(ctx, func(v *View) ([]Node, error) {
+		v, err := t.recallAddress(ctx, v, a)
+		if err != nil {
+			return nil, err
+		}
 		i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Directory == a.Directory })
 		if i < 0 {
 			if err := v.checkSpelling(a.Region); err != nil {
@@ -60,7 +64,8 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 				return nil, err
 			}
 			node = Node{ID: v.nextID(time.Now()), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
-			return v.seat(node, a.Replaces), nil
+			untaken, err := t.untaken(ctx, v, a.Replaces)
+			return v.seat(node, a.Replaces, untaken...), err
 		}
 		switch node = v.Nodes[i]; {
 		case node.Region != a.Region:
@@ -81,6 +86,32 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 	return node, nil
 }
 
+// recallAddress returns v with the applicant's address in the other records that are stored with it. A copied directory has
+// dropped the addresses, and may have found nobody who knows that of a dead node.
+func (t *Tracker) recallAddress(ctx context.Context, v *View, a Applicant) (*View, error) {
+	if !slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Addr == "" && !n.Gone() }) {
+		return v, nil
+	}
+	stored, err := readRecords(ctx, t.do, 0)
+	return v.withNodes(slices.DeleteFunc(stored, func(n Node) bool { return n.Addr != a.Addr || n.Directory == a.Directory || !v.has(n) })), err
+}
+
+// untaken returns the earlier successors of a node that have never reported. Its directory may have crashed before
+// it saved such an ID, and come back at another address. One that does run takes its place back.
+func (t *Tracker) untaken(ctx context.Context, v *View, former ranges.NodeID) (ids []ranges.NodeID, _ error) {
+	for _, n := range v.Nodes {
+		if former == 0 || n.Former != former || n.Gone() {
+			continue
+		}
+		if beat, err := t.do.Get(ctx, beatKey(n.ID)); err != nil {
+			return nil, fmt.Errorf("reading the liveness range: %w", err)
+		} else if beat == nil {
+			ids = append(ids, n.ID)
+		}
+	}
+	return ids, nil
+}
+
 // checkSpelling refuses a new region that differs from a present one only in case. Its nodes
 // would get no replicas, or count as safe from a failure that they share.
 func (v *View) checkSpelling(region string) error {
@@ -93,12 +124,12 @@ func (v *View) checkSpelling(region string) error {
 
 // seat returns the record of a node that is new or has returned, and then those of
 // the nodes that it succeeds.
-func (v *View) seat(node Node, replaces ranges.NodeID) []Node {
+func (v *View) seat(node Node, replaces ranges.NodeID, untaken ...ranges.NodeID) []Node {
 	node.Former = cmp.Or(replaces, node.Former)
 	var replaced []Node
 	taken := map[uint32]bool{}
 	for _, old := range v.Nodes {
-		if !old.Gone() && (old.Addr == node.Addr || old.ID == replaces) {
+		if !old.Gone() && (old.Addr == node.Addr || old.ID == replaces || slices.Contains(untaken, old.ID)) {
 			old.ReplacedBy = node.ID
 			replaced = append(replaced, old)
 			// What an operator asked of a directory outlasts its ID. An address passes nothing
@@ -151,7 +182,7 @@ func (t *Tracker) change(ctx context.Context, decide func(*View) ([]Node, error)
 		}
 		v := t.View()
 		records, err := decide(v)
-		if len(records) == 0 {
+		if err != nil || len(records) == 0 {
 			return nil, err
 		}
 		return v.write(records, v.Version)
