@@ -11,9 +11,22 @@ With more room a second run finished, and every value was right. The code before
 
 From reading: copying and compaction both stop at a third of the reserve, so the compactions that would drop the old copies never get room.
 
+## What was tried
+
+Below the reserve, snapshots were rationed: one large one at a time, and a twelfth of the reserve between two calls of `Reclaim`. On the finder's script, with 800 MiB disks:
+
+| Free | Data | With the ration |
+|---|---|---|
+| 230 MiB | 247 MiB | One run finished in 21 s. Another had sunk to 51 MiB after a minute, and was stopped |
+| 180 MiB | 247 MiB | Gave up, with 13 ranges unavailable |
+| 180 MiB | 247 MiB, with the ration renewed only by a `Reclaim` that succeeds | Gave up, with 23 unavailable and 170 MiB still free |
+| 180 MiB | 62 MiB, which fits | Took 90 s, since refused snapshots are tried again only every few seconds |
+
+So room to compact is not enough. In the third run the compaction kept failing with over 100 MiB to write in, for one replaced range of 10 MiB. The change was dropped.
+
 ## What a fix would take
 
-No code was tried. Stopping the copies sooner would refuse the small recoveries that now finish below the reserve. The rebuild should instead wait for each old copy's compaction when room is short.
+A compaction whose size is bounded by the range that it frees, or a rebuild that keeps its source's keys in place and copies nothing.
 
 ## Test
 
