@@ -13,4 +13,4 @@ of a node that did join, and has data. Such a node must still be started or name
 
 **Cost.** None.
 
-**Test.** `TestAnIDThatARecoveryFindsOnlyInALogIsSucceeded` in `internal/cluster/membership`.
+**Test.** `TestAnIDThatARecoveryFindsOnlyInALogIsSucceeded` in `internal/cluster/membership`. The finder's script passed 9 runs of 9. Four of those checked whether the join had been logged, and in one it had.
