@@ -54,8 +54,8 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 		if err != nil {
 			return nil, err
 		}
-		i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Directory == a.Directory })
-		if i < 0 {
+		var known bool
+		if node, known = v.nodeIn(a.Directory); !known {
 			if err := v.checkSpelling(a.Region); err != nil {
 				return nil, err
 			}
@@ -67,7 +67,7 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 			untaken, err := t.untaken(ctx, v, a.Replaces)
 			return v.seat(node, a.Replaces, untaken...), err
 		}
-		switch node = v.Nodes[i]; {
+		switch {
 		case node.Region != a.Region:
 			return nil, fmt.Errorf("%w: node %d belongs to region %q, not %q", ErrBadApplicant, node.ID, node.Region, a.Region)
 		case node.Gone():

@@ -60,6 +60,17 @@ func (v *View) Node(id ranges.NodeID) (Node, bool) {
 	return Node{}, false
 }
 
+// nodeIn returns the node that a directory is. That is its last, since a recovery enlists
+// a directory that has not heard the answer to its join.
+func (v *View) nodeIn(directory string) (Node, bool) {
+	for _, node := range slices.Backward(v.Nodes) {
+		if node.Directory == directory {
+			return node, true
+		}
+	}
+	return Node{}, false
+}
+
 // Successor returns the node that now has the place of one that is gone, which may
 // have been replaced several times over.
 func (v *View) Successor(node Node) Node {
