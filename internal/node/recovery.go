@@ -86,6 +86,20 @@ func (m *member) viewForRecovery(ctx context.Context) *membership.View {
 		m.log.Warn("cannot read the list of nodes from this node's replicas", "error", err)
 		return view
 	}
+	// A copied directory must not lead the command to the cluster that it was copied from.
+	if self, _ := stored.Node(m.id.Node); self.Addr != m.advertise {
+		return view
+	}
+	// A member with no address would be given up without being asked.
+	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
+		for desc := range m.store.Descriptors(space) {
+			for _, replica := range desc.Replicas {
+				if node, _ := stored.Node(replica.Node); node.Addr == "" {
+					return view
+				}
+			}
+		}
+	}
 	return stored
 }
 

@@ -6,7 +6,7 @@
 
 **Cause.** The census took the list of nodes from caches alone.
 
-**Fix.** A node with no cached list reports the nodes and rules in its own replicas. It leaves out the addresses, or a staging copy could lead the command into production.
+**Fix.** A node with no cached list reports the nodes and rules in its own replicas. It first left out the addresses, which [was wrong](paused-node-given-up-without-caches.md).
 
 **Left.** Some survivor must have a cache, or run with sound replicas of the first two system ranges.
 

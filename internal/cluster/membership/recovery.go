@@ -34,8 +34,7 @@ func (v *View) nextIDAfterLoss(now time.Time) ranges.NodeID {
 	return max(v.Nodes[len(v.Nodes)-1].ID+1, ranges.NodeID(seconds))
 }
 
-// WithStored returns v with the nodes and rules that do reads, which may be from a stale replica. It leaves
-// out their addresses, since that replica may be in a copied directory.
+// WithStored returns v with the nodes and rules that do reads, which may be from a stale replica.
 func (v *View) WithStored(ctx context.Context, do system.Do) (*View, error) {
 	records, err := readRecords(ctx, do, 0)
 	if err != nil {
@@ -45,7 +44,7 @@ func (v *View) WithStored(ctx context.Context, do system.Do) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	return v.Merge((&View{Rules: rules}).withNodes(records).WithoutAddresses()), nil
+	return v.Merge((&View{Rules: rules}).withNodes(records)), nil
 }
 
 // Merge returns v with whatever is later in other, which must be of the same cluster.

@@ -348,6 +348,9 @@ func (p *Plan) Obstacle() error {
 	case len(p.Absent) > 0 && len(p.Ranges) > 0:
 		return fmt.Errorf("the node at %s was waiting for a new ID and does not answer, and its old files may have the newest copies: "+
 			"start it, or add --abandon-old-files if they are gone for good", p.Absent[0])
+	case len(p.Ranges) > 0 && !slices.ContainsFunc(p.View.Nodes, func(node membership.Node) bool { return node.Version != 0 }):
+		return errors.New("no node that answers has a list of nodes: start one at the address that it had, " +
+			"or with the file 'cache' from any data directory of this cluster, the later the better")
 	}
 	return nil
 }

@@ -148,3 +148,11 @@ func TestARunThatGoesBackAndForthGivesUpAndNamesTheFullDisk(t *testing.T) {
 		t.Errorf("got %s", got)
 	}
 }
+
+func TestNoPlanIsCompleteWithoutAListOfNodes(t *testing.T) {
+	census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
+	census.View.Nodes = nil
+	if plan, err := NewPlan(census, Options{}); err != nil || !strings.Contains(fmt.Sprint(plan.Obstacle()), "has a list of nodes") {
+		t.Errorf("got %v and %v", err, plan.Obstacle())
+	}
+}
