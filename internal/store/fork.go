@@ -41,8 +41,21 @@ type forks struct {
 	leaving []*localReplica
 	// kept counts the files, for any goroutine.
 	kept atomic.Int64
-	// misled means that some peer has been doubted.
+	// oldDisks has the peers that have been doubted, here or by the sender of a removal notice.
+	oldDisks []ranges.NodeID
+	// misled means that some peer has been doubted, or has shown another history's descriptor.
 	misled atomic.Bool
+}
+
+func (f *forks) noteOldDisk(peer ranges.NodeID) {
+	if !slices.Contains(f.oldDisks, peer) {
+		f.oldDisks = append(f.oldDisks, peer)
+	}
+}
+
+// namesOldDisk reports whether the range may have gone on with a disk that had lost writes.
+func (f *forks) namesOldDisk(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(desc.Replicas, func(r ranges.Replica) bool { return slices.Contains(f.oldDisks, r.Node) })
 }
 
 // doubt is cast on a replica when one of its range's voters turns out to have run on an old disk.
@@ -58,6 +71,7 @@ func (s *Store) Doubt(peer ranges.NodeID) { s.inbox.post(func() { s.doubt(peer) 
 
 func (s *Store) doubt(peer ranges.NodeID) {
 	s.forks.misled.Store(true)
+	s.forks.noteOldDisk(peer)
 	if s.forks.doubted == nil {
 		s.forks.doubted = map[ranges.ID]doubt{}
 	}
@@ -212,15 +226,21 @@ func (in *incoming) keepDoubted() (err error) {
 	return err
 }
 
-// keepRemoved has the replicas give way that proof shows to have been removed, if it is or may be of another
-// history, and reports whether there were any. No append or snapshot would ever show their conflict.
-func (s *Store) keepRemoved(proof *ranges.Descriptor) (some bool) {
+// keepRemoved reports whether proof shows a replica to have been removed, and is or may be of another history. That
+// replica must not be deleted, since no append or snapshot would ever show the conflict. It gives way, unless its own
+// history may be the one to go on. led is false if the proof's is known to have no leader.
+func (s *Store) keepRemoved(proof *ranges.Descriptor, led bool) (some bool) {
 	for _, e := range s.index.current.overlapping(proof) {
 		// Ranges never merge, so one that a later range covers was split off in another history.
 		meant := e.desc.ID == proof.ID || proof.Generation > e.desc.Generation && proof.Span.Covers(e.desc.Span)
-		if r := e.replica; meant && (r.doubted() || ranges.Diverged(proof, e.desc)) && proof.Removed(r.self) {
+		r, diverged := e.replica, ranges.Diverged(proof, e.desc)
+		if !meant || !proof.Removed(r.self) || !diverged && !r.doubted() && !s.forks.namesOldDisk(e.desc) {
+			continue
+		}
+		if some = true; diverged && (!led || proof.Generation <= r.outlook().final.Desc.Generation) {
+			s.forks.misled.Store(true) // A bid settles it.
+		} else {
 			r.giveWay(0)
-			some = true
 		}
 	}
 	return some

@@ -12,7 +12,10 @@ import (
 
 // forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Each history
 // removes the other's nodes, so neither ever sends the other a message about the range.
-func forkApart(t *testing.T) (c *site, ours, theirs []*node) {
+func forkApart(t *testing.T) (c *site, ours, theirs []*node) { return forkApartWith(t, true) }
+
+// forkApartWith leaves the second history's members as they were, unless both are to move.
+func forkApartWith(t *testing.T, bothMove bool) (c *site, ours, theirs []*node) {
 	c, first := newSite(t, voters(5)...)
 	c.advance(time.Second)
 	others := c.around(first)
@@ -35,7 +38,12 @@ func forkApart(t *testing.T) (c *site, ours, theirs []*node) {
 	for _, n := range theirs {
 		c.boot(n, c.image(n))
 	}
-	goOnWithout(ours, theirs, "second")
+	if bothMove {
+		goOnWithout(ours, theirs, "second")
+	} else {
+		goOnWithout(nil, theirs, "second")
+		c.advance(time.Second)
+	}
 	c.halt(forgetful)
 	for _, n := range ours {
 		c.boot(n, c.image(n))
@@ -163,4 +171,48 @@ func TestOneHistoryNeverOutbidsOrSupersedesItself(t *testing.T) {
 	if !errors.Is(refusal, ranges.ErrBadChange) || behind.replicas[theRange] == nil || slices.ContainsFunc(c.nodes, (*node).MayHaveForked) {
 		t.Errorf("the bid got %v, or a replica has given way", refusal)
 	}
+}
+
+// tell has each sender give each receiver the notice that it would if that one called it.
+func (c *site) tell(senders, receivers []*node) {
+	for _, from := range senders {
+		for _, to := range receivers {
+			self, _ := to.replicas[theRange].state.Desc.On(to.cfg.Node)
+			from.link(to.cfg.Node).wantedAt = c.now.Mono
+			from.replicas[theRange].tellRemoved(self)
+		}
+	}
+	c.advance(2 * time.Second)
+}
+
+func TestAHistoryThatHasLostCannotRemoveTheWinner(t *testing.T) {
+	c, ours, theirs := forkApart(t)
+	c.outbid(theirs, c.descAmong(ours))
+	c.tell(ours, theirs)
+	c.checkOutcome(theirs, "second", nil, "")
+	if !theirs[0].MayHaveForked() {
+		t.Error("a node that has seen the other history would not look for it")
+	}
+	c.tell(theirs, ours)
+	c.checkOutcome(theirs, "second", ours, "first")
+}
+
+func TestAHistoryWithNoLeaderCannotRemoveOneThatServes(t *testing.T) {
+	c, ours, theirs := forkApart(t)
+	c.outbid(ours, c.descAmong(theirs))
+	c.advance(time.Second)
+	c.halt(ours[0])
+	c.advance(10 * time.Second)
+	c.tell(ours[1:], theirs)
+	c.checkOutcome(theirs, "second", nil, "")
+}
+
+// Its descriptor is a true ancestor of the other's, and none of its nodes has a doubt.
+func TestAHistoryThatChangedNoMemberIsKeptBeforeItIsRemoved(t *testing.T) {
+	c, ours, theirs := forkApartWith(t, false)
+	removed := slices.DeleteFunc(theirs, func(n *node) bool { return len(n.replicas) > 0 })
+	if len(removed) == 0 {
+		t.Fatal("no replica has been told that it was removed")
+	}
+	c.checkOutcome(ours, "first", removed, "second")
 }

@@ -223,19 +223,31 @@ func (s *Store) owns(desc *ranges.Descriptor) bool {
 		slices.ContainsFunc(s.leftovers.remnants, func(m state.Remnant) bool { return remnantOverlaps(&m, desc) })
 }
 
-// tellRemoved gives a replica that has left the range the proof of that.
+// tellRemoved gives a replica that has left the range the proof of that. In case that one is of
+// another history, it also says whether this one has a leader, and which disks are known to have gone back.
 func (r *localReplica) tellRemoved(gone ranges.Replica) {
 	body := r.upkeep.births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(r.state.Desc)))
+	_, follows := r.leaderElsewhere()
+	body = wire.AppendBool(body, follows || r.group.Leading() && r.hearsMajority())
+	for _, peer := range r.store.forks.oldDisks {
+		body = wire.Append(body, peer)
+	}
 	r.correspondent(gone).send(removedTopic, 0, body)
 }
 
 func (s *Store) hearRemoved(a *aside) {
 	proof, err := replica.DecodeDescriptor(a.body.Bytes())
-	births := state.ReadBirths(&a.body)
+	births, led := state.ReadBirths(&a.body), a.body.Bool()
+	for a.body.More() {
+		var peer ranges.NodeID
+		if wire.Read(&a.body, &peer); a.body.Err() == nil {
+			s.forks.noteOldDisk(peer)
+		}
+	}
 	if err != nil || proof.ID != a.sender.envelope.Range {
 		a.body.Fail()
 	}
-	if !a.malformed() && !s.keepRemoved(proof) {
+	if !a.malformed() && !s.keepRemoved(proof, led) {
 		s.release(proof, births)
 	}
 }
@@ -256,7 +268,7 @@ func (s *Store) Forget(proofs ...*ranges.Descriptor) {
 			}
 		}
 		for _, proof := range proofs {
-			if r := s.replicas[proof.ID]; !s.keepRemoved(proof) && (r == nil || len(r.loggedSplits()) == 0) {
+			if r := s.replicas[proof.ID]; !s.keepRemoved(proof, true) && (r == nil || len(r.loggedSplits()) == 0) {
 				s.release(proof, nil)
 			}
 		}

@@ -19,7 +19,7 @@ witnesses have a doubt, so on the other side that deleted the replica with no fi
 | Part | Where |
 |---|---|
 | Two committed descriptors can prove a fork: they differ at one generation, or the later has a replica that the earlier has removed or has on another node | `ranges.Diverged` |
-| A replica that such a descriptor removes, or such a snapshot replaces, keeps its keys first, with or without a doubt | `store/fork.go` |
+| A replica that such a descriptor removes, or such a snapshot replaces, keeps its keys first, with or without a doubt. [Not every such removal counts](removal-by-a-history-that-lost.md) | `store/fork.go` |
 | `status` names the ranges with two holders. It asks both twice, so a lease that has moved does not count | `admin/rivals.go` |
 | A node that knows of a rollback takes the same census every 10 s, and has one holder log `Outbid`, which raises its generation above the other's | `node/rivals.go`, `admin/rivals.go` |
 | Every node is shown the result. A replica of the other history gives way if no generation in its log is as high | `store/fork_apart.go` |
