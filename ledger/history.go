@@ -33,6 +33,10 @@ func (in *history) saw(result client.Result) error {
 	return nil
 }
 
+// requireRevision follows an answer that showed no revision. Later writes must have a condition on one, so it
+// takes the lowest. If the group is far past that, the first of them does nothing but show the present one.
+func (in *history) requireRevision() { in.revision = max(in.revision, 1) }
+
 // read runs ops on the group.
 func (in *history) read(ctx context.Context, ops ...client.Op) ([]*client.OpResult, error) {
 	result, err := in.l.kv.Do(ctx, client.Batch{Then: ops})

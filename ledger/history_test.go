@@ -12,6 +12,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 // idReads are the calls that take several reads. Each returns the IDs that it got, oldest first.
@@ -106,6 +108,56 @@ func TestAnImportAcrossARecoveryLeavesNoHole(t *testing.T) {
 		check(t, err)
 		wantEntries(t, c.ledger(), int64(len(posts)))
 	}
+}
+
+// The first wave is answered by the archive, so no write has shown a revision.
+func TestAnImportAcrossARecoveryThatLostItsArchivedPostsLeavesNoHole(t *testing.T) {
+	const wave = batchesPerWave * postsPerBatch
+	c := newTwoRanges(t)
+	l := hasty(inOrder{client.Through(c.do)})
+	_, err := l.PostAll(t.Context(), shop, firstPosts(wave))
+	check(t, err)
+	archiveAll(t, l)
+	var once sync.Once
+	c.before = func(req *api.Request) {
+		if len(req.Batch.ThenOps) == manyPosts+1 {
+			once.Do(func() {
+				c.recover(&c.group, 0)
+				c.recover(&c.archive, 0)
+			})
+		}
+	}
+	if _, err := l.PostAll(t.Context(), shop, firstPosts(wave+1)); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("got %v", err)
+	}
+	_, err = c.ledger().PostAll(t.Context(), shop, firstPosts(wave+1))
+	check(t, err)
+	wantEntries(t, c.ledger(), wave+1)
+}
+
+// An import for a merchant of format 1 begins with single posts.
+func TestSinglePostsOfAnImportStopAtARecovery(t *testing.T) {
+	var ahead error
+	for _, at := range []int{20, 21} {
+		c, sent := newTwoRanges(t), 0
+		fillFormat1(t, format1.New(c.group.store.kv), 1)
+		c.before = func(*api.Request) {
+			if sent++; sent == at {
+				c.recover(&c.group, 0)
+			}
+		}
+		if _, err := hasty(inOrder{client.Through(c.do)}).PostAll(t.Context(), shop, firstPosts(postsPerBatch)[1:]); !errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("got %v", err)
+		}
+		entries, err := c.ledger().List(t.Context(), shop, MaxList)
+		check(t, err)
+		if len(entries) > 1 {
+			t.Errorf("%d posts went ahead of the lost ones", len(entries))
+		} else if len(entries) == 1 {
+			ahead = errors.New("one post went ahead of the lost ones")
+		}
+	}
+	known.Failure(t, "single-post-of-an-import", ahead)
 }
 
 // inOrder delivers the batches that are started together one at a time.

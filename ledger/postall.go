@@ -112,7 +112,10 @@ func (l *Ledger) postWave(ctx context.Context, in *history, posts []*openPost) e
 		if err := l.settleArchived(ctx, m, posts); err != nil {
 			return err
 		}
-		posts = unanswered(posts)
+		if left := unanswered(posts); len(left) < len(posts) {
+			posts = left
+			in.requireRevision()
+		}
 		for _, p := range posts {
 			checked = max(checked, p.checked)
 		}
@@ -144,7 +147,7 @@ func (l *Ledger) postWave(ctx context.Context, in *history, posts []*openPost) e
 		case errors.Is(s.err, client.ErrNotInteger), errors.Is(s.err, client.ErrOverflow):
 			// Post knows what to do about either error, once the earlier posts have their answers.
 			if len(unanswered(posts[:slices.Index(posts, s.posts[0])])) == 0 {
-				err = l.postSingly(ctx, m, s.posts)
+				err = l.postSingly(ctx, in, s.posts)
 			}
 		case s.err != nil:
 			err = s.err
@@ -179,9 +182,13 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 	return looks.Wait()
 }
 
-func (l *Ledger) postSingly(ctx context.Context, m Merchant, posts []*openPost) error {
+func (l *Ledger) postSingly(ctx context.Context, in *history, posts []*openPost) error {
+	in.requireRevision()
 	for _, p := range posts {
-		if err := p.settle(l.Post(ctx, m, p.Posting)); err != nil {
+		if err := p.settle(l.Post(ctx, in.m, p.Posting)); err != nil {
+			return err
+		}
+		if err := in.lasts(ctx); err != nil {
 			return err
 		}
 	}

@@ -7,9 +7,9 @@ then had two holders, and in the end the writes of the true majority were gone.
 
 **Cause.** Only a process that was slow or paused counted as present. Any other error was a silence.
 
-**Fix.** An error from a server, or a failed TLS handshake, is an obstacle that no `--lost` gets round. An address whose nodes were all replaced, decommissioned or barred is exempt.
+**Fix.** An error from a server, or a failed TLS handshake, is an obstacle that no `--lost` gets round. An address whose nodes have all left is exempt.
 
-**Left.** A process that only hangs up still counts as dead, since a proxy does that for a dead machine. So does a node with TLS if the command has none.
+**Left.** It had two holes: [leaving nodes](recover-gave-up-refusing-leavers.md), and [nodes that hang up](hang-up-taken-for-dead.md).
 
 **Cost.** Another program that answers at a lost node's address must be stopped, or made unreachable from the command's machine.
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -82,5 +83,17 @@ func TestACopyDoesNotReadBackTheAddressesOfItsOriginal(t *testing.T) {
 	c.ok(copied.RefreshNodes(t.Context()))
 	if copied.View() != view {
 		t.Errorf("it learned %s", copied.View().Encode())
+	}
+}
+
+func TestNorDoesACopyThatHasLostItsCache(t *testing.T) {
+	c := newCluster(t)
+	copied := membership.NewTracker(&membership.View{Cluster: c.Plan.View().Cluster}, c.Do)
+	copied.Copied = true
+	for range 2 {
+		c.ok(copied.RefreshNodes(t.Context()))
+		if got, want := copied.View().Nodes, c.Plan.View().WithoutAddresses().Nodes; !slices.Equal(got, want) {
+			t.Errorf("it learned %+v", got)
+		}
 	}
 }

@@ -33,6 +33,9 @@ type Tracker struct {
 	noteRead func()
 
 	nodesCompared, rulesCompared comparison
+
+	// Copied is set, before any use, for a directory that was moved or copied.
+	Copied bool
 }
 
 type watched struct {
@@ -106,6 +109,9 @@ func (t *Tracker) RefreshNodes(ctx context.Context) error {
 			return err
 		}
 		// A copied directory must not get back the addresses of the cluster that it was copied from.
+		if t.Copied && len(cached.Nodes) == 0 {
+			stored = stored.WithoutAddresses()
+		}
 		changed := slices.DeleteFunc(stored.Nodes, cached.has)
 		t.update(func(v *View) *View { return v.withNodes(changed) })
 		t.nodesCompared.done()

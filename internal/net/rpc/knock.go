@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"io"
+	"net"
 	"os"
 	"time"
 
@@ -48,4 +51,21 @@ func Knock(ctx context.Context, addr string) Presence {
 		return Mute
 	}
 	return Awake
+}
+
+// MaySpeakTLS reports whether a server at addr shows a certificate, sends an alert or takes its time. A proxy for a dead
+// machine hangs up. A caller that such a server refuses may see no more than a broken connection.
+func MaySpeakTLS(ctx context.Context, addr string) bool {
+	ctx, cancel := context.WithTimeout(ctx, muteAfter)
+	defer cancel()
+	conn, err := dial.TCP(ctx, addr)
+	if err != nil {
+		return ctx.Err() != nil
+	}
+	defer conn.Close()
+	// It trusts no authority, so the handshake ends at the server's first answer.
+	err = tls.Client(conn, &tls.Config{ServerName: "localhost", RootCAs: x509.NewCertPool(), NextProtos: []string{"h2"}}).HandshakeContext(ctx)
+	_, shown := errors.AsType[*tls.CertificateVerificationError](err)
+	failure, failed := errors.AsType[*net.OpError](err)
+	return shown || ctx.Err() != nil || failed && failure.Op == "remote error"
 }

@@ -113,6 +113,17 @@ func TestPagesListEachRangeOnceAsItsHolderSeesIt(t *testing.T) {
 	}
 }
 
+func TestANodeThatKnowsOfNoNodesAnswers(t *testing.T) {
+	c := newCluster(t, 5, 3)
+	c.view.Nodes = nil
+	if status := must(c.Status(t.Context(), &api.StatusRequest{})); len(status.GetNodes()) > 0 {
+		t.Errorf("status lists %v", status.GetNodes())
+	}
+	if ids, _ := c.list(t, &api.RangesRequest{}); len(ids) > 0 {
+		t.Errorf("it lists the ranges %v", ids)
+	}
+}
+
 func TestListingsAreFiltered(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9, 9)

@@ -50,7 +50,7 @@ func (s *Service) Ranges(ctx context.Context, req *api.RangesRequest) (*api.Rang
 	ask := &api.ReplicasRequest{Page: &api.RangesRequest{
 		Space: req.GetSpace(), Start: req.GetStart(), End: req.GetEnd(), Resume: req.GetResume(),
 		// One more, for a stale replica that sorts first.
-		Limit: min(limit+1, maxNodePage, uint32(maxPageViews/len(s.cfg.Members.View().Nodes))),
+		Limit: min(limit+1, s.nodePage()),
 	}}
 	if req.GetFilter() != api.RangeFilter_RANGE_FILTER_ALL || req.GetHeldBy() != 0 || req.GetReplicaOn() != 0 {
 		// No one replica can tell that a range has no holder, or that its own view is stale.
@@ -81,6 +81,11 @@ func (c *census) matching(req *api.RangesRequest) (ids []uint64) {
 	}
 	slices.Sort(ids)
 	return ids
+}
+
+// nodePage is how many replicas to ask each node for. One that has lost its cache may know of no nodes.
+func (s *Service) nodePage() uint32 {
+	return uint32(min(maxNodePage, maxPageViews/max(len(s.cfg.Members.View().Nodes), 1)))
 }
 
 func startOf(v *api.ReplicaView) []byte { return v.GetRange().GetStart() }

@@ -27,8 +27,7 @@ type claim struct {
 
 // claims lists the replicas of the given ranges, or with none of all, by their first keys.
 func (s *Service) claims(ctx context.Context, space api.Space, only []uint64) (all []claim) {
-	limit := min(maxNodePage, maxPageViews/len(s.cfg.Members.View().Nodes))
-	ask := &api.ReplicasRequest{Page: &api.RangesRequest{Space: space, Limit: uint32(limit)}, Only: slices.Compact(slices.Sorted(slices.Values(only)))}
+	ask := &api.ReplicasRequest{Page: &api.RangesRequest{Space: space, Limit: s.nodePage()}, Only: slices.Compact(slices.Sorted(slices.Values(only)))}
 	for more := true; more; more = ask.Page.Resume != nil {
 		answers := askAll(ctx, s, api.AdminLocalServer.Replicas, ask)
 		horizon := horizonOf(answers)

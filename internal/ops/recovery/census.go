@@ -93,12 +93,6 @@ func (c *Census) barred(id ranges.NodeID) bool {
 	return slices.ContainsFunc(c.Hosts, func(h *Host) bool { return slices.Contains(h.GetBarred(), uint32(id)) })
 }
 
-// claims reports false for an address that only nodes which have left are known by. Any program may have it now.
-func (c *Census) claims(addr string) bool {
-	there := slices.DeleteFunc(slices.Clone(c.View.Nodes), func(n membership.Node) bool { return n.Addr != addr })
-	return len(there) == 0 || slices.ContainsFunc(there, func(n membership.Node) bool { return !n.Gone() && !n.Decommissioning && !c.barred(n.ID) })
-}
-
 // members returns the hosts that have a node ID.
 func (c *Census) members() []*Host {
 	return slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return h.Node() == 0 })
@@ -187,7 +181,8 @@ func ask(ctx context.Context, opts Options, addr string) answer {
 	if !a.unreached {
 		return a
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconnectWithin) // The call may have used all its time.
+	ctx = context.WithoutCancel(ctx) // The call may have used all its time.
+	reconnecting, cancel := context.WithTimeout(ctx, reconnectWithin)
 	defer cancel()
 	switch rpc.Knock(ctx, addr) {
 	case rpc.Nobody:
@@ -195,11 +190,11 @@ func ask(ctx context.Context, opts Options, addr string) answer {
 		a.silence, a.busy = "it takes connections and says nothing, as a paused process does", true
 	case rpc.Awake:
 		// It may have woken since, and calls repeat the last failure until the next attempt to connect.
-		again := list(ctx, opts, addr, grpc.WaitForReady(true))
+		again := list(reconnecting, opts, addr, grpc.WaitForReady(true))
 		if !again.unreached {
 			return again
 		}
-		a.refused = failedTLS(a.silence) || failedTLS(again.silence)
+		a.refused = failedTLS(a.silence) || failedTLS(again.silence) || rpc.MaySpeakTLS(ctx, addr)
 	}
 	return a
 }

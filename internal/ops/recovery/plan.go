@@ -45,6 +45,8 @@ type Plan struct {
 	// them that were rebuilt and have no holder yet.
 	healthy  []*ranges.Descriptor
 	starting int
+	// left has the nodes that are barred, or were leaving and are needed by no range that is to be rebuilt.
+	left map[ranges.NodeID]bool
 	// latest has each range's last descriptor on any disk that is in use.
 	latest map[ranges.ID]*api.Range
 	// lastRange and generation are the highest that any copy has.
@@ -76,7 +78,7 @@ type Rebuild struct {
 
 // NewPlan decides from a census alone.
 func NewPlan(c *Census, opts Options) (*Plan, error) {
-	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
+	p := &Plan{Census: c, Lost: opts.Lost, left: map[ranges.NodeID]bool{}, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
 	p.outset.passRestore(c.View.Rules.Restore, c.Taken)
 	for _, id := range opts.Lost {
 		if _, known := c.View.Node(id); !known {
@@ -120,6 +122,7 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		// A successor's directory may have the files of a member, set aside.
 		departed := (node.Gone() || node.Lost) && !named[node.ID] && (!untraced || node.Lost) &&
 			!slices.ContainsFunc(c.View.Predecessors(node.ID), func(id ranges.NodeID) bool { return named[id] })
+		p.left[node.ID] = c.barred(node.ID) || (node.Gone() || node.Decommissioning) && !named[node.ID] && !untraced
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)
 		}
@@ -333,6 +336,12 @@ func (p *Plan) adviseOn(silent membership.Node) error {
 	}
 	return fmt.Errorf("node %d does not answer (%s), and its ranges recover by themselves if it returns: bring it back, or add it to --lost if its disk is gone for good",
 		silent.ID, p.WhySilent(silent))
+}
+
+// claims reports false for an address that only nodes which have left are known by. Any program may have it now.
+func (p *Plan) claims(addr string) bool {
+	there := slices.DeleteFunc(slices.Clone(p.View.Nodes), func(n membership.Node) bool { return n.Addr != addr })
+	return len(there) == 0 || slices.ContainsFunc(there, func(n membership.Node) bool { return !p.left[n.ID] })
 }
 
 // Obstacle is a refusal that no choice of lost nodes should get round, or nil. Each is

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
@@ -64,6 +66,58 @@ func TestAProcessWithAnotherAuthoritysCertificateIsNotTakenForLost(t *testing.T)
 	opts := Options{Dial: func(string) (api.RecoveryClient, error) { return api.NewRecoveryClient(conn), nil }}
 	if got := ask(t.Context(), opts, addr); !got.refused {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// A server that refuses its caller's certificate may seem only to hang up, as it does to a caller with none.
+func TestAProcessWithTLSThatHangsUpIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	node := httptest.NewUnstartedServer(nil)
+	node.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	node.StartTLS()
+	defer node.Close()
+	addr := node.Listener.Addr().String()
+	conn, err := grpc.NewClient(addr, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	opts := Options{Dial: func(string) (api.RecoveryClient, error) { return api.NewRecoveryClient(conn), nil }}
+	if got := ask(t.Context(), opts, addr); !got.refused && !got.busy {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// A node that has too many handshakes under way does this, and so does a proxy for a dead machine.
+func TestAProcessThatOnlyHangsUpIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	busy, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer busy.Close()
+	go func() {
+		for conn, err := busy.Accept(); err == nil; conn, err = busy.Accept() {
+			conn.Close()
+		}
+	}()
+	_, _, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return nil })
+	opts.Addrs = append(opts.Addrs, busy.Addr().String())
+	plan, err := Look(t.Context(), opts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if plan.Refusal() == nil {
+		err = errors.New("the recovery would go ahead")
+	}
+	known.Failure(t, "hang-up-taken-for-dead", err)
+}
+
+func TestALeavingMemberThatAnswersWithAnErrorIsNotTakenForLost(t *testing.T) {
+	census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
+	census.View.Nodes[2].Addr, census.View.Nodes[2].Decommissioning, census.Refusing = "n3", true, []string{"n3"}
+	if plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}}); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "may be serving") {
+		t.Errorf("got %v and %v", err, plan.Refusal())
 	}
 }
 

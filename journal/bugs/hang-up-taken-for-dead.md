@@ -1,0 +1,15 @@
+# `recover` took a node that refused its certificate for dead
+
+**Found by** an independent test of [an earlier fix](recover-gave-up-running-nodes.md), by a model. It is partly fixed, and open as `hang-up-taken-for-dead`.
+
+**How it showed.** During a change of authority, with 16 commands running at once, about one plan in eight advised giving up a running node. Following that advice lost a write.
+
+**Cause.** In TLS 1.3 a server refuses a caller's certificate after the caller's handshake has ended, so the caller may see only a broken pipe. The command looked for TLS in the error's text.
+
+**Fix.** It now makes a handshake of its own. A server that shows a certificate, sends an alert or takes its time is there. That also protects a node with TLS from a command that has none.
+It costs one connection for each address that hangs up.
+
+**What failed.** The finder's script still fails. With that many refused callers the node resets some connections before any handshake, the command's own included. Allowing for a slow handshake
+changed nothing. A proxy for a dead machine does just the same, so counting every hang-up as a node would leave a cluster behind such proxies with no way to recover.
+
+**Tests.** `TestAProcessWithTLSThatHangsUpIsNotTakenForLost` in `internal/ops/recovery`. `TestAProcessThatOnlyHangsUpIsNotTakenForLost` is expected to fail.
