@@ -9,7 +9,10 @@
 **Fix.** It now makes a handshake of its own. A server that shows a certificate, sends an alert or takes its time is there. That also protects a node with TLS from a command that has none.
 It costs one connection for each address that hangs up.
 
-**What failed.** The finder's script still fails. With that many refused callers the node resets some connections before any handshake, the command's own included. Allowing for a slow handshake
-changed nothing. A proxy for a dead machine does just the same, so counting every hang-up as a node would leave a cluster behind such proxies with no way to recover.
+**What failed.** At first the node reset that handshake too. The guess was that 16 commands were too many for it, but two did the same. It had no majority, and was turning away
+callers that did not insist. So the handshake now insists, and none of 336 plans gave that advice.
+
+**What is left.** From reading, a node that is past its limits on connections hangs up on everyone. A proxy for a dead machine does just the same, so counting every hang-up as a node
+would leave a cluster behind such proxies with no way to recover.
 
 **Tests.** `TestAProcessWithTLSThatHangsUpIsNotTakenForLost` in `internal/ops/recovery`. `TestAProcessThatOnlyHangsUpIsNotTakenForLost` is expected to fail.

@@ -10,7 +10,7 @@ got its entries out of order in the same way.
 **Fix.** After such an answer the next wave has a condition on the lowest revision, so it either applies in a range that has never been rebuilt, or shows the present revision.
 Each single post is followed by a check of the history, so at most one goes ahead.
 
-**What is left.** That one. `Post` has no condition on the history, and giving it one would change the path of every post. That was not tried.
+**What is left.** That one: the finder's first case now declines 1 payout, not 600, and the second passes. `Post` has no condition on the history, and giving it one would change the path of every post. That was not tried.
 
 **Cost.** Up to one more round trip for such an import, and a read for each single post.
 

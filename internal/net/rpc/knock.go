@@ -63,6 +63,10 @@ func MaySpeakTLS(ctx context.Context, addr string) bool {
 		return ctx.Err() != nil
 	}
 	defer conn.Close()
+	// A node that cannot serve hangs up on callers that do not insist.
+	if _, err := conn.Write([]byte{InsistGreeting}); err != nil {
+		return false
+	}
 	// It trusts no authority, so the handshake ends at the server's first answer.
 	err = tls.Client(conn, &tls.Config{ServerName: "localhost", RootCAs: x509.NewCertPool(), NextProtos: []string{"h2"}}).HandshakeContext(ctx)
 	_, shown := errors.AsType[*tls.CertificateVerificationError](err)

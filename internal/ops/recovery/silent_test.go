@@ -21,6 +21,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
@@ -69,11 +70,29 @@ func TestAProcessWithAnotherAuthoritysCertificateIsNotTakenForLost(t *testing.T)
 	}
 }
 
+// turningAway hangs up on the callers that do not insist, as a node with no majority does.
+type turningAway struct{ net.Listener }
+
+func (l turningAway) Accept() (net.Conn, error) {
+	for {
+		conn, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		var first [1]byte
+		if _, err := conn.Read(first[:]); err == nil && first[0] == rpc.InsistGreeting {
+			return conn, nil
+		}
+		conn.Close()
+	}
+}
+
 // A server that refuses its caller's certificate may seem only to hang up, as it does to a caller with none.
 func TestAProcessWithTLSThatHangsUpIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	node := httptest.NewUnstartedServer(nil)
 	node.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
+	node.Listener = turningAway{node.Listener}
 	node.StartTLS()
 	defer node.Close()
 	addr := node.Listener.Addr().String()
@@ -88,7 +107,7 @@ func TestAProcessWithTLSThatHangsUpIsNotTakenForLost(t *testing.T) {
 	}
 }
 
-// A node that has too many handshakes under way does this, and so does a proxy for a dead machine.
+// A node that is past its limits on connections does this, and so does a proxy for a dead machine.
 func TestAProcessThatOnlyHangsUpIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	busy, err := net.Listen("tcp", "127.0.0.1:0")
