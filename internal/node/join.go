@@ -112,7 +112,7 @@ func (p *process) resume(ctx context.Context, f *formation.Node, view *membershi
 	}
 	// A copy finds its cluster through --join and its callers alone. Its cache would lead
 	// a staging copy into the cluster that it was copied from.
-	view, p.cfg.Moved, p.copied = view.WithoutAddresses(), false, true
+	view, p.cfg.Moved = view.WithoutAddresses(), false
 	return view, p.dir.Write(datadir.CacheFile, view.Encode())
 }
 

@@ -69,7 +69,6 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 	// The router, the tracker and the directory each call the others, but not yet.
 	do := func(ctx context.Context, req *api.Request) (*api.Response, error) { return m.router.Do(ctx, req) }
 	m.tracker = membership.NewTracker(view, do)
-	m.tracker.Copied = p.copied
 	m.rangeIDs = membership.NewRangeIDs(do)
 	m.book = &addressBook{view: m.tracker.View, moved: map[ranges.NodeID]move{}}
 	m.transport = transport.New(p.endpoint, transport.Config{

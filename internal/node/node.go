@@ -50,8 +50,6 @@ type process struct {
 	waiting bool
 	// voted means that the last member took part in its ranges.
 	voted bool
-	// copied means that the process has resumed as a node from a directory that was moved or copied.
-	copied bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
 	// loading means that the directory, the log or the state is being opened.

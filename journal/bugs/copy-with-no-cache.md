@@ -6,7 +6,11 @@
 
 **Cause.** A copy forgets its cache's addresses, and does not read back the records that the cache has. With no cache every stored record was news, address and all.
 
-**Fix.** A copy that knows of no nodes takes its first read of the list without addresses. It learns them from `--join` and its callers, as any copy does, so this costs nothing more.
-The first attempt went by the directory's own sign of being a copy, which `--moved` has cleared by then. It passed its unit test and failed on real processes. Both of the finder's cases now pass.
+**Fix.** A node that knows of no nodes takes its first read of the list without addresses, whether or not it is a copy. It learns them from `--join` and its callers. The finder's cases now pass.
+
+**What failed.** The first attempt applied only to a directory that showed itself to be a copy, a sign which `--moved` has cleared by then. It passed its unit test and failed on real processes.
+The second remembered `--moved` in memory, and an independent check of clients' records, by a model, got round that with a restart.
+
+**Cost.** A node that has lost its cache no longer finds its peers' addresses in the stored list. Nine nodes that had all lost theirs, with three in `--join`, were healthy within seconds.
 
 **Test.** `TestNorDoesACopyThatHasLostItsCache` in `internal/cluster/membership`.

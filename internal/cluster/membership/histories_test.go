@@ -89,7 +89,6 @@ func TestACopyDoesNotReadBackTheAddressesOfItsOriginal(t *testing.T) {
 func TestNorDoesACopyThatHasLostItsCache(t *testing.T) {
 	c := newCluster(t)
 	copied := membership.NewTracker(&membership.View{Cluster: c.Plan.View().Cluster}, c.Do)
-	copied.Copied = true
 	for range 2 {
 		c.ok(copied.RefreshNodes(t.Context()))
 		if got, want := copied.View().Nodes, c.Plan.View().WithoutAddresses().Nodes; !slices.Equal(got, want) {

@@ -33,9 +33,6 @@ type Tracker struct {
 	noteRead func()
 
 	nodesCompared, rulesCompared comparison
-
-	// Copied is set, before any use, for a directory that was moved or copied.
-	Copied bool
 }
 
 type watched struct {
@@ -109,7 +106,8 @@ func (t *Tracker) RefreshNodes(ctx context.Context) error {
 			return err
 		}
 		// A copied directory must not get back the addresses of the cluster that it was copied from.
-		if t.Copied && len(cached.Nodes) == 0 {
+		// One that has lost its cache cannot tell whether it is such a copy.
+		if len(cached.Nodes) == 0 {
 			stored = stored.WithoutAddresses()
 		}
 		changed := slices.DeleteFunc(stored.Nodes, cached.has)
