@@ -78,7 +78,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 	m.store, err = store.New(store.Config{
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
-		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log,
+		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log, Version: p.version,
 		Retention: store.Retention{Extended: store.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})
 	if err == nil {

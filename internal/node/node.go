@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
@@ -42,6 +43,8 @@ type process struct {
 	web       *web.Server
 	// keyring is nil without certificates.
 	keyring *certs.Keyring
+	// version is the cluster's version, as far as this node knows.
+	version *version.Gate
 	// dir is set once, before any goroutine that uses it starts.
 	dir *datadir.Dir
 	// waiting means that the node is looking for a cluster, with its log and state closed.
@@ -68,6 +71,7 @@ func Run(ctx context.Context, cfg Config) error {
 	out := newLogWriter(cfg.Log)
 	defer out.close()
 	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
+	p.version = version.NewGate(version.Latest)
 	p.web = web.New(p.log)
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, func() {

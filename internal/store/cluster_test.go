@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -56,6 +57,11 @@ func newCluster(t testing.TB, roles ...api.Role) (*cluster, *node) {
 
 // newClusterFrom has each replica start at first. It calls fill before it opens each node's engine.
 func newClusterFrom(t testing.TB, first replica.State, fill func(*node), roles ...api.Role) (*cluster, *node) {
+	return newClusterAt(t, version.Latest, first, fill, roles...)
+}
+
+// newClusterAt is newClusterFrom at the cluster version v. Each node has a gate of its own.
+func newClusterAt(t testing.TB, v version.Cluster, first replica.State, fill func(*node), roles ...api.Role) (*cluster, *node) {
 	c := &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}
 	desc := &ranges.Descriptor{ID: theRange, NextReplica: ranges.ReplicaID(len(roles) + 1)}
 	for i, role := range roles {
@@ -74,7 +80,7 @@ func newClusterFrom(t testing.TB, first replica.State, fill func(*node), roles .
 		c.must(w.Commit())
 		n.Store, err = New(Config{
 			Node: member.Node, Process: 1, FS: fs, LogDir: "log", Engine: engine,
-			Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler),
+			Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
 		})
 		c.must(err)
 		t.Cleanup(func() {

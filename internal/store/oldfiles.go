@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -48,6 +49,7 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) err
 	cfg := Config{
 		Node: f.Node, Process: 1, FS: vfs.NewMem(), LogDir: "log", Engine: engine,
 		Clock: now, Network: nowhere{}, Logger: slog.New(slog.DiscardHandler), Copied: true,
+		Version: version.NewGate(version.Oldest),
 	}
 	if err := f.salvageLog(cfg); err != nil {
 		return err

@@ -23,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -61,6 +62,8 @@ type Config struct {
 	Engine  *state.Engine
 	Clock   clock.Clock
 	Network Network
+	// Version says which features the store may propose or send. It can rise at any moment.
+	Version *version.Gate
 	// Packets, if set, reads the counts of the connection that Network.Send uses. It must not block.
 	Packets func(to ranges.NodeID) health.Packets
 	// Logger must not wait on the disk.

@@ -7,17 +7,21 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
 // commands is the language of scripts. NODES is as in script.some, and GROUP is a
 // key group such as east/{00}, or the range that has it.
 var commands = map[string]func(s *script, args []string){
-	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] starts one, and lets it come to rest.
+	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] [version=N] starts one, and lets it come to rest.
 	"cluster": (*script).cluster,
 	// name NAME holder GROUP, name NAME replica GROUP REGION or name NAME spare GROUP REGION.
 	"name":    (*script).name,
 	"advance": func(s *script, args []string) { s.advance(duration(args[0])) },
+
+	// finalize NODES tells those nodes that the cluster has reached the latest version.
+	"finalize": (*script).finalize,
 
 	// Faults take NODES, and last until lift, which ends the latest, or heal.
 	"kill":           func(s *script, args []string) { s.kill(s.some(args[0])...) },
@@ -103,10 +107,16 @@ func (s *script) cluster(args []string) {
 	s.found(layout{
 		machines: number(setting(args, "machines", "6")), rangesPerRegion: number(setting(args, "ranges", "2")),
 		systemRanges: 2, delay: 30 * time.Millisecond, logEntries: number(setting(args, "log", "2000")),
-		ballast: setting(args, "ballast", "") == "yes",
+		ballast: setting(args, "ballast", "") == "yes", version: version.Cluster(number(setting(args, "version", "0"))),
 	})
 	s.advance(15*time.Second + s.between(0, 5*time.Second))
 	s.insist(homeLimit, s.awayFromHome)
+}
+
+func (s *script) finalize(args []string) {
+	for _, m := range s.some(args[0]) {
+		m.gate.Raise(version.Latest)
+	}
 }
 
 func (s *script) name(args []string) {

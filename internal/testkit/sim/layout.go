@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
@@ -29,6 +31,8 @@ type layout struct {
 	// logEntries is about how many a node keeps.
 	logEntries int
 	ballast    bool
+	// version is the cluster's version at the start, or zero for the latest.
+	version version.Cluster
 }
 
 func (l layout) String() string {
@@ -58,6 +62,7 @@ func (w *world) found(l layout) {
 
 	for i := range l.machines {
 		m := &machine{world: w, index: i, region: i % len(regions)}
+		m.gate = version.NewGate(cmp.Or(l.version, version.Latest))
 		m.format()
 		w.machines = append(w.machines, m)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
@@ -19,6 +20,8 @@ type machine struct {
 
 	node ranges.NodeID
 	disk drive
+	// gate is what the machine knows of the cluster's version. A restart keeps it.
+	gate *version.Gate
 	// process is nil while the machine is down.
 	process *process
 

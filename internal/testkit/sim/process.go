@@ -60,6 +60,7 @@ func (m *machine) start() {
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
 		Clock: p, Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
+		Version: m.gate,
 	})
 	if err != nil {
 		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))

@@ -1,0 +1,118 @@
+// Package version says which formats and features a cluster may use.
+//
+// A cluster has one version, which only rises. While it is lower than Latest, nodes of
+// the previous release may be members, so everything that a node stores or sends must be
+// what that release understands. Code that is about to use something newer asks a Gate.
+//
+// The gates of different nodes open at different moments. So a gate decides only what a
+// node proposes or sends, and never how it decodes or applies what it receives. Once any
+// node's gate allows a feature, every member runs a program that has that feature.
+package version
+
+import (
+	"fmt"
+	"sync/atomic"
+)
+
+// Release is the number of this program's release.
+const Release = "0.3"
+
+// Cluster is a cluster's version. Release 0.N introduced version N.
+type Cluster uint32
+
+const (
+	// V2 is what release 0.2 speaks. A cluster that has stored no version is at V2.
+	V2 Cluster = 2
+	// V3 is what release 0.3 speaks once the upgrade to it is final.
+	V3 Cluster = 3
+
+	// Oldest and Latest bound the versions at which this program can be a member.
+	Oldest = V2
+	Latest = V3
+)
+
+// Release returns the number of the release that introduced v.
+func (v Cluster) Release() string { return fmt.Sprintf("0.%d", v) }
+
+// Feature is something that the nodes of an earlier release would not understand.
+type Feature int
+
+const (
+	// IncarnationProofs lets a range's log record which run of a node each replica belongs to.
+	IncarnationProofs Feature = iota
+	// RecoveryEpochs numbers the histories that recovering a range creates.
+	RecoveryEpochs
+	// LostKeys marks the keys that a recovery or a partial restore could not bring back.
+	LostKeys
+	// CertificateRevocation shuts a certificate out on every node.
+	CertificateRevocation
+)
+
+var features = [...]struct {
+	name  string
+	least Cluster
+}{
+	IncarnationProofs:     {"incarnation proofs", V3},
+	RecoveryEpochs:        {"recovery epochs", V3},
+	LostKeys:              {"marking lost keys", V3},
+	CertificateRevocation: {"revoking certificates", V3},
+}
+
+func (f Feature) String() string { return features[f].name }
+
+// Least returns the lowest version of a cluster that may use f.
+func (f Feature) Least() Cluster { return features[f].least }
+
+// TooEarlyError means that a feature was asked for before the upgrade that brings it was
+// finalized. The attempt had no effect.
+type TooEarlyError struct {
+	Feature Feature
+	// Active is the cluster's version, as far as the node knew.
+	Active Cluster
+}
+
+func (e *TooEarlyError) Error() string {
+	return fmt.Sprintf("the cluster is at version %d, and needs version %d for %v: run release %s on every node, and then `leasekeeper upgrade finalize`",
+		e.Active, e.Feature.Least(), e.Feature, e.Feature.Least().Release())
+}
+
+// Gate holds the highest version that a node knows its cluster to have reached. It is safe
+// for any goroutine, and never blocks.
+type Gate struct {
+	active atomic.Uint32
+}
+
+// NewGate returns a gate at version v.
+func NewGate(v Cluster) *Gate {
+	g := new(Gate)
+	g.Raise(v)
+	return g
+}
+
+// Active returns the cluster's version, as far as the node knows.
+func (g *Gate) Active() Cluster { return Cluster(g.active.Load()) }
+
+// Allows reports whether the node may use f. Once it is true, it stays true.
+func (g *Gate) Allows(f Feature) bool { return g.Active() >= f.Least() }
+
+// Require is Allows for a feature that a caller has asked for. The error is a *TooEarlyError.
+func (g *Gate) Require(f Feature) error {
+	if active := g.Active(); active < f.Least() {
+		return &TooEarlyError{Feature: f, Active: active}
+	}
+	return nil
+}
+
+// Raise notes that the cluster has reached v, and reports whether that was news. Reports
+// can arrive out of order, so a lower version changes nothing.
+func (g *Gate) Raise(v Cluster) bool {
+	for {
+		active := g.active.Load()
+		if active >= uint32(v) {
+			return false
+		}
+		if g.active.CompareAndSwap(active, uint32(v)) {
+			return true
+		}
+	}
+}
