@@ -44,7 +44,7 @@ func eventually(t *testing.T, try func() error) {
 }
 
 func freeAddrs(t *testing.T) (grpc, http string) {
-	port, err := lab.FreePort(1)
+	port, err := lab.FreePort(t.Context(), 1)
 	must(t, err)
 	return fmt.Sprintf("127.0.0.1:%d", port), fmt.Sprintf("127.0.0.1:%d", port+1)
 }

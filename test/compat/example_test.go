@@ -29,7 +29,7 @@ func TestTheNodeExampleWaitsUnderASecondWhenANodeFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			ctx, shop := bounded(t), ledger.Merchant{Region: "east", Number: 1}
 			l := must(lab.Up(ctx, lab.Options{
-				Dir: t.TempDir(), Nodes: 5, Ranges: 3, RTT: &lab.DefaultRTT, Port: must(lab.FreePort(5))(t), Binary: filepath.Join(bin, "leasekeeper"),
+				Dir: t.TempDir(), Nodes: 5, Ranges: 3, RTT: &lab.DefaultRTT, Port: must(lab.FreePort(t.Context(), 5))(t), Binary: filepath.Join(bin, "leasekeeper"),
 			}))(t)
 			defer func() { must(0, l.Down(context.Background()))(t) }()
 			c := must(l.Cluster())(t)

@@ -67,7 +67,7 @@ func TestInitThroughABalancerMakesOneClusterOrNone(t *testing.T) {
 			c.killAll(t, c.IDs()...)
 			all := make([]lab.OutsiderOptions, 10)
 			for i := range all {
-				all[i].Port = must(lab.FreePort(1))(t)
+				all[i].Port = must(lab.FreePort(t.Context(), 1))(t)
 			}
 			balancer := pairingBalancer(t, addrsOf(all))
 			for _, opts := range all {

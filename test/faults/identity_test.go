@@ -106,7 +106,7 @@ func (c estate) killAll(t *testing.T, ids ...lab.NodeID) {
 
 // copyOf copies a node's directory, and returns how to run the copy at a new address.
 func (c estate) copyOf(t *testing.T, n lab.Node) lab.OutsiderOptions {
-	opts := lab.OutsiderOptions{Dir: filepath.Join(c.Dir(), fmt.Sprint("copy-of-", n.ID)), Region: n.Region, Port: must(lab.FreePort(1))(t)}
+	opts := lab.OutsiderOptions{Dir: filepath.Join(c.Dir(), fmt.Sprint("copy-of-", n.ID)), Region: n.Region, Port: must(lab.FreePort(t.Context(), 1))(t)}
 	check(t, c.CopyDiskTo(c.ctx, n.ID, opts.Dir))
 	return opts
 }
@@ -443,7 +443,7 @@ func TestANodeFindsAClusterWhoseAddressesAllChanged(t *testing.T) {
 	c.killAll(t, c.IDs()...)
 	var others []lab.OutsiderOptions
 	for _, n := range c.Nodes[1:] {
-		others = append(others, lab.OutsiderOptions{Dir: n.Dir + ".elsewhere", Region: n.Region, Port: must(lab.FreePort(1))(t)})
+		others = append(others, lab.OutsiderOptions{Dir: n.Dir + ".elsewhere", Region: n.Region, Port: must(lab.FreePort(t.Context(), 1))(t)})
 		check(t, os.Rename(n.Dir, n.Dir+".elsewhere"))
 	}
 	c.awaitReady(t, c.startTogether(t, others)...)

@@ -27,6 +27,8 @@ import (
 
 const (
 	nodes = 9
+	// maxAdded is how many nodes a test may add to its cluster. Their ports are reserved with the others.
+	maxAdded = 6
 	// settleTimeout bounds each wait that no promise limits.
 	settleTimeout = 3 * time.Minute
 )
@@ -120,7 +122,7 @@ func firstPort(t *testing.T, nodes int) int {
 	if *port != 0 {
 		return *port
 	}
-	return must(lab.FreePort(nodes))(t)
+	return must(lab.FreePort(t.Context(), nodes+maxAdded))(t)
 }
 
 func (c cluster) up(t *testing.T, opts lab.Options) *lab.Lab {

@@ -24,7 +24,7 @@ func (c estate) raiseOnNewcomers(t *testing.T) (ids []string, again []lab.Outsid
 	c.letFollowersHear(t)
 	c.killAll(t, 4, 5)
 	for _, n := range c.Nodes[3:] {
-		opts := lab.OutsiderOptions{Dir: filepath.Join(c.Dir(), fmt.Sprint("in-place-of-", n.ID)), Port: must(lab.FreePort(1))(t), Region: n.Region, Join: c.Addrs()[:3]}
+		opts := lab.OutsiderOptions{Dir: filepath.Join(c.Dir(), fmt.Sprint("in-place-of-", n.ID)), Port: must(lab.FreePort(t.Context(), 1))(t), Region: n.Region, Join: c.Addrs()[:3]}
 		again, newcomers = append(again, opts), append(newcomers, c.startOutsider(t, opts))
 	}
 	c.awaitReady(t, newcomers...)

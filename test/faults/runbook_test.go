@@ -82,7 +82,7 @@ func (s *service) id() string {
 func TestANewUserFollowsTheRunbook(t *testing.T) {
 	first := *port
 	if first == 0 {
-		first = must(lab.FreePort(5))(t)
+		first = must(lab.FreePort(t.Context(), 5))(t)
 	}
 	home, seeds := t.TempDir(), fmt.Sprintf("localhost:%d,localhost:%d,localhost:%d", first, first+1, first+2)
 	u := &newcomer{t: t, home: home, env: []string{

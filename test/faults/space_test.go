@@ -102,7 +102,7 @@ func TestSizesWithNoUnitAreRefused(t *testing.T) {
 	for flag, size := range map[string]string{"--cache": "512", "--memtable": "32"} {
 		ctx, cancel := context.WithTimeout(suite, 10*time.Second)
 		dir := filepath.Join(t.TempDir(), "node")
-		out, err := exec.CommandContext(ctx, binary, "start", "--dir", dir, "--addr", fmt.Sprint("127.0.0.1:", must(lab.FreePort(1))(t)), flag, size).CombinedOutput()
+		out, err := exec.CommandContext(ctx, binary, "start", "--dir", dir, "--addr", fmt.Sprint("127.0.0.1:", must(lab.FreePort(t.Context(), 1))(t)), flag, size).CombinedOutput()
 		cancel()
 		if _, made := os.Stat(dir); err == nil || made == nil || !strings.Contains(string(out), flag+" is "+size+" bytes") {
 			t.Errorf("%s %s gave %v, and:\n%s", flag, size, err, out)

@@ -100,7 +100,7 @@ func TestInitSaysFirstThatARegionCouldNotBeLost(t *testing.T) {
 	check(t, c.Down(c.ctx))
 	var join []string
 	for _, region := range []string{"east", "east", "east", "east", "east", "central", "west"} {
-		port := must(lab.FreePort(1))(t)
+		port := must(lab.FreePort(t.Context(), 1))(t)
 		join = append(join, fmt.Sprint("127.0.0.1:", port))
 		check(t, c.startOutsider(t, lab.OutsiderOptions{Port: port, Region: region, Join: join[:1]}).AwaitUp(c.ctx))
 	}

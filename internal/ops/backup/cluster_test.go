@@ -39,7 +39,7 @@ type cluster struct {
 }
 
 func startNodes(t *testing.T, region, certs string) cluster {
-	c, port := cluster{t: t, certs: certs}, must(lab.FreePort(5))(t)
+	c, port := cluster{t: t, certs: certs}, must(lab.FreePort(t.Context(), 5))(t)
 	for i := range 5 {
 		c.addrs = append(c.addrs, fmt.Sprintf("127.0.0.1:%d", port+i))
 	}

@@ -98,7 +98,7 @@ func (n *testNode) await(t *testing.T, path, pattern string) {
 func startNodes(t *testing.T) (nodes []*testNode) {
 	ctx, stop := context.WithCancel(context.Background())
 	var running sync.WaitGroup
-	dir, port := t.TempDir(), must(lab.FreePort(5))
+	dir, port := t.TempDir(), must(lab.FreePort(t.Context(), 5))
 	t.Cleanup(func() { stop(); running.Wait() })
 	addr := func(i int) string { return fmt.Sprintf("127.0.0.1:%d", port+i) }
 	for i, region := range []string{"east", "central", "west", "east", "central"} {

@@ -46,7 +46,7 @@ type Options struct {
 // the result has the verdict.
 func Run(ctx context.Context, opts Options) (result Result, err error) {
 	if opts.Port == 0 {
-		if opts.Port, err = lab.FreePort(nodes); err != nil {
+		if opts.Port, err = lab.FreePort(ctx, nodes); err != nil {
 			return Result{}, err
 		}
 	}

@@ -15,7 +15,7 @@ import (
 type OutsiderOptions struct {
 	// Dir is its data directory. The default is a new one inside the lab's.
 	Dir string
-	// Port is the first of its three ports, as from FreePort(1). The default is free ones.
+	// Port is the first of its three ports, as from FreePort. The default is free ones.
 	Port int
 	// Addr is where its gRPC listens, in place of the first of its ports.
 	Addr string
@@ -45,7 +45,7 @@ func (l *Lab) StartOutsider(ctx context.Context, opts OutsiderOptions) (*Outside
 		return nil, err
 	}
 	if opts.Port == 0 {
-		if opts.Port, err = FreePort(1); err != nil {
+		if opts.Port, err = FreePort(ctx, 1); err != nil {
 			return nil, err
 		}
 	}

@@ -1,13 +1,13 @@
 package lab
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
 	"strconv"
-	"time"
 )
 
 const (
@@ -54,17 +54,14 @@ func checkPorts(nodes []Node) error {
 	return nil
 }
 
-// reservation is how long FreePort keeps a block from its other callers. It
-// outlasts a test, whose nodes give up their ports whenever they are stopped.
-const reservation = 5 * time.Minute
-
-// FreePort returns a first port from which the given number of nodes find all
-// their ports free. While this process lives, no other call, here or in another
-// process, returns any of them for some minutes.
-func FreePort(nodes int) (int, error) {
+// FreePort returns a first port from which the given number of nodes find all their
+// ports free. Count the nodes that will be added later too. A node gives up its ports
+// whenever it is stopped, so they are reserved until ctx ends: no other call, in this
+// process or another, returns any of them.
+func FreePort(ctx context.Context, nodes int) (int, error) {
 	// Below the ports that the kernel gives to outgoing connections, which could
 	// take a dead node's. They start at 32,768 by default, and on some hosts at 16,384.
-	const low, span, tries = 10_000, 6000, 100
+	const low, span, tries = 10_000, 6000, 1000
 	for range tries {
 		first := low + rand.IntN(span)
 		block := make([]Node, nodes)
@@ -73,7 +70,12 @@ func FreePort(nodes int) (int, error) {
 		}
 		release, err := reserve(block)
 		if err == nil && checkPorts(block) == nil {
-			time.AfterFunc(reservation, release)
+			// AfterFunc would drop release if ctx can never end, and the garbage
+			// collector would then close the sockets.
+			go func() {
+				<-ctx.Done()
+				release()
+			}()
 			return first, nil
 		}
 		release()

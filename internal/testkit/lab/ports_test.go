@@ -1,19 +1,46 @@
 package lab
 
-import "testing"
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+)
+
+func isReserved(n Node) bool {
+	release, err := reserve([]Node{n})
+	release()
+	return err != nil
+}
 
 func TestAFreePortIsReservedAndStillFree(t *testing.T) {
-	first, err := FreePort(2)
+	first, err := FreePort(context.Background(), 2)
 	if err != nil {
 		t.Fatal(err)
 	}
-	last := []Node{nodeAt(first, 1)}
-	if err := checkPorts(last); err != nil {
+	last := nodeAt(first, 1)
+	if err := checkPorts([]Node{last}); err != nil {
 		t.Error(err)
 	}
-	release, err := reserve(last)
-	defer release()
-	if err == nil {
+	// The collector closes a socket that nothing refers to.
+	for range 3 {
+		runtime.GC()
+	}
+	if !isReserved(last) {
 		t.Error("another caller could be given the same ports")
+	}
+}
+
+func TestAReservationEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	first, err := FreePort(ctx, 1)
+	cancel()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for began := time.Now(); isReserved(nodeAt(first, 0)); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 5*time.Minute {
+			t.Fatal("the ports are still reserved")
+		}
 	}
 }

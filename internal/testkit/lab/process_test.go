@@ -64,7 +64,7 @@ var one = []lab.NodeID{1}
 
 // oneNode returns a lab of one dead stand-in, whose recorded pid is given.
 func oneNode(t *testing.T, pid int, flags ...string) (*lab.Lab, lab.Node) {
-	port, err := lab.FreePort(2)
+	port, err := lab.FreePort(t.Context(), 2)
 	check(t, err)
 	addr := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
 	dir := t.TempDir()

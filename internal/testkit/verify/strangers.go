@@ -117,7 +117,7 @@ func staging(r *round, _ strike) episode {
 	var copies []lab.OutsiderOptions
 	e := r.refused("a staging copy", func() []lab.OutsiderOptions { return copies })
 	e.prepare = func(ctx context.Context) (err error) {
-		if copies, err = planCluster(len(r.cluster.Nodes)); err != nil {
+		if copies, err = planCluster(ctx, len(r.cluster.Nodes)); err != nil {
 			return err
 		}
 		for i, n := range r.cluster.Nodes {
@@ -132,10 +132,10 @@ func staging(r *round, _ strike) episode {
 }
 
 // planCluster gives some strangers their ports, and each other to join.
-func planCluster(nodes int) ([]lab.OutsiderOptions, error) {
+func planCluster(ctx context.Context, nodes int) ([]lab.OutsiderOptions, error) {
 	all, join := make([]lab.OutsiderOptions, nodes), make([]string, nodes)
 	for i := range all {
-		port, err := lab.FreePort(1)
+		port, err := lab.FreePort(ctx, 1)
 		if err != nil {
 			return nil, err
 		}
@@ -182,7 +182,7 @@ func neighbour(r *round, s strike) episode {
 
 // startOtherCluster starts five nodes in the lab's regions, which wait to be made a cluster.
 func (r *round) startOtherCluster(ctx context.Context, name string) (options []lab.OutsiderOptions, nodes []*lab.Outsider, err error) {
-	if options, err = planCluster(lab.MinNodes); err != nil {
+	if options, err = planCluster(ctx, lab.MinNodes); err != nil {
 		return nil, nil, err
 	}
 	for i := range options {

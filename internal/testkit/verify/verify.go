@@ -129,7 +129,7 @@ func Run(ctx context.Context, opts Options) (result Result, err error) {
 func (r *run) startLab(ctx context.Context) (err error) {
 	o := r.opts
 	if o.Port == 0 {
-		if o.Port, err = lab.FreePort(max(o.Nodes, 0)); err != nil {
+		if o.Port, err = lab.FreePort(ctx, max(o.Nodes, 0)); err != nil {
 			return err
 		}
 	}

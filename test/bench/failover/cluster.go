@@ -34,7 +34,7 @@ type cluster struct {
 // onNewCluster returns what the part wrote. If it failed, the nodes' logs are kept.
 func onNewCluster(ctx context.Context, opts options, measure part) (figures []byte, err error) {
 	if opts.port == 0 {
-		if opts.port, err = lab.FreePort(opts.nodes); err != nil {
+		if opts.port, err = lab.FreePort(ctx, opts.nodes); err != nil {
 			return nil, err
 		}
 	}

@@ -46,7 +46,8 @@ type cluster struct {
 func onCluster(ctx context.Context, opts *options, nodes, ranges int, run func(context.Context, *cluster) error) (err error) {
 	port := opts.port
 	if port == 0 {
-		if port, err = lab.FreePort(nodes); err != nil {
+		// One part adds a node.
+		if port, err = lab.FreePort(ctx, nodes+1); err != nil {
 			return err
 		}
 	}

@@ -42,7 +42,8 @@ func (o Options) firstPort() (int, error) {
 	if o.Port != 0 {
 		return o.Port, nil
 	}
-	return lab.FreePort(o.Nodes)
+	// The cluster outlives the context that bounds its start.
+	return lab.FreePort(context.Background(), o.Nodes)
 }
 
 // Cluster is a running cluster of either kind.
