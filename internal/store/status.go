@@ -83,6 +83,9 @@ type Status struct {
 	ApplyBacklog    int
 	LogBytes        int64
 
+	// Waiting lists the ranges that wait for proof, as of the last half second.
+	Waiting []Waiting
+
 	// Gaps is by key space. It is a beat older for each gapsPerBeat that it counts.
 	Gaps [2]Gaps
 

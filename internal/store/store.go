@@ -26,6 +26,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -57,6 +58,11 @@ type Config struct {
 	Node ranges.NodeID
 	// Process must be above that of every earlier start, and already on the disk.
 	Process ranges.ProcessID
+	// Incarnation may be that of the last start only if the disk cannot have gone back since.
+	Incarnation proof.Incarnation
+	// TrustDisk makes the node's replicas count as proved in every incarnation.
+	TrustDisk bool
+
 	FS      vfs.FS
 	LogDir  string
 	Engine  *state.Engine
@@ -115,6 +121,7 @@ type Store struct {
 	links       links
 	news        news
 	vouching    vouching
+	claims      claims
 	pulse       pulse
 	schedule    schedule
 	parking     parking
@@ -189,6 +196,7 @@ func New(cfg Config) (*Store, error) {
 	s.board.changed, s.board.heartbeatsWanted = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.heartbeats = s.newHeartbeats()
 	s.self = self{startedAt: s.now.Mono, startPosition: log.Position()}
+	s.claims.own = proof.Claim{Incarnation: cfg.Incarnation, Trusted: cfg.TrustDisk, Copy: cfg.Copied}
 	s.pulse.round = minRound
 	s.elections = elections{allowance: firstElections, left: firstElections}
 	s.applier.writer = cfg.Engine.NewWriter()
