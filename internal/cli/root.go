@@ -91,11 +91,11 @@ backup, restore and recover that check, confirm or leave something out.`
 	root.Example = `  leasekeeper demo
   leasekeeper put --addr 127.0.0.1:7001 greeting hello`
 	root.SilenceErrors, root.SilenceUsage = true, true
-	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
 		if err := readEnvironment(cmd.Flags()); err != nil {
 			return usagef(cmd, "%w", err)
 		}
-		if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups()); err != nil {
+		if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseURLs(cmd, args)); err != nil {
 			return usagef(cmd, "%w", err)
 		}
 		return nil

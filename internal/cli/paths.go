@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// pathFlags name a file or a directory, in every command that has them.
+var pathFlags = []string{"dir", "certs", "ca", "file", "save"}
+
+var (
+	// pathArguments matches the form of a command whose arguments are files or directories.
+	pathArguments = regexp.MustCompile(`^\S+ \[?(DIR|FILE)\b`)
+	// urlScheme needs only one slash, since a script that joins or cleans paths drops the second.
+	urlScheme = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*:/`)
+)
+
+// refuseURLs fails if cmd was given a URL in place of a path. The system would take s3://bucket/day
+// for a folder named "s3:", and a backup would report success with its only copy on this machine.
+func refuseURLs(cmd *cobra.Command, args []string) error {
+	var paths []string
+	if pathArguments.MatchString(cmd.Use) {
+		paths = append(paths, args...)
+	}
+	for _, name := range pathFlags {
+		if flag := cmd.Flags().Lookup(name); flag != nil {
+			paths = append(paths, flag.Value.String())
+		}
+	}
+	for _, path := range paths {
+		// The rest of a URL is left out of the message, since it can hold a password.
+		if scheme := strings.TrimSuffix(urlScheme.FindString(path), "/"); scheme != "" {
+			return fmt.Errorf("%s//... is a URL, and this command works only with files on this machine: "+
+				"give it a local or mounted path. For a folder that really is named %q, begin with ./", scheme, scheme)
+		}
+	}
+	return nil
+}
