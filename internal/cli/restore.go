@@ -31,7 +31,8 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will read as absent")
-	explicit(cmd.Flags(), "check", "no-placement", "partial")
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
+	explicit(cmd.Flags(), "check", "no-placement", "partial", "mixed-moments")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
@@ -55,6 +56,9 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 					fmt.Fprintf(w, "%v is whole\n", result)
 				}
 			})
+		}
+		if source.Instant.IsZero() && !*mixed {
+			return errors.New("nothing was changed. The cluster would be in a state that never existed: add --mixed-moments to restore it all the same")
 		}
 		if len(source.Missing) > 0 && !*partial {
 			return errors.New("nothing was changed. The missing keys would read as absent, so a ledger there would show a balance of 0 and take old posts again: add --partial to restore it all the same")

@@ -105,7 +105,7 @@ func TestABackupInFormat1MayHoldIDsThatWereDatedAhead(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "copy")
 	check(t, os.CopyFS(dir, os.DirFS(storedFirst)))
 	fresh := startNodes(t, "east", "")
-	fresh.expect(0, "restored", "restore", dir)
+	fresh.expect(0, "restored", "restore", "--mixed-moments", dir)
 	if resp := addFive(t, fresh, time.Now().Add(batch.IDLifetime/2)); resp.Error.GetCode() != api.Code_CODE_ID_TOO_OLD {
 		t.Errorf("what may be a repeat got %v", resp)
 	}

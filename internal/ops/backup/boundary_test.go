@@ -15,7 +15,7 @@ func padded(prefix string, length int) string {
 // 6117f8f wrote this backup, after splits at keys of 4,096 and 5,000 bytes.
 func TestABackupWithOverlongBoundariesIsRestored(t *testing.T) {
 	c := startNodes(t, "east", "")
-	c.expect(0, "3 ranges, 6 keys", "restore", "testdata/format-1-long-boundaries")
+	c.expect(0, "3 ranges, 6 keys", "restore", "--mixed-moments", "testdata/format-1-long-boundaries")
 	var got []string
 	for _, kv := range everything(t, c.dial()) {
 		got = append(got, string(kv.Key))

@@ -37,7 +37,13 @@ func TestAStoredBackupIsRestored(t *testing.T) {
 
 func restoreStored(t *testing.T, dir string) {
 	c := startNodes(t, "east", "")
-	for _, args := range [][]string{{"restore", "--check", dir}, {"restore", dir}} {
+	restore := []string{"restore", dir}
+	if dir == storedFirst {
+		c.expect(1, "add --mixed-moments", restore...)
+		c.expect(1, "waiting for 'leasekeeper init'", "status")
+		restore = append(restore, "--mixed-moments")
+	}
+	for _, args := range [][]string{{"restore", "--check", dir}, restore} {
 		code, out := command(t.Context(), "", c.flags(args...)...)
 		if code != 0 || !strings.Contains(out, "4 ranges, 4 keys") || strings.Contains(out, "not one instant") != (dir == storedFirst) {
 			t.Fatalf("%q exited %d:\n%s", args, code, out)
@@ -97,4 +103,14 @@ func TestADamagedBackupLeavesTheNodesWaiting(t *testing.T) {
 	c := startNodes(t, "east", "")
 	c.expect(1, "data-01 is cut short", "restore", dir)
 	c.expect(1, "waiting for 'leasekeeper init'", "status")
+}
+
+func TestABackupGoesIntoTheRootOfANewVolume(t *testing.T) {
+	t.Parallel()
+	c, root := startNodes(t, "east", ""), t.TempDir()
+	c.create(layout)
+	check(t, os.Mkdir(filepath.Join(root, "lost+found"), 0o700))
+	c.expect(0, "made backup", "backup", root)
+	c.expect(0, "is whole", "restore", "--check", root)
+	c.expect(1, `already has "data-00"`, "backup", root)
 }

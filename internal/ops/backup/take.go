@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -127,6 +128,8 @@ func prepareDir(dir string) error {
 		return err
 	}
 	names, err := os.ReadDir(dir)
+	// The root of a new volume has this folder, which belongs to the file system.
+	names = slices.DeleteFunc(names, func(e os.DirEntry) bool { return e.IsDir() && e.Name() == "lost+found" })
 	if len(names) > 0 {
 		return fmt.Errorf("%s already has %q, and nothing is ever written over: choose a new or empty directory", dir, names[0].Name())
 	}
