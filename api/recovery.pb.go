@@ -119,9 +119,11 @@ type ListCopiesResponse struct {
 	// The address of each directory that has told this one that it waits for a new ID, by the node that it was.
 	Applicants map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The disk's free space is below its reserve.
-	DiskFull      bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskFull bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// For each peer that this process has heard, how long ago its last frame arrived.
+	HeardMillisAgo map[uint32]int64 `protobuf:"bytes,55,rep,name=heard_millis_ago,json=heardMillisAgo,proto3" json:"heard_millis_ago,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListCopiesResponse) Reset() {
@@ -250,6 +252,13 @@ func (x *ListCopiesResponse) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *ListCopiesResponse) GetHeardMillisAgo() map[uint32]int64 {
+	if x != nil {
+		return x.HeardMillisAgo
+	}
+	return nil
 }
 
 // KeySpan has the keys from start up to end. An empty end has no limit.
@@ -1034,7 +1043,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\x8a\x06\n" +
+	"\x11ListCopiesRequest\"\xaf\a\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1058,7 +1067,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +
 	"applicants\x12\x1b\n" +
-	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x1a=\n" +
+	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x12`\n" +
+	"\x10heard_millis_ago\x187 \x03(\v26.leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntryR\x0eheardMillisAgo\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
@@ -1067,7 +1077,10 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a=\n" +
 	"\x0fApplicantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"1\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
+	"\x13HeardMillisAgoEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
 	"\aKeySpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
@@ -1152,7 +1165,7 @@ func file_leasekeeper_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_recovery_proto_rawDescData
 }
 
-var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*RecoveryDone)(nil),       // 0: leasekeeper.v1.RecoveryDone
 	(*ListCopiesRequest)(nil),  // 1: leasekeeper.v1.ListCopiesRequest
@@ -1171,47 +1184,49 @@ var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	nil,                        // 14: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
 	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
 	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	(*Range)(nil),              // 17: leasekeeper.v1.Range
-	(*KeyValue)(nil),           // 18: leasekeeper.v1.KeyValue
+	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	(*Range)(nil),              // 18: leasekeeper.v1.Range
+	(*KeyValue)(nil),           // 19: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
 	14, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
 	15, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
 	16, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	17, // 4: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
-	17, // 5: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
-	3,  // 6: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
-	6,  // 7: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
-	4,  // 8: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
-	4,  // 9: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
-	3,  // 10: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
-	17, // 11: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
-	5,  // 12: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
-	18, // 13: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
-	12, // 14: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	17, // 15: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
-	5,  // 16: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	17, // 17: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
-	1,  // 18: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	7,  // 19: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	9,  // 20: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	10, // 21: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 22: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	11, // 23: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	13, // 24: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
-	2,  // 25: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	8,  // 26: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
-	0,  // 27: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	10, // 28: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
-	0,  // 29: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 30: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 31: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
-	25, // [25:32] is the sub-list for method output_type
-	18, // [18:25] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 4: leasekeeper.v1.ListCopiesResponse.heard_millis_ago:type_name -> leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	18, // 5: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
+	18, // 6: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
+	3,  // 7: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
+	6,  // 8: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
+	4,  // 9: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
+	4,  // 10: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
+	3,  // 11: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
+	18, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
+	5,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
+	19, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
+	12, // 15: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
+	18, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	5,  // 17: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
+	18, // 18: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	1,  // 19: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
+	7,  // 20: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	9,  // 21: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	10, // 22: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 23: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	11, // 24: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	13, // 25: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	2,  // 26: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
+	8,  // 27: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	0,  // 28: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
+	10, // 29: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	0,  // 30: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 31: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 32: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
+	26, // [26:33] is the sub-list for method output_type
+	19, // [19:26] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_recovery_proto_init() }
@@ -1227,7 +1242,7 @@ func file_leasekeeper_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_recovery_proto_rawDesc), len(file_leasekeeper_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -60,7 +60,7 @@ serving, and is safe to repeat.`,
 			}
 			opts.Lost = append(opts.Lost, ranges.NodeID(id))
 		}
-		plan, err := recovery.Look(cmd.Context(), opts)
+		plan, err := recovery.LookWhenQuiet(cmd.Context(), opts, newProgress(cmd).print)
 		if err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -20,6 +21,8 @@ type Inventory struct {
 	LogStarts map[uint64]uint64
 	// Unproved means that the directory is a copy, which takes no part yet.
 	Unproved bool
+	// HeardMillisAgo has the age of the last frame from each peer that has sent one.
+	HeardMillisAgo map[uint32]int64
 }
 
 // onLoop has the loop call start, and waits until that or later work calls done.
@@ -59,6 +62,7 @@ func (s *Store) Inventory(ctx context.Context) (Inventory, error) {
 		}
 		all.Tombstones, all.LogStarts = maps.Clone(s.tombstones), map[uint64]uint64{}
 		all.Unproved = s.cfg.Copied && !s.self.vetted
+		all.HeardMillisAgo = s.links.heardMillisAgo(s.now.Mono)
 		for key := range s.leftovers.logs {
 			all.LogStarts[uint64(key.Range)] = max(all.LogStarts[uint64(key.Range)], s.logStart(key))
 		}
@@ -68,6 +72,16 @@ func (s *Store) Inventory(ctx context.Context) (Inventory, error) {
 		return Inventory{}, err
 	}
 	return all, nil
+}
+
+func (ls links) heardMillisAgo(now clock.Mono) map[uint32]int64 {
+	ages := map[uint32]int64{}
+	for _, l := range ls {
+		if l.LatestAt != 0 {
+			ages[uint32(l.node)] = max(now.Sub(l.LatestAt), 0).Milliseconds()
+		}
+	}
+	return ages
 }
 
 // outlook is what a replica would become if its log were all committed.

@@ -1,6 +1,6 @@
 # `recover` took a node that refused its certificate for dead
 
-**Found by** an independent test of [an earlier fix](recover-gave-up-running-nodes.md), by a model. It is partly fixed, and open as `hang-up-taken-for-dead`.
+**Found by** an independent test of [an earlier fix](recover-gave-up-running-nodes.md), by a model. 0.2 fixed it in part, as below. 0.3 replaced all of this with [one stricter rule](../giving-a-node-up.md).
 
 **How it showed.** During a change of authority, with 16 commands running at once, about one plan in eight advised giving up a running node. Following that advice lost a write.
 
@@ -15,4 +15,4 @@ callers that did not insist. So the handshake now insists, and none of 336 plans
 **What is left.** From reading, a node that is past its limits on connections hangs up on everyone. A proxy for a dead machine does just the same, so counting every hang-up as a node
 would leave a cluster behind such proxies with no way to recover.
 
-**Tests.** `TestAProcessWithTLSThatHangsUpIsNotTakenForLost` in `internal/ops/recovery`. `TestAProcessThatOnlyHangsUpIsNotTakenForLost` is expected to fail.
+**Tests.** `TestAProcessWithTLSThatHangsUpIsNotTakenForLost` in `internal/ops/recovery`. `TestAProcessThatOnlyHangsUpIsNotTakenForLost` failed until 0.3.

@@ -1,6 +1,6 @@
 # A program at a decommissioned node's address holds `recover` up
 
-**Found by** an independent test of the operator's tools, by a model. It is open, as `mute-service-blocks-recover`.
+**Found by** an independent test of the operator's tools, by a model. Since 0.3 it is [the stated rule](../giving-a-node-up.md), and no longer counts as a bug.
 
 **How it shows.** Another program has the port of a node that was decommissioned, accepts connections and says nothing. `recover` refuses for as long as it does, whatever `--lost` names. Nothing is lost.
 
@@ -8,4 +8,4 @@
 
 **What a fix would take.** That record, or a flag that gives an address up. Passing over every marked node would trade a refusal for lost writes, so no code was tried.
 
-**Test.** `TestAnotherProgramAtADecommissionedNodesAddress` in `internal/ops/recovery` is expected to fail.
+**Test.** `TestAnyProgramAtADecommissionedNodesAddressHoldsARecoveryUp` in `internal/ops/recovery`.

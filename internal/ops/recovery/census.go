@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -68,11 +67,8 @@ type Census struct {
 	Hosts []*Host
 	// Silences says why nothing of this cluster answered at an address.
 	Silences map[string]string
-	// Busy has the addresses at which a process took the call or its connection, and did not list its copies in time.
-	Busy []string
-	// Refusing has those at which a process answered with an error, or failed the TLS handshake. That may
-	// be a node which serves, with another version or another authority's certificate.
-	Refusing []string
+	// Occupied has the addresses at which a process accepted a connection, and did not list its copies.
+	Occupied []string
 	// answered has the address of every host, under each of its names.
 	answered []string
 	// Taken is by this machine's clock, and follows the last answer.
@@ -138,10 +134,8 @@ type answer struct {
 	host *Host
 	// silence is empty if the host answered.
 	silence string
-	// busy means that a process is there, which may yet answer.
-	busy bool
-	// refused means that a process is there, and will not answer as things are.
-	refused bool
+	// occupied means that a process is there, and busy that it took the call and may yet answer.
+	occupied, busy bool
 	// unreached means that the call had no connection.
 	unreached bool
 }
@@ -170,7 +164,9 @@ func askWhileBusy(ctx context.Context, opts Options, addr string) answer {
 	for a.busy && system.Pause(ctx, lookEvery) {
 		a = ask(ctx, opts, addr)
 		// A call that the timeout cuts short at its start shows nothing new.
-		a.busy = a.busy || a.silence != "" && ctx.Err() != nil
+		if a.silence != "" && ctx.Err() != nil {
+			a.occupied, a.busy = true, true
+		}
 	}
 	return a
 }
@@ -182,26 +178,17 @@ func ask(ctx context.Context, opts Options, addr string) answer {
 		return a
 	}
 	ctx = context.WithoutCancel(ctx) // The call may have used all its time.
-	reconnecting, cancel := context.WithTimeout(ctx, reconnectWithin)
-	defer cancel()
-	switch rpc.Knock(ctx, addr) {
-	case rpc.Nobody:
-	case rpc.Mute:
-		a.silence, a.busy = "it takes connections and says nothing, as a paused process does", true
-	case rpc.Awake:
-		// It may have woken since, and calls repeat the last failure until the next attempt to connect.
-		again := list(reconnecting, opts, addr, grpc.WaitForReady(true))
-		if !again.unreached {
-			return again
-		}
-		a.refused = failedTLS(a.silence) || failedTLS(again.silence) || rpc.MaySpeakTLS(ctx, addr)
+	if !rpc.Accepts(ctx, addr) {
+		return a
 	}
+	// It may have woken since, and calls repeat the last failure until the next attempt to connect.
+	ctx, cancel := context.WithTimeout(ctx, reconnectWithin)
+	defer cancel()
+	if again := list(ctx, opts, addr, grpc.WaitForReady(true)); !again.unreached {
+		return again
+	}
+	a.silence, a.occupied = "it accepts connections and answers no call, as a paused process does: "+a.silence, true
 	return a
-}
-
-// failedTLS tells a refused handshake from a proxy that hangs up for a dead machine. gRPC keeps only the error's text.
-func failedTLS(why string) bool {
-	return strings.Contains(why, "tls: ") || strings.Contains(why, "x509: ")
 }
 
 func list(ctx context.Context, opts Options, addr string, how ...grpc.CallOption) answer {
@@ -213,10 +200,9 @@ func list(ctx context.Context, opts Options, addr string, how ...grpc.CallOption
 	}
 	if err != nil {
 		a.silence = cmp.Or(status.Convert(err).Message(), err.Error())
+		a.occupied = reached.Addr != nil
 		if code := status.Code(err); code == codes.Unavailable || code == codes.DeadlineExceeded {
-			a.busy, a.unreached = reached.Addr != nil, reached.Addr == nil
-		} else {
-			a.refused = reached.Addr != nil
+			a.busy, a.unreached = a.occupied, !a.occupied
 		}
 	}
 	return a
@@ -227,10 +213,8 @@ func (c *Census) add(a answer, given bool) error {
 	h := a.host
 	switch {
 	case a.silence != "":
-		if c.Silences[h.Addr] = a.silence; a.busy {
-			c.Busy = append(c.Busy, h.Addr)
-		} else if a.refused {
-			c.Refusing = append(c.Refusing, h.Addr)
+		if c.Silences[h.Addr] = a.silence; a.occupied {
+			c.Occupied = append(c.Occupied, h.Addr)
 		}
 		return nil
 	case h.GetClusterId() == "":

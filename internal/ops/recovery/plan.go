@@ -45,8 +45,6 @@ type Plan struct {
 	// them that were rebuilt and have no holder yet.
 	healthy  []*ranges.Descriptor
 	starting int
-	// left has the nodes that are barred, or were leaving and are needed by no range that is to be rebuilt.
-	left map[ranges.NodeID]bool
 	// latest has each range's last descriptor on any disk that is in use.
 	latest map[ranges.ID]*api.Range
 	// lastRange and generation are the highest that any copy has.
@@ -78,7 +76,7 @@ type Rebuild struct {
 
 // NewPlan decides from a census alone.
 func NewPlan(c *Census, opts Options) (*Plan, error) {
-	p := &Plan{Census: c, Lost: opts.Lost, left: map[ranges.NodeID]bool{}, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
+	p := &Plan{Census: c, Lost: opts.Lost, latest: map[ranges.ID]*api.Range{}, outset: outsetAt(c.Taken)}
 	p.outset.passRestore(c.View.Rules.Restore, c.Taken)
 	for _, id := range opts.Lost {
 		if _, known := c.View.Node(id); !known {
@@ -122,7 +120,6 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		// A successor's directory may have the files of a member, set aside.
 		departed := (node.Gone() || node.Lost) && !named[node.ID] && (!untraced || node.Lost) &&
 			!slices.ContainsFunc(c.View.Predecessors(node.ID), func(id ranges.NodeID) bool { return named[id] })
-		p.left[node.ID] = c.barred(node.ID) || (node.Gone() || node.Decommissioning) && !named[node.ID] && !untraced
 		if c.host(node.ID) == nil && !departed && !slices.Contains(opts.Lost, node.ID) && !c.barred(node.ID) {
 			p.Silent = append(p.Silent, node)
 		}
@@ -338,22 +335,17 @@ func (p *Plan) adviseOn(silent membership.Node) error {
 		silent.ID, p.WhySilent(silent))
 }
 
-// claims reports false for an address that only nodes which have left are known by. Any program may have it now.
-func (p *Plan) claims(addr string) bool {
-	there := slices.DeleteFunc(slices.Clone(p.View.Nodes), func(n membership.Node) bool { return n.Addr != addr })
-	return len(there) == 0 || slices.ContainsFunc(there, func(n membership.Node) bool { return !p.left[n.ID] })
+// givesUp reports whether carrying the plan out would do without some node's copies, or bar a node.
+func (p *Plan) givesUp() bool {
+	return len(p.Ranges) > 0 || p.Begun() && slices.ContainsFunc(p.Lost, func(id ranges.NodeID) bool { return !p.barred(id) })
 }
 
 // Obstacle is a refusal that no choice of lost nodes should get round, or nil. Each is
 // about a disk that is still there, so it comes before any advice to give a node up.
 func (p *Plan) Obstacle() error {
-	switch i := slices.IndexFunc(p.Refusing, p.claims); {
-	case i >= 0 && len(p.Ranges) > 0:
-		return fmt.Errorf("the process at %s is running, may be serving, and refuses to list its copies (%s): "+
-			"give it this version and certificates of the same authority. Stop it only if its files are to be given up", p.Refusing[i], p.Silences[p.Refusing[i]])
-	case len(p.Busy) > 0 && len(p.Ranges) > 0:
-		return fmt.Errorf("the process at %s has yet to list its copies (%s), and may have the newest: try again, with a longer --timeout if need be. "+
-			"Stop it only if it will never answer, and its files are to be given up", p.Busy[0], p.Silences[p.Busy[0]])
+	switch alive := p.signOfLife(); {
+	case alive != nil && p.givesUp():
+		return alive
 	case len(p.Absent) > 0 && len(p.Ranges) > 0:
 		return fmt.Errorf("the node at %s was waiting for a new ID and does not answer, and its old files may have the newest copies: "+
 			"start it, or add --abandon-old-files if they are gone for good", p.Absent[0])

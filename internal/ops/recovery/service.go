@@ -135,6 +135,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
 	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Status().DiskFull
+	resp.HeardMillisAgo = found.HeardMillisAgo
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -22,7 +21,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestAPausedProcessIsNotTakenForLost(t *testing.T) {
@@ -47,7 +45,7 @@ func TestAPausedProcessIsNotTakenForLost(t *testing.T) {
 func TestAProcessThatAnswersWithAnErrorIsNotTakenForLost(t *testing.T) {
 	t.Parallel()
 	_, _, opts := newestInOldFiles(t, func(*api.ListCopiesResponse) error { return status.Error(codes.Unimplemented, "unknown service") })
-	if plan, err := Look(t.Context(), opts); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "refuses to list its copies (unknown service)") {
+	if plan, err := Look(t.Context(), opts); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "has yet to list its copies (unknown service)") {
 		t.Errorf("got %+v, %v", plan, err)
 	}
 }
@@ -65,7 +63,7 @@ func TestAProcessWithAnotherAuthoritysCertificateIsNotTakenForLost(t *testing.T)
 	}
 	defer conn.Close()
 	opts := Options{Dial: func(string) (api.RecoveryClient, error) { return api.NewRecoveryClient(conn), nil }}
-	if got := ask(t.Context(), opts, addr); !got.refused {
+	if got := ask(t.Context(), opts, addr); !got.occupied {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -102,7 +100,7 @@ func TestAProcessWithTLSThatHangsUpIsNotTakenForLost(t *testing.T) {
 	}
 	defer conn.Close()
 	opts := Options{Dial: func(string) (api.RecoveryClient, error) { return api.NewRecoveryClient(conn), nil }}
-	if got := ask(t.Context(), opts, addr); !got.refused && !got.busy {
+	if got := ask(t.Context(), opts, addr); !got.occupied {
 		t.Errorf("got %+v", got)
 	}
 }
@@ -127,40 +125,75 @@ func TestAProcessThatOnlyHangsUpIsNotTakenForLost(t *testing.T) {
 		t.Fatal(err)
 	}
 	if plan.Refusal() == nil {
-		err = errors.New("the recovery would go ahead")
+		t.Error("the recovery would go ahead")
 	}
-	known.Failure(t, "hang-up-taken-for-dead", err)
 }
 
 func TestALeavingMemberThatAnswersWithAnErrorIsNotTakenForLost(t *testing.T) {
 	census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
-	census.View.Nodes[2].Addr, census.View.Nodes[2].Decommissioning, census.Refusing = "n3", true, []string{"n3"}
-	if plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}}); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "may be serving") {
+	census.View.Nodes[2].Addr, census.View.Nodes[2].Decommissioning, census.Occupied = "n3", true, []string{"n3"}
+	if plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}}); err != nil || !strings.Contains(fmt.Sprint(plan.Refusal()), "may be a node that is serving") {
 		t.Errorf("got %v and %v", err, plan.Refusal())
 	}
 }
 
-func TestAnotherProgramAtADecommissionedNodesAddress(t *testing.T) {
-	refusal := func(found func(*Census)) error {
+// Nothing records that a decommission has finished, and no call tells a paused node from another program.
+func TestAnyProgramAtADecommissionedNodesAddressHoldsARecoveryUp(t *testing.T) {
+	for _, occupied := range [][]string{nil, {"n6"}} {
 		census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
-		census.View.Nodes[5].Addr, census.View.Nodes[5].Decommissioning = "n6", true
-		found(census)
+		census.View.Nodes[5].Addr, census.View.Nodes[5].Decommissioning, census.Occupied = "n6", true, occupied
 		plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}})
-		if err != nil {
-			t.Fatal(err)
+		if err != nil || (plan.Refusal() != nil) != (occupied != nil) {
+			t.Errorf("with a process at %q: got %v and %v", occupied, err, plan.Refusal())
 		}
-		return plan.Refusal()
 	}
-	if err := refusal(func(c *Census) { c.Refusing = []string{"n6"} }); err != nil {
-		t.Errorf("if it answers with an error: %v", err)
+}
+
+func TestANodeThatASurvivorHearsIsNotGivenUp(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard   map[uint32]int64
+		barred  []uint32
+		refused bool
+	}{
+		"it has never been heard":        {},
+		"it was heard just now":          {heard: map[uint32]int64{3: 0}, refused: true},
+		"it was heard under 10 s ago":    {heard: map[uint32]int64{3: 9_999, 4: 60_000}, refused: true},
+		"it was heard 10 s ago":          {heard: map[uint32]int64{3: 10_000}},
+		"it is in no list of nodes":      {heard: map[uint32]int64{77: 50}, refused: true},
+		"only the survivors are heard":   {heard: map[uint32]int64{1: 50}},
+		"an earlier run has given it up": {heard: map[uint32]int64{3: 50}, barred: []uint32{3}},
+	} {
+		census := censusOf([]uint32{1, 2}, []held{{node: 1, id: 9, generation: 1}})
+		census.Hosts[1].HeardMillisAgo, census.Hosts[0].Barred = c.heard, c.barred
+		plan, err := NewPlan(census, Options{Lost: []ranges.NodeID{3, 4, 5, 6}})
+		if err != nil || (plan.Refusal() != nil) != c.refused || (plan.Obstacle() != nil) != c.refused {
+			t.Errorf("when %s: got %v and %v", name, err, plan.Refusal())
+		}
 	}
-	known.Failure(t, "mute-service-blocks-recover", refusal(func(c *Census) { c.Busy = []string{"n6"} }))
+}
+
+func TestAPlanWaitsForANodeThatHasJustStopped(t *testing.T) {
+	t.Parallel()
+	for _, stopped := range []bool{true, false} {
+		var looks atomic.Int64
+		_, _, opts := newestInOldFiles(t, func(resp *api.ListCopiesResponse) error {
+			if looks.Add(1) == 1 || !stopped {
+				resp.HeardMillisAgo = map[uint32]int64{6: 9_900}
+			}
+			return nil
+		})
+		var said string
+		plan, err := LookWhenQuiet(t.Context(), opts, func(doing string) { said = doing })
+		if err != nil || (plan.Refusal() == nil) != stopped || !strings.Contains(said, "until node 6 has been silent") {
+			t.Errorf("if stopped is %v: got %v and %v, after %q", stopped, err, plan.Refusal(), said)
+		}
+	}
 }
 
 func TestOnlyANodeThatCannotBeWaitedForIsAdvisedAsLost(t *testing.T) {
 	for want, found := range map[string]func(*Census){
 		"if its disk is gone for good": func(*Census) {},
-		"has yet to list its copies":   func(c *Census) { c.Busy = []string{"n3"} },
+		"has yet to list its copies":   func(c *Census) { c.Occupied = []string{"n3"} },
 		"was waiting for a new ID":     func(c *Census) { c.Hosts[0].Applicants = map[uint32]string{3: "n3"} },
 		"leave it running": func(c *Census) {
 			c.Hosts = slices.Insert(c.Hosts, 0, &Host{Addr: "n3", ListCopiesResponse: &api.ListCopiesResponse{}})
