@@ -485,7 +485,10 @@ type Request struct {
 	Unrouted bool `protobuf:"varint,12,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
 	// Set by a node that passes the request on, to tell its callers apart so that the holder
 	// serves them in turn. What a client puts here is ignored.
-	Caller        uint32 `protobuf:"fixed32,13,opt,name=caller,proto3" json:"caller,omitempty"`
+	Caller uint32 `protobuf:"fixed32,13,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The highest recovery epoch that the caller has seen for the batch's first key. A replica
+	// in a lower one has been superseded, so it stops for good and does not run the request.
+	RecoveryEpoch uint64 `protobuf:"varint,50,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +593,13 @@ func (x *Request) GetCaller() uint32 {
 	return 0
 }
 
+func (x *Request) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 type RequestID struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// When the first attempt was made, by the cluster's time.
@@ -656,6 +666,11 @@ type Response struct {
 	RangeId       uint64 `protobuf:"varint,5,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
 	LeaseSequence uint64 `protobuf:"varint,6,opt,name=lease_sequence,json=leaseSequence,proto3" json:"lease_sequence,omitempty"`
 	NodeId        uint32 `protobuf:"varint,7,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The range's recovery epoch. It is 0 until an operator first has the range go on at the
+	// risk of losing writes, and is higher after each time.
+	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// Set if that is above the request's: keys that are in this epoch.
+	EpochSpan *EpochSpan `protobuf:"bytes,50,opt,name=epoch_span,json=epochSpan,proto3" json:"epoch_span,omitempty"`
 	// For an unrouted request that was passed on: its range, as in LocateResponse.routes.
 	Routes        []byte `protobuf:"bytes,12,opt,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -739,6 +754,20 @@ func (x *Response) GetNodeId() uint32 {
 		return x.NodeId
 	}
 	return 0
+}
+
+func (x *Response) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *Response) GetEpochSpan() *EpochSpan {
+	if x != nil {
+		return x.EpochSpan
+	}
+	return nil
 }
 
 func (x *Response) GetRoutes() []byte {
@@ -861,6 +890,9 @@ type Range struct {
 	Generation    uint64     `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Replicas      []*Replica `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	NextReplicaId uint32     `protobuf:"varint,7,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
+	// The latest overrides in the history of these keys, newest first. The first has the
+	// range's recovery epoch, which is 0 if there is none.
+	Recoveries    []*RangeRecovery `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -944,6 +976,154 @@ func (x *Range) GetNextReplicaId() uint32 {
 	return 0
 }
 
+func (x *Range) GetRecoveries() []*RangeRecovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// RangeRecovery records that an operator had a range go on although it may have lost writes.
+type RangeRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The recovery epoch that this started: about its time in Unix microseconds.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The epoch of the log that it continued, and the entry from which it did.
+	ParentEpoch   uint64 `protobuf:"varint,2,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RangeRecovery) Reset() {
+	*x = RangeRecovery{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RangeRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RangeRecovery) ProtoMessage() {}
+
+func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
+func (*RangeRecovery) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RangeRecovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetParentEpoch() uint64 {
+	if x != nil {
+		return x.ParentEpoch
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RangeRecovery) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// EpochSpan says that some keys have reached a recovery epoch.
+type EpochSpan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Space Space                  `protobuf:"varint,1,opt,name=space,proto3,enum=leasekeeper.v1.Space" json:"space,omitempty"`
+	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Exclusive. Empty means the end of the space.
+	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EpochSpan) Reset() {
+	*x = EpochSpan{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EpochSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EpochSpan) ProtoMessage() {}
+
+func (x *EpochSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
+func (*EpochSpan) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *EpochSpan) GetSpace() Space {
+	if x != nil {
+		return x.Space
+	}
+	return Space_SPACE_USER
+}
+
+func (x *EpochSpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *EpochSpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *EpochSpan) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 type Replica struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -956,7 +1136,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1148,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1161,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Replica) GetId() uint32 {
@@ -1032,7 +1212,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1224,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1237,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LocateRequest) GetSpace() Space {
@@ -1120,7 +1300,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1312,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1325,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocateResponse) GetRanges() []*LocatedRange {
@@ -1194,7 +1374,7 @@ type LocatedRange struct {
 
 func (x *LocatedRange) Reset() {
 	*x = LocatedRange{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1386,7 @@ func (x *LocatedRange) String() string {
 func (*LocatedRange) ProtoMessage() {}
 
 func (x *LocatedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1399,7 @@ func (x *LocatedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedRange.ProtoReflect.Descriptor instead.
 func (*LocatedRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocatedRange) GetRange() *Range {
@@ -1247,7 +1427,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1439,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1452,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1316,7 +1496,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"a\n" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
-	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\xe0\x02\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\x87\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1329,11 +1509,12 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\rwant_revision\x18\a \x01(\bR\fwantRevision\x12+\n" +
 	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x1a\n" +
 	"\bunrouted\x18\f \x01(\bR\bunrouted\x12\x16\n" +
-	"\x06caller\x18\r \x01(\aR\x06caller\"@\n" +
+	"\x06caller\x18\r \x01(\aR\x06caller\x12%\n" +
+	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\x8d\x02\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xee\x02\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x123\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12+\n" +
@@ -1341,7 +1522,10 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x19\n" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12%\n" +
 	"\x0elease_sequence\x18\x06 \x01(\x04R\rleaseSequence\x12\x17\n" +
-	"\anode_id\x18\a \x01(\rR\x06nodeId\x12\x16\n" +
+	"\anode_id\x18\a \x01(\rR\x06nodeId\x12%\n" +
+	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\x128\n" +
+	"\n" +
+	"epoch_span\x182 \x01(\v2\x19.leasekeeper.v1.EpochSpanR\tepochSpan\x12\x16\n" +
 	"\x06routes\x18\f \x01(\fR\x06routes\"\xf2\x01\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.CodeR\x04code\x12\x18\n" +
@@ -1350,7 +1534,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\rR\x06holder\x12\x0e\n" +
 	"\x02op\x18\x05 \x01(\rR\x02op\x12\"\n" +
 	"\rid_unix_milli\x18\x06 \x01(\x03R\vidUnixMilli\x12,\n" +
-	"\x12retry_after_millis\x18\a \x01(\rR\x10retryAfterMillis\"\xe9\x01\n" +
+	"\x12retry_after_millis\x18\a \x01(\rR\x10retryAfterMillis\"\xa8\x02\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05space\x18\x02 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
@@ -1360,7 +1544,20 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x123\n" +
 	"\breplicas\x18\x06 \x03(\v2\x17.leasekeeper.v1.ReplicaR\breplicas\x12&\n" +
-	"\x0fnext_replica_id\x18\a \x01(\rR\rnextReplicaId\"t\n" +
+	"\x0fnext_replica_id\x18\a \x01(\rR\rnextReplicaId\x12=\n" +
+	"\n" +
+	"recoveries\x182 \x03(\v2\x1d.leasekeeper.v1.RangeRecoveryR\n" +
+	"recoveries\"r\n" +
+	"\rRangeRecovery\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
+	"\fparent_epoch\x18\x02 \x01(\x04R\vparentEpoch\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"v\n" +
+	"\tEpochSpan\x12+\n" +
+	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"t\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x16\n" +
@@ -1431,7 +1628,7 @@ func file_leasekeeper_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(Space)(0),             // 0: leasekeeper.v1.Space
 	(Code)(0),              // 1: leasekeeper.v1.Code
@@ -1445,45 +1642,50 @@ var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(*Response)(nil),       // 9: leasekeeper.v1.Response
 	(*Error)(nil),          // 10: leasekeeper.v1.Error
 	(*Range)(nil),          // 11: leasekeeper.v1.Range
-	(*Replica)(nil),        // 12: leasekeeper.v1.Replica
-	(*LocateRequest)(nil),  // 13: leasekeeper.v1.LocateRequest
-	(*LocateResponse)(nil), // 14: leasekeeper.v1.LocateResponse
-	(*LocatedRange)(nil),   // 15: leasekeeper.v1.LocatedRange
-	(*NodeAddress)(nil),    // 16: leasekeeper.v1.NodeAddress
-	(*Batch)(nil),          // 17: leasekeeper.v1.Batch
-	(*BatchResult)(nil),    // 18: leasekeeper.v1.BatchResult
+	(*RangeRecovery)(nil),  // 12: leasekeeper.v1.RangeRecovery
+	(*EpochSpan)(nil),      // 13: leasekeeper.v1.EpochSpan
+	(*Replica)(nil),        // 14: leasekeeper.v1.Replica
+	(*LocateRequest)(nil),  // 15: leasekeeper.v1.LocateRequest
+	(*LocateResponse)(nil), // 16: leasekeeper.v1.LocateResponse
+	(*LocatedRange)(nil),   // 17: leasekeeper.v1.LocatedRange
+	(*NodeAddress)(nil),    // 18: leasekeeper.v1.NodeAddress
+	(*Batch)(nil),          // 19: leasekeeper.v1.Batch
+	(*BatchResult)(nil),    // 20: leasekeeper.v1.BatchResult
 }
 var file_leasekeeper_v1_kv_proto_depIdxs = []int32{
 	7,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
 	9,  // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
 	5,  // 2: leasekeeper.v1.Responses.clock:type_name -> leasekeeper.v1.ClockSample
 	5,  // 3: leasekeeper.v1.Stamp.sample:type_name -> leasekeeper.v1.ClockSample
-	17, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
+	19, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
 	8,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
 	0,  // 6: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
 	6,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
-	18, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
+	20, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
 	10, // 9: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
-	1,  // 10: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
-	11, // 11: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
-	0,  // 12: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
-	12, // 13: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
-	2,  // 14: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
-	0,  // 15: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
-	15, // 16: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
-	16, // 17: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
-	11, // 18: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
-	7,  // 19: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
-	3,  // 20: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
-	13, // 21: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
-	9,  // 22: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
-	4,  // 23: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
-	14, // 24: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	13, // 10: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
+	1,  // 11: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
+	11, // 12: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
+	0,  // 13: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
+	14, // 14: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
+	12, // 15: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
+	0,  // 16: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
+	2,  // 17: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
+	0,  // 18: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
+	17, // 19: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
+	18, // 20: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
+	11, // 21: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
+	7,  // 22: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
+	3,  // 23: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
+	15, // 24: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
+	9,  // 25: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
+	4,  // 26: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
+	16, // 27: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_kv_proto_init() }
@@ -1498,7 +1700,7 @@ func file_leasekeeper_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_kv_proto_rawDesc), len(file_leasekeeper_v1_kv_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

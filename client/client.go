@@ -97,6 +97,12 @@ type Result struct {
 	Node          uint32
 	Range         uint64
 	LeaseSequence uint64
+	// RecoveryEpoch is zero until an operator has the range go on at the risk of losing writes,
+	// by `recover` or `node confirm`. Each time it becomes higher than any before it in the
+	// cluster, and the lease sequence starts again from it. So while it stays the same, no
+	// acknowledged write to these keys has been undone. The exception is a recovery made before
+	// the upgrade from 0.2 was finalized, which shows only in LeaseSequence.
+	RecoveryEpoch uint64
 }
 
 // Dial connects to the cluster through any of addrs, each a host and port, and
@@ -236,6 +242,7 @@ func newResult(resp *api.Response, err error) (Result, error) {
 	return Result{
 		Succeeded: resp.Result.GetSucceeded(), FailedCondition: int(resp.Result.GetFailedCondition()), Ops: resp.Result.GetResults(),
 		Revision: resp.Revision, Node: resp.NodeId, Range: resp.RangeId, LeaseSequence: resp.LeaseSequence,
+		RecoveryEpoch: resp.RecoveryEpoch,
 	}, nil
 }
 

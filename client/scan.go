@@ -48,8 +48,8 @@ type Page struct {
 	KeyValues []*KeyValue
 	// Rest is the span to scan for the next page, or nil after the last.
 	Rest *Span
-	// LeaseSequence is the highest under which any of its ranges was read. See Result.
-	LeaseSequence uint64
+	// LeaseSequence and RecoveryEpoch are the highest under which any of its ranges was read. See Result.
+	LeaseSequence, RecoveryEpoch uint64
 }
 
 // Scan reads span until it ends or a limit is reached. MaxBytes defaults to
@@ -64,7 +64,10 @@ func (c *Client) Scan(ctx context.Context, span Span, opts ScanOptions) (Page, e
 		if err != nil {
 			return Page{}, err
 		}
-		page = Page{KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest, LeaseSequence: max(page.LeaseSequence, part.LeaseSequence)}
+		page = Page{
+			KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest,
+			LeaseSequence: max(page.LeaseSequence, part.LeaseSequence), RecoveryEpoch: max(page.RecoveryEpoch, part.RecoveryEpoch),
+		}
 		if opts.spend(part.KeyValues) {
 			break
 		}
@@ -104,7 +107,7 @@ func (c *Client) scanOnce(ctx context.Context, span Span, opts ScanOptions) (Pag
 		return Page{}, err
 	}
 	found := result.Ops[0]
-	return Page{KeyValues: found.Kvs, Rest: span.rest(found.Resume, opts.Reverse), LeaseSequence: result.LeaseSequence}, nil
+	return Page{KeyValues: found.Kvs, Rest: span.rest(found.Resume, opts.Reverse), LeaseSequence: result.LeaseSequence, RecoveryEpoch: result.RecoveryEpoch}, nil
 }
 
 // spend takes kvs off the limits that are set, and reports whether one has run out.

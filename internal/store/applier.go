@@ -210,6 +210,7 @@ func (s *Store) commit(tasks []task) error {
 		t.proposed.pipeline.markStored(t.proposed.Number)
 		if resp := t.proposed.Response; t.respond != nil {
 			resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(t.state.Desc.ID), uint64(t.state.Lease.Sequence), uint32(s.cfg.Node)
+			resp.RecoveryEpoch = uint64(t.state.Desc.RecoveryEpoch())
 			t.respond(resp)
 		}
 	}

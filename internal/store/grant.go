@@ -128,5 +128,6 @@ func (s *Store) answerRead(read *finishedRead) {
 	read.door.requests.Add(1)
 	s.noteRead(read.watch, desc.ID, read.shape.Key)
 	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(desc.ID), uint64(read.before.sequence), uint32(s.cfg.Node)
+	resp.RecoveryEpoch = uint64(desc.RecoveryEpoch())
 	read.done(resp)
 }

@@ -219,6 +219,8 @@ func (r *localReplica) Apply(e consensus.Entry) {
 			r.applyMembership(before.Desc)
 		case replica.Outbid:
 			r.saveDescriptor()
+		case replica.NewEpoch:
+			r.applyEpoch()
 		case replica.Nothing, replica.Renew, replica.Resize:
 		}
 	}

@@ -47,6 +47,8 @@ type Descriptor struct {
 	Replicas []Replica
 	// NextReplica is above every replica ID that the range has ever had.
 	NextReplica ReplicaID
+	// Recoveries lists the latest overrides in the history of these keys, newest first.
+	Recoveries []Recovery
 }
 
 // System reports whether the range holds the cluster's own records.
@@ -109,7 +111,7 @@ func (d *Descriptor) Proto() *api.Range {
 	p := &api.Range{
 		Id: uint64(d.ID), Space: d.Space, Start: d.Span.Start, End: d.Span.End,
 		Generation: d.Generation, NextReplicaId: uint32(d.NextReplica),
-		Replicas: make([]*api.Replica, len(d.Replicas)),
+		Replicas: make([]*api.Replica, len(d.Replicas)), Recoveries: recoveriesProto(d.Recoveries),
 	}
 	for i, r := range d.Replicas {
 		p.Replicas[i] = &api.Replica{Id: uint32(r.ID), NodeId: uint32(r.Node), Region: r.Region, Role: r.Role}
@@ -123,7 +125,7 @@ func FromProto(p *api.Range) *Descriptor {
 		ID: ID(p.GetId()), Space: p.GetSpace(),
 		Span:       keys.Span{Start: slices.Clone(p.GetStart()), End: slices.Clone(p.GetEnd())},
 		Generation: p.GetGeneration(), NextReplica: ReplicaID(p.GetNextReplicaId()),
-		Replicas: make([]Replica, len(p.GetReplicas())),
+		Replicas: make([]Replica, len(p.GetReplicas())), Recoveries: recoveriesFromProto(p.GetRecoveries()),
 	}
 	for i, r := range p.GetReplicas() {
 		d.Replicas[i] = Replica{

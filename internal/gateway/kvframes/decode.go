@@ -130,6 +130,8 @@ func decodeResult(data []byte) *api.Response {
 			a.resp.LeaseSequence = f.number
 		case 7:
 			a.resp.NodeId = uint32(f.number)
+		case 8:
+			a.resp.RecoveryEpoch = f.number
 		default:
 			return nil
 		}

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
 // ErrLeaseChanged means that a command reached the log after the lease it was
@@ -41,6 +43,8 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	switch {
 	case c.Kind == Nothing:
 		return out
+	case c.Kind == NewEpoch:
+		return Outcome{Refused: s.startEpoch(c.Recovery, c.Forked)}
 	case c.Kind == Acquire:
 		s.Lease, out.Prolonged = s.Lease.Acquire(c.Seen, c.Holder, at.Term, c.Period)
 		if !out.Prolonged {
@@ -74,9 +78,26 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Desc.Generation = max(s.Desc.Generation, c.Generation) + 1
 	case Request:
 		s.Importing = s.Importing && imports(c.Data)
-	case Nothing, Acquire, Renew:
+	case Nothing, Acquire, Renew, NewEpoch:
 	}
 	return out
+}
+
+// startEpoch also starts the revision and the lease's sequence again from the epoch, since a
+// lost history may have used the next ones. The holder is left in place, so that its successor
+// still waits for it, but nothing more applies until the lease has been acquired again.
+func (s *State) startEpoch(epoch ranges.RecoveryEpoch, forked bool) error {
+	if uint64(epoch) <= max(s.Desc.Generation, uint64(s.Lease.Sequence)) || epoch > math.MaxInt64 {
+		return fmt.Errorf("%w: range %d cannot go from generation %d to recovery epoch %d", ranges.ErrBadChange, s.Desc.ID, s.Desc.Generation, epoch)
+	}
+	from := s.Head
+	if forked {
+		from = Position{} // Positions in two histories cannot be compared.
+	}
+	next := *s.Desc
+	next.StartEpoch(epoch, s.Desc, from.Term, from.Index)
+	s.Desc, s.Revision, s.Lease.Sequence = &next, max(s.Revision, int64(epoch)), lease.Sequence(epoch)
+	return nil
 }
 
 func imports(request []byte) bool {

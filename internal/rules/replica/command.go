@@ -28,6 +28,8 @@ const (
 	Resize
 	// Outbid raises the range's generation above that of another history of its keys.
 	Outbid
+	// NewEpoch starts a recovery epoch. It needs no lease, and ends any that there is.
+	NewEpoch Kind = 11
 )
 
 // format2 is set in the kind of every entry that this version logs.
@@ -71,6 +73,9 @@ type Command struct {
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the rival's generation.
 	Step       ranges.Step
 	Generation uint64
+	// NewEpoch: the epoch, and whether the range is known to have another history in its present one.
+	Recovery ranges.RecoveryEpoch
+	Forked   bool
 }
 
 // Encode returns c as it is logged.
@@ -96,6 +101,8 @@ func (c *Command) Encode() []byte {
 		buf = wire.AppendSigned(buf, c.Growth)
 	case Outbid:
 		buf = wire.Append(buf, c.Generation)
+	case NewEpoch:
+		buf = wire.AppendBool(wire.Append(buf, c.Recovery), c.Forked)
 	case Nothing, Renew, Request:
 	}
 	return append(buf, c.Data...)
@@ -142,6 +149,9 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		c.Growth = r.Signed()
 	case Outbid:
 		wire.Read(&r, &c.Generation)
+	case NewEpoch:
+		wire.Read(&r, &c.Recovery)
+		c.Forked = r.Bool()
 	case Nothing, Renew, Request:
 	default:
 		r.Fail()

@@ -18,6 +18,7 @@ var commands = []Command{
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
 	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
 	{Kind: Outbid, Sequence: 3, Generation: 9},
+	{Kind: NewEpoch, Recovery: 1 << 50, Forked: true},
 	{Kind: Split, Sequence: 3, Data: []byte("c"), Right: 8, Over: Position{20, 5}},
 	{Kind: Reconfigure, Sequence: 3, Generation: 4, Step: ranges.Step{Kind: ranges.EnterJoint, Node: 4, Region: "west", Outgoing: 3}},
 }
@@ -31,7 +32,7 @@ func checkCommand(t testing.TB, want Command) {
 }
 
 func TestDecodeCommandRefuses(t *testing.T) {
-	if _, err := DecodeCommand((&Command{Kind: Outbid + 1}).Encode()); !errors.Is(err, wire.ErrMalformed) {
+	if _, err := DecodeCommand((&Command{Kind: format2 - 1}).Encode()); !errors.Is(err, wire.ErrMalformed) {
 		t.Errorf("an unknown kind: got %v", err)
 	}
 	for _, c := range commands {

@@ -1,0 +1,82 @@
+package ranges
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// RecoveryEpoch numbers the histories of a key. It is zero until an operator overrides the
+// rules that keep a range from losing writes, and each such override starts a higher one.
+//
+// An epoch is the time of its override in Unix microseconds, or more if that would not be
+// above every epoch that the override knew of. The time orders two overrides that know
+// nothing of each other. A range's generation starts again from each new epoch, so whatever
+// prefers the higher generation, as caches and the directory do, prefers the higher epoch.
+type RecoveryEpoch uint64
+
+// epochLeap passes the generations and leases that a history can have used unseen.
+const epochLeap = 1 << 21
+
+// NextRecoveryEpoch returns the epoch of an override at the given time. seen is the highest
+// epoch, generation or lease sequence that is known to have been used.
+func NextRecoveryEpoch(now time.Time, seen uint64) RecoveryEpoch {
+	return RecoveryEpoch(max(uint64(max(now.UnixMicro(), 0)), seen+epochLeap))
+}
+
+// Recovery records one override: the epoch that it started, and where it continued from.
+type Recovery struct {
+	Epoch RecoveryEpoch
+	// Parent is the epoch of the log that it continued, and Term and Index name the entry.
+	// They are zero if no other copy can be taken for a part of that log.
+	Parent      RecoveryEpoch
+	Term, Index uint64
+}
+
+// maxRecoveries bounds a descriptor's size. A copy that has missed more is simply kept.
+const maxRecoveries = 4
+
+// RecoveryEpoch returns the epoch of the range's history.
+func (d *Descriptor) RecoveryEpoch() RecoveryEpoch {
+	if len(d.Recoveries) == 0 {
+		return 0
+	}
+	return d.Recoveries[0].Epoch
+}
+
+// StartEpoch puts d, which nobody else may have yet, in a new epoch. That continues from the
+// given entry of parent's log. parent is nil for keys that start empty.
+func (d *Descriptor) StartEpoch(epoch RecoveryEpoch, parent *Descriptor, term, index uint64) {
+	recoveries := []Recovery{{Epoch: epoch, Term: term, Index: index}}
+	if parent != nil {
+		recoveries[0].Parent = parent.RecoveryEpoch()
+		recoveries = append(recoveries, parent.Recoveries[:min(len(parent.Recoveries), maxRecoveries-1)]...)
+	}
+	d.Generation, d.Recoveries = uint64(epoch), recoveries
+}
+
+// Continues reports whether d's history has every acknowledged write of a copy from an older
+// epoch, given the last entry that changed that copy's keys. As in an election, a log that
+// ends no earlier than another has all of the other's committed entries.
+func (d *Descriptor) Continues(older RecoveryEpoch, term, index uint64) bool {
+	for _, r := range d.Recoveries {
+		if r.Parent == older {
+			return term < r.Term || term == r.Term && index <= r.Index
+		}
+	}
+	return false
+}
+
+func recoveriesProto(all []Recovery) (ps []*api.RangeRecovery) {
+	for _, r := range all {
+		ps = append(ps, &api.RangeRecovery{Epoch: uint64(r.Epoch), ParentEpoch: uint64(r.Parent), Term: r.Term, Index: r.Index})
+	}
+	return ps
+}
+
+func recoveriesFromProto(ps []*api.RangeRecovery) (all []Recovery) {
+	for _, p := range ps {
+		all = append(all, Recovery{Epoch: RecoveryEpoch(p.GetEpoch()), Parent: RecoveryEpoch(p.GetParentEpoch()), Term: p.GetTerm(), Index: p.GetIndex()})
+	}
+	return all
+}
