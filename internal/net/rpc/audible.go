@@ -20,15 +20,18 @@ const (
 	clientPrefaceBytes = 24
 	frameHeaderBytes   = 9
 	headersFrame       = 0x1
+	windowUpdateFrame  = 0x8
 	continuationFrame  = 0x9
 	endHeadersFlag     = 0x4
-	// unassignedFrame is a type with no meaning, which a receiver must discard (section 5.5).
-	unassignedFrame = 0xb
 )
 
-// filler is an empty frame. A ping would not do: its answers would pile up behind the long
-// message, and gRPC stops reading while it owes many.
-var filler = [frameHeaderBytes]byte{3: unassignedFrame}
+// filler widens the connection's window by one byte, which every sender of a long message expects
+// and none answers. gRPC does not hold its peer to that window, and at one byte a second the
+// window would take 67 years to overflow.
+//
+// A ping would not do: its answers would pile up behind the long message, and gRPC stops reading
+// while it owes many. Nor would a frame of an unassigned type, which .NET takes for an error.
+var filler = [frameHeaderBytes + 4]byte{2: 4, 3: windowUpdateFrame, frameHeaderBytes + 3: 1}
 
 // audible makes connections that send a filler now and then while a long message arrives.
 //

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/net/http2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
@@ -175,5 +177,15 @@ func TestWhenAFillerIsSent(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+// .NET closes a connection that carries a frame of an unknown type, although HTTP/2 says to discard it.
+func TestTheFillerIsAnOrdinaryWindowUpdate(t *testing.T) {
+	sent := bytes.NewReader(filler[:])
+	read, err := http2.NewFramer(nil, sent).ReadFrame()
+	update, ok := read.(*http2.WindowUpdateFrame)
+	if err != nil || !ok || update.StreamID != 0 || update.Increment != 1 || sent.Len() > 0 {
+		t.Errorf("the filler reads as %v and %d more bytes: %v", read, sent.Len(), err)
 	}
 }
