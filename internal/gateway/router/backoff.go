@@ -1,6 +1,7 @@
 package router
 
 import (
+	"container/list"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -19,16 +20,25 @@ const (
 	maxSleepers = 4096
 )
 
-// sleeper is one backing off of a call.
-type sleeper struct {
-	call      *call
-	overloads int
-	since     clock.Mono
+// sleep is a call's place among the long sleepers of a destination. The call leaves that list
+// when it is sent again or ends, so the list keeps no finished call or its response in memory.
+type sleep struct {
+	at    *destination
+	place *list.Element
+	since clock.Mono
 }
 
-// asleep reports whether the call is still in that backoff, at dest.
-func (s sleeper) asleep(dest *destination) bool {
-	return !s.call.finished && s.call.overloads == s.overloads && s.call.debt.refuser == dest
+func (c *call) stopSleeping() {
+	if c.sleep.at != nil {
+		c.sleep.at.sleepers.Remove(c.sleep.place)
+		c.sleep = sleep{}
+	}
+}
+
+// owe replaces c's debt. A call sleeps at a destination only while its debt is to that one.
+func (c *call) owe(d debt) {
+	c.stopSleeping()
+	c.debt = d
 }
 
 // backOff pauses c after an overload, for at least as long as the node asked. That is
@@ -37,11 +47,12 @@ func (r *Router) backOff(c *call, at *destination, now clock.Mono) {
 	if c.overloads == 0 {
 		r.overloaded[c.req.Caller]++
 	}
-	c.overloads, c.debt = c.overloads+1, debt{owed: true, refuser: at}
+	c.overloads++
+	c.owe(debt{owed: true, refuser: at})
 	asked := min(time.Duration(c.fault.retryAfterMillis)*time.Millisecond, longestBackOff)
 	c.wake = now.Add(jitter(max(min(doubled(sweepEvery, c.overloads), longestBackOff), 2*asked)))
-	if c.overloads >= longBackOffs && len(at.sleepers) < maxSleepers {
-		at.sleepers = append(at.sleepers, sleeper{c, c.overloads, now})
+	if c.overloads >= longBackOffs && at.sleepers.Len() < maxSleepers {
+		c.sleep = sleep{at, at.sleepers.PushBack(c), now}
 	}
 }
 
@@ -50,6 +61,7 @@ func (r *Router) forgetOverloads(c *call) {
 	if c.overloads == 0 {
 		return
 	}
+	c.stopSleeping()
 	if r.overloaded[c.req.Caller]--; r.overloaded[c.req.Caller] == 0 {
 		delete(r.overloaded, c.req.Caller)
 	}
@@ -57,18 +69,11 @@ func (r *Router) forgetOverloads(c *call) {
 
 // recall follows a result from dest.
 func (r *Router) recall(dest *destination, now clock.Mono) {
-	dest.dropAwake()
-	if len(dest.sleepers) == 0 || now.Sub(dest.sleepers[0].since) < leastSleep {
+	first := dest.sleepers.Front()
+	if first == nil {
 		return
 	}
-	if c := dest.sleepers[0].call; c.ctx.Err() == nil && r.pay(c, now) {
+	if c := first.Value.(*call); now.Sub(c.sleep.since) >= leastSleep && c.ctx.Err() == nil && r.pay(c, now) {
 		r.dispatch(c, now)
-	}
-}
-
-// dropAwake leaves the first of the sleepers one that is asleep.
-func (dest *destination) dropAwake() {
-	for len(dest.sleepers) > 0 && !dest.sleepers[0].asleep(dest) {
-		dest.sleepers[0], dest.sleepers = sleeper{}, dest.sleepers[1:]
 	}
 }

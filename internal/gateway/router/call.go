@@ -45,7 +45,8 @@ type call struct {
 	retries   int
 	overloads int
 	newIDs    int
-	debt      debt          // for its next attempt
+	debt      debt // for its next attempt
+	sleep     sleep
 	patience  time.Duration // for one attempt at a node that is working
 	fault     fault
 
@@ -171,4 +172,12 @@ func (r *Router) finish(c *call, resp *api.Response, err error) {
 	r.calls[last] = nil
 	r.calls = r.calls[:last]
 	c.nextEnded, r.ended = r.ended, c
+}
+
+// takeResult hands the result over. A stream that is behind may still have one of c's attempts
+// in its queue, and no budget counts a response once its caller has it.
+func (c *call) takeResult() (*api.Response, error) {
+	resp := c.resp
+	c.resp = nil
+	return resp, c.err
 }

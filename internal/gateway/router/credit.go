@@ -94,7 +94,7 @@ func (r *Router) pay(c *call, now clock.Mono) bool {
 	}
 	if refuser := c.debt.refuser; refuser != nil {
 		if rt := r.find(c, now); refuser.suspect || rt.Hint().Holder != refuser.node {
-			c.debt.refuser = nil
+			c.owe(debt{owed: true})
 		}
 	}
 	account, limit := &r.reroutes, maxReroutes
@@ -104,6 +104,6 @@ func (r *Router) pay(c *call, now clock.Mono) bool {
 	if !account.spend(1, limit) {
 		return false
 	}
-	c.debt = debt{}
+	c.owe(debt{})
 	return true
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"container/list"
 	"maps"
 	"slices"
 
@@ -31,7 +32,7 @@ type destination struct {
 	member      bool // it was in the last list of the whole cluster
 	stamper     stamper
 	repeats     credit
-	sleepers    []sleeper  // in the order of their refusals
+	sleepers    list.List  // of *call, in the order of their refusals
 	readdressed clock.Mono // when the directory was last asked for addr
 }
 
@@ -88,7 +89,6 @@ func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
 	if dest.open && dest.owed != 0 && !r.onNode() {
 		dest.connection.checkSilence(max(dest.owed, dest.transit.moved), now)
 	}
-	dest.dropAwake()
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it
 	}

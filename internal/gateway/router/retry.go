@@ -35,7 +35,8 @@ type sweeper struct {
 
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
-	c.retries, c.debt = c.retries+1, debt{owed: true}
+	c.retries++
+	c.owe(debt{owed: true})
 	if c.retries <= promptRetries && r.pay(c, now) {
 		r.dispatch(c, now)
 		return
@@ -95,10 +96,6 @@ func (r *Router) sweep() {
 	s.due = 0
 	if len(r.calls) > 0 {
 		r.startSweeping(monotonic())
-		return
-	}
-	for _, dest := range r.destinations {
-		dest.sleepers = nil
 	}
 }
 

@@ -78,7 +78,7 @@ func (r *Router) Do(ctx context.Context, req *api.Request) (*api.Response, error
 		r.submit(c)
 		<-c.waiter
 	}
-	return c.resp, c.err
+	return c.takeResult()
 }
 
 // Start is Do without waiting. done is called once, perhaps before Start
@@ -147,7 +147,7 @@ func (r *Router) unlock() {
 		if c.waiter != nil {
 			close(c.waiter)
 		} else {
-			c.done(c.resp, c.err)
+			c.done(c.takeResult())
 		}
 		c = next
 	}
