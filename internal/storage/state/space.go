@@ -2,6 +2,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 const (
@@ -28,7 +27,7 @@ const (
 	refusalPause = 200 * time.Millisecond
 )
 
-// Reclaim frees the space of deleted keys and of what Seal has rewritten, whatever that costs. Pebble does so only under the pressure
+// Reclaim frees the space of deleted and replaced values, and of what Seal has rewritten, whatever that costs. Pebble does so only under the pressure
 // of new writes, which a full node refuses. Deletions count once Pebble has flushed
 // and weighed them, which it does in the background, so the latest take another call.
 func (e *Engine) Reclaim(ctx context.Context) error {
@@ -54,7 +53,7 @@ func (e *Engine) Reclaim(ctx context.Context) error {
 			return err
 		}
 	}
-	return err
+	return cmp.Or(e.reclaimSurplus(ctx), err)
 }
 
 // FlushDeletions starts a flush if keys have been deleted since its last call or Tidy's. Pebble repeats a compaction
@@ -77,16 +76,19 @@ type tidiness struct {
 	deleted atomic.Bool
 	// flushes is how many there had been at the end of Tidy's last call, and is Tidy's alone.
 	flushes int64
+	// liveBytes is the most that the ranges have had since Tidy last found the store quiet, and is also Tidy's alone.
+	liveBytes int64
 }
 
-// Tidy frees the space of deleted keys wherever they are a good part of what is stored.
+// Tidy frees the space of deleted and replaced values wherever they are a good part of what is stored.
 // Without it a store that gets few writes would keep them for ever. Deletions that are still
 // in memory take up to three calls. One goroutine should call it, a few times a minute.
 func (e *Engine) Tidy(ctx context.Context) error {
 	m := e.db.Metrics()
 	// A busy store flushes by itself, and more flushes would only cost it compactions.
 	// Tables that a pin has outlived are obsolete, and Pebble deletes them only at its next flush.
-	if m.Flush.Count == e.tidiness.flushes && (e.tidiness.deleted.Swap(false) || m.Table.ObsoleteSize >= minReclaim) {
+	quiet := m.Flush.Count == e.tidiness.flushes
+	if quiet && (e.tidiness.deleted.Swap(false) || m.Table.ObsoleteSize >= minReclaim) {
 		if _, err := e.db.AsyncFlush(); err != nil {
 			return err
 		}
@@ -97,22 +99,27 @@ func (e *Engine) Tidy(ctx context.Context) error {
 		return err
 	}
 	// A compaction cannot drop what an open snapshot still shows, and would be repeated in vain.
-	useless := func(t pebble.SSTableInfo) bool {
-		return garbageUnder(&t) == 0 || m.Snapshots.Count > 0 && t.LargestSeqNum >= m.Snapshots.EarliestSeqNum
+	pinned := func(t pebble.SSTableInfo) bool {
+		return m.Snapshots.Count > 0 && t.LargestSeqNum >= m.Snapshots.EarliestSeqNum
 	}
+	useless := func(t pebble.SSTableInfo) bool { return garbageUnder(&t) == 0 || pinned(t) }
 	for _, heap := range garbageHeaps(slices.DeleteFunc(slices.Concat(levels...), useless)) {
-		if heap.bytes < minReclaim {
-			continue
-		}
-		stored, err := e.db.EstimateDiskUsage(heap.lo, heap.hi)
-		if err == nil && stored <= heap.bytes*worthTidying {
-			err = e.db.Compact(ctx, heap.lo, heap.hi, true)
-		}
-		if err != nil {
+		if err := e.compactIfItPays(ctx, heap); err != nil {
 			return err
 		}
 	}
-	return nil
+	return e.tidySurplus(ctx, quiet, pinned)
+}
+
+func (e *Engine) compactIfItPays(ctx context.Context, heap garbageHeap) error {
+	if heap.bytes < minReclaim {
+		return nil
+	}
+	stored, err := e.db.EstimateDiskUsage(heap.lo, heap.hi)
+	if err != nil || stored > heap.bytes*worthTidying {
+		return err
+	}
+	return e.db.Compact(ctx, heap.lo, heap.hi, true)
 }
 
 // garbageHeap is an extent, and the bytes that the deletions in it would free.
@@ -125,7 +132,7 @@ type garbageHeap struct {
 func garbageHeaps(tables []pebble.SSTableInfo) (heaps []garbageHeap) {
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	for _, t := range tables {
-		x := extent{t.Smallest.UserKey, keys.Next(t.Largest.UserKey)}
+		x := tableExtent(&t)
 		if len(heaps) == 0 || !heaps[len(heaps)-1].contains(x.lo) {
 			heaps = append(heaps, garbageHeap{extent: x})
 		}
