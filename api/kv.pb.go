@@ -413,7 +413,11 @@ type Stamp struct {
 	// It counts for 5 s, and is likeliest to count once it is 500 ms old.
 	Sample *ClockSample `protobuf:"bytes,1,opt,name=sample,proto3" json:"sample,omitempty"`
 	// At least the time from asking for the sample to some moment after the read began.
-	ElapsedNanos  int64 `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	ElapsedNanos int64 `protobuf:"varint,2,opt,name=elapsed_nanos,json=elapsedNanos,proto3" json:"elapsed_nanos,omitempty"`
+	// The caller's machine: the 64-bit FNV-1a hash of the bytes of /proc/sys/kernel/random/boot_id,
+	// or of the host's name if there is no such file. A caller on the node's own machine is frozen
+	// with it. So its stamp, or one with no machine, counts only if most of the range is there too.
+	Machine       uint64 `protobuf:"fixed64,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +462,13 @@ func (x *Stamp) GetSample() *ClockSample {
 func (x *Stamp) GetElapsedNanos() int64 {
 	if x != nil {
 		return x.ElapsedNanos
+	}
+	return 0
+}
+
+func (x *Stamp) GetMachine() uint64 {
+	if x != nil {
+		return x.Machine
 	}
 	return 0
 }
@@ -1493,10 +1504,11 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\vClockSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"a\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"{\n" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
-	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\"\x87\x03\n" +
+	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\"\x87\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +

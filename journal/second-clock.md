@@ -47,6 +47,22 @@ moved to the neighbour. The test now notices such a move, and measures again.
 A read at the holder now costs what a forwarded one does. Spacing the requests for the time would save CPU and add waiting, and
 was not tried.
 
+## A stamper on the holder's machine
+
+The rule was that two machines must both freeze before a read can be stale. But nothing checked that they were two. A client beside its node is
+an ordinary deployment, and with two nodes on a machine the nearest witness is always the one that shares the holder's clocks. We found this by reading.
+
+| Option | Verdict |
+|---|---|
+| Refuse every stamp from the holder's machine | Not built. A lab would have no stamp at all, and no witness |
+| Refuse it if the range has a replica on another machine | Not built. A dead or unheard peer's machine is unknown, so the rule must guess, and either slows a lab or leaves a gap |
+| Judge by the connection's address | Not built. Containers on one kernel have different addresses |
+| A stamp from this machine counts only the promises of voters on this machine | Chosen. Those voters' clocks stopped too, so their promises really do still run. It needs to know only about peers that are vouching |
+
+A peer names its machine at the end of its reply to a request for the time, where 0.2 ignores it. A stamp names its maker's, in 9 bytes.
+A stamp that names none may be from here, and is treated so once the upgrade is final. From then on a read by 0.2's Go client waits for a
+witness, at the cost in the table above. We preferred that to a stale answer.
+
 ## The question
 
 The old question was for a pair of nodes, and a voter answered only once it had stopped vouching altogether. A voter could have

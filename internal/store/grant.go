@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
 )
@@ -61,7 +62,11 @@ func (s *Store) stampOf(req *api.Request) stamp.Stamp {
 	if sample.GetNodeId() != uint32(s.cfg.Node) || sample.GetProcess() != uint64(s.cfg.Process) {
 		return stamp.Stamp{}
 	}
-	return stamp.Stamp{Sampled: clock.Mono(sample.GetNanos()), Elapsed: time.Duration(req.Stamp.ElapsedNanos)}
+	// A caller that names no machine may be on this one. Until an upgrade is final that would
+	// slow down every read from the previous release's nodes and clients.
+	machine := clock.Machine(req.Stamp.Machine)
+	local := machine == s.cfg.Machine || machine == 0 && s.cfg.Version.Allows(version.StampsNameMachines)
+	return stamp.Stamp{Sampled: clock.Mono(sample.GetNanos()), Elapsed: time.Duration(req.Stamp.ElapsedNanos), Local: local}
 }
 
 // finishedRead is a read that has run under the grant before, and has yet to be answered.

@@ -34,8 +34,9 @@ type link struct {
 	gathering  gathering
 	heartbeats *heartbeat.Link
 	// streak is the peer's latest for this process, or nil.
-	streak   *vouch.Streak
-	catchUps linkCatchUps
+	streak      *vouch.Streak
+	catchUps    linkCatchUps
+	whereabouts whereabouts
 
 	// shared counts the local replicas whose range has a replica there.
 	shared int

@@ -67,6 +67,8 @@ type Config struct {
 	LogDir  string
 	Engine  *state.Engine
 	Clock   clock.Clock
+	// Machine is the one whose clocks Clock reads. Zero means the one that the process runs on.
+	Machine clock.Machine
 	Network Network
 	// Version says which features the store may propose or send. It can rise at any moment.
 	Version *version.Gate
@@ -149,6 +151,9 @@ func New(cfg Config) (*Store, error) {
 	states, tombstones, err := cfg.Engine.Load()
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Machine == 0 {
+		cfg.Machine = clock.ThisMachine()
 	}
 	notes := loadNotes(&cfg)
 	applied := make(map[raftlog.Key]uint64, len(states))

@@ -30,6 +30,12 @@ type vouchers struct {
 type voucher struct {
 	replica ranges.ReplicaID
 	streak  *vouch.Streak
+	where   *whereabouts
+}
+
+// counts reports whether the voter is sure to be vouching at now, and at the instant of the stamp.
+func (v voucher) counts(now clock.Time, by stamp.Stamp) bool {
+	return (!by.Local || v.where.freezesWithUs(v.streak)) && v.streak.Counts(now, by)
 }
 
 // majority reports whether a majority of desc's voters vouch at now, by this machine's clocks.
@@ -40,7 +46,7 @@ func (v *vouchers) majority(desc *ranges.Descriptor, now clock.Time) bool {
 // stampedMajority reports whether they also vouch at the instant of the stamp.
 func (v *vouchers) stampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
 	return desc.Majority(func(member ranges.Replica) bool {
-		return member.ID == v.self || slices.ContainsFunc(v.streaks, func(s voucher) bool { return s.replica == member.ID && s.streak.Counts(now, by) })
+		return member.ID == v.self || slices.ContainsFunc(v.streaks, func(s voucher) bool { return s.replica == member.ID && s.counts(now, by) })
 	})
 }
 
@@ -62,7 +68,7 @@ func (r *localReplica) vouchersThrough(epoch vouch.Epoch) *vouchers {
 	v := &vouchers{self: r.self}
 	for _, member := range r.state.Desc.Replicas {
 		if streak := r.streakOf(member); streak != nil && streak.Epoch <= epoch {
-			v.streaks = append(v.streaks, voucher{member.ID, streak})
+			v.streaks = append(v.streaks, voucher{member.ID, streak, &r.store.links.find(member.Node).whereabouts})
 		}
 	}
 	return v

@@ -73,7 +73,7 @@ type heldRead struct {
 
 // timeFrame follows a frame's first byte, in a request for the time or in its reply.
 type timeFrame struct {
-	// asker and number name the request.
+	// asker and number name the request. No read waits for one whose number is zero.
 	asker  ranges.ProcessID
 	number uint64
 	// poll means that it went to every candidate. The frame carries this because many later
@@ -82,11 +82,14 @@ type timeFrame struct {
 	// Only a reply has the rest.
 	witness ranges.ProcessID
 	now     clock.Time
+	// machine is the witness's. Release 0.2 ends the frame before it, and ignores it.
+	machine clock.Machine
 }
 
 func (f *timeFrame) encode(kind byte) []byte {
-	buf := wire.Append(wire.Append(append(make([]byte, 0, 48), kind), f.asker), f.number)
-	return wire.Append(wire.Append(wire.Append(wire.AppendBool(buf, f.poll), f.witness), f.now.Wall), f.now.Mono)
+	buf := wire.Append(wire.Append(append(make([]byte, 0, 64), kind), f.asker), f.number)
+	buf = wire.Append(wire.Append(wire.Append(wire.AppendBool(buf, f.poll), f.witness), f.now.Wall), f.now.Mono)
+	return wire.Append(buf, f.machine)
 }
 
 func (f *timeFrame) decode(data []byte) error {
@@ -97,6 +100,9 @@ func (f *timeFrame) decode(data []byte) error {
 	wire.Read(&r, &f.witness)
 	wire.Read(&r, &f.now.Wall)
 	wire.Read(&r, &f.now.Mono)
+	if r.More() {
+		wire.Read(&r, &f.machine)
+	}
 	return r.Err()
 }
 
@@ -172,9 +178,12 @@ func (s *Store) deliverTime(from ranges.NodeID, kind byte, data []byte) {
 	case f.decode(data) != nil:
 		s.inbox.post(func() { s.counters.BadFrames++ }, nil)
 	case kind == timeRequestFrame:
-		f.witness, f.now = s.cfg.Process, s.cfg.Clock.Now()
+		f.witness, f.now, f.machine = s.cfg.Process, s.cfg.Clock.Now(), s.cfg.Machine
 		s.cfg.Network.Send(from, f.encode(timeReplyFrame))
-	case f.asker == s.cfg.Process:
+	case f.asker != s.cfg.Process:
+	case f.number == 0:
+		s.hearWhereabouts(from, &f)
+	default:
 		s.hearTime(from, &f)
 	}
 }
@@ -183,6 +192,9 @@ func (s *Store) deliverTime(from ranges.NodeID, kind byte, data []byte) {
 func (s *Store) hearTime(from ranges.NodeID, reply *timeFrame) {
 	reads, stamps, next := s.witnesses.take(from, reply, s.cfg.Clock.Now().Mono)
 	s.askTime(next)
+	for i := range stamps {
+		stamps[i].Local = reply.machine == s.cfg.Machine
+	}
 	now := s.cfg.Clock.Now()
 	s.keepDoubted(slices.DeleteFunc(reads, func(h heldRead) bool {
 		cleared := slices.ContainsFunc(stamps, func(by stamp.Stamp) bool { return h.door.confirms(h.before, now, by) })
@@ -278,12 +290,18 @@ func refuseHeld(reads []heldRead, why string) {
 // behalf of any reads that are still held.
 func (s *Store) pollWitnesses() {
 	w, now := &s.witnesses, s.now.Mono
+	s.askWhereabouts()
 	// A peer that has missed its beats is probably down, however near it was.
 	distance := func(l *link) time.Duration { return l.RoundTrip + max(now.Sub(l.LatestAt)-redirectQuiet, 0) }
 	byDistance := slices.SortedStableFunc(slices.Values(s.links), func(a, b *link) int { return cmp.Compare(distance(a), distance(b)) })
+	heard := slices.DeleteFunc(byDistance, func(l *link) bool {
+		return l.Latest.EchoProcess != s.cfg.Process || l.Condition() == health.Silent
+	})
+	// A peer on this machine would reply first, and its stamp is of little use beside other machines.
+	spread := slices.ContainsFunc(heard, func(l *link) bool { return elsewhere(l.whereabouts.machine, s.cfg.Machine) })
 	nearest := make([]ranges.NodeID, 0, candidates)
-	for _, l := range byDistance {
-		if l.Latest.EchoProcess == s.cfg.Process && l.Condition() != health.Silent && len(nearest) < candidates {
+	for _, l := range heard {
+		if (!spread || l.whereabouts.machine != s.cfg.Machine) && len(nearest) < candidates {
 			nearest = append(nearest, l.node)
 		}
 	}

@@ -46,6 +46,8 @@ const (
 	LostKeys
 	// CertificateRevocation shuts a certificate out on every node.
 	CertificateRevocation
+	// StampsNameMachines trusts a read's stamp to be from another machine only if it says so.
+	StampsNameMachines
 )
 
 var features = [...]struct {
@@ -56,6 +58,7 @@ var features = [...]struct {
 	RecoveryEpochs:        {"recovery epochs", V3},
 	LostKeys:              {"marking lost keys", V3},
 	CertificateRevocation: {"revoking certificates", V3},
+	StampsNameMachines:    {"stamps that name their machines", V3},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -51,5 +51,6 @@ func (s *stamper) stamp(now clock.Time) *api.Stamp {
 	return &api.Stamp{
 		Sample:       &api.ClockSample{NodeId: s.node, Process: s.process, Nanos: int64(best.Sampled)},
 		ElapsedNanos: int64(best.Elapsed),
+		Machine:      uint64(clock.ThisMachine()),
 	}
 }

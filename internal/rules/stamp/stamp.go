@@ -40,6 +40,9 @@ type Stamp struct {
 	Sampled clock.Mono
 	// Elapsed is at least the time from that reading to the instant.
 	Elapsed time.Duration
+	// Local means that it may have been made on the process's own machine, and so would not show
+	// that the whole machine has been frozen.
+	Local bool
 }
 
 // Valid reports whether s is a stamp whose sample has not expired.

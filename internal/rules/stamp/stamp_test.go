@@ -68,7 +68,7 @@ func TestSteadySamplingAlwaysLeavesARipeOne(t *testing.T) {
 }
 
 func TestStampThatNoSampleCouldGiveIsNotValid(t *testing.T) {
-	for _, s := range []Stamp{{}, {-1, 0}, {1, -1}, {1, Life + 1}, {clock.Never, 1}} {
+	for _, s := range []Stamp{{}, {Sampled: -1}, {Sampled: 1, Elapsed: -1}, {Sampled: 1, Elapsed: Life + 1}, {Sampled: clock.Never, Elapsed: 1}} {
 		if s.Valid() {
 			t.Errorf("%+v is valid", s)
 		}

@@ -124,6 +124,9 @@ func (s *Streak) Counts(now clock.Time, by stamp.Stamp) bool {
 	return best.newest.covers(now, by) || best.longest.covers(now, by)
 }
 
+// Giver returns the process that makes the streak's promises.
+func (s *Streak) Giver() ranges.ProcessID { return s.giver }
+
 func (s *Streak) has(giver ranges.ProcessID, p *Promise) bool {
 	return s != nil && s.giver == giver && s.began == p.Streak
 }

@@ -98,6 +98,9 @@ type sampledClock struct {
 	samples stamp.Samples
 }
 
+// clientsMachine is none of the nodes'.
+const clientsMachine = maxMachines + 1
+
 // trueTime is what clients' clocks read.
 func (w *world) trueTime() clock.Time {
 	return clock.Time{Wall: epoch.Add(w.now), Mono: clock.Mono(w.now)}
@@ -128,5 +131,6 @@ func (c *call) stampFor(node ranges.NodeID) *api.Stamp {
 	return &api.Stamp{
 		Sample:       &api.ClockSample{NodeId: known.of.NodeId, Process: known.of.Process, Nanos: int64(best.Sampled)},
 		ElapsedNanos: int64(best.Elapsed),
+		Machine:      clientsMachine,
 	}
 }

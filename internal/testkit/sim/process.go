@@ -59,7 +59,7 @@ func (m *machine) start() {
 	var err error
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
-		Clock: p, Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
+		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
 		Version: m.gate,
 	})
 	if err != nil {

@@ -1,0 +1,108 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+const (
+	holdersMachine, otherMachine clock.Machine = 1, 2
+	// unnamed is what the nodes and clients of release 0.2 give.
+	unnamed clock.Machine = 0
+)
+
+// housed returns a holder, and its peers on the given machines.
+func housed(t *testing.T, at version.Cluster, machines ...clock.Machine) (*cluster, *node, []*node) {
+	c, holder := newClusterAt(t, at, replica.State{Applied: replica.Origin}, func(*node) {}, voters(len(machines)+1)...)
+	var peers []*node
+	for _, n := range c.nodes {
+		n.cfg.Machine = holdersMachine
+		if n != holder {
+			n.cfg.Machine, peers = machines[len(peers)], append(peers, n)
+		}
+	}
+	for _, l := range holder.links {
+		l.whereabouts.told = 0
+		l.whereabouts.beside.Store(0)
+	}
+	c.advance(time.Second)
+	return c, holder, peers
+}
+
+func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
+	const here, there, age = holdersMachine, otherMachine, time.Second
+	for _, tc := range []struct {
+		name   string
+		at     version.Cluster
+		peers  []clock.Machine
+		caller clock.Machine
+		held   bool
+	}{
+		{"the caller is elsewhere", version.V3, []clock.Machine{there, there, there, there}, there, false},
+		{"the caller is beside the holder", version.V3, []clock.Machine{there, there, there, there}, here, true},
+		{"so is a minority", version.V3, []clock.Machine{here, there, there, there}, here, true},
+		{"so is a majority", version.V3, []clock.Machine{here, here, there, there}, here, false},
+		{"the caller does not say", version.V3, []clock.Machine{there, there, there, there}, unnamed, true},
+		{"it does not say, and all nodes share a machine", version.V3, []clock.Machine{here, here, here, here}, unnamed, false},
+		{"it does not say during an upgrade", version.V2, []clock.Machine{there, there, there, there}, unnamed, false},
+		{"the peers do not say", version.V2, []clock.Machine{unnamed, unnamed, unnamed, unnamed}, here, false},
+	} {
+		c, holder, _ := housed(t, tc.at, tc.peers...)
+		stamp := &api.Stamp{Sample: holder.SampleClock(), ElapsedNanos: int64(age), Machine: uint64(tc.caller)}
+		c.advance(age)
+		holder.muted = true
+		var answer *api.Response
+		get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}
+		holder.Submit(&api.Request{Stamp: stamp, Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
+		if held := answer == nil; held != tc.held {
+			t.Errorf("%s: held is %t", tc.name, held)
+		}
+		holder.muted = false
+		if c.advance(health.Beat); answer.GetResult() == nil {
+			t.Errorf("%s: the answer is %v", tc.name, answer)
+		}
+	}
+}
+
+// A machine that has just thawed sees this: its own nodes answer, no other does, and its clocks
+// say that every promise still runs.
+func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
+	c, holder, peers := housed(t, version.V3, holdersMachine, otherMachine, otherMachine, otherMachine)
+	neighbour := peers[0]
+	c.overhear = func(_, to ranges.NodeID, frame []byte) {
+		if frame[0] == timeRequestFrame && to == neighbour.cfg.Node {
+			t.Error("the holder asked its own machine for the time")
+		}
+	}
+	if answer := holder.get("k"); (*answer).GetResult() == nil {
+		t.Fatalf("with other machines in reach, the answer is %v", *answer)
+	}
+
+	c.overhear, holder.witnesses.chosen = nil, neighbour.cfg.Node
+	for _, n := range peers[1:] {
+		n.deaf, n.muted = true, true
+	}
+	answer := holder.get("k")
+	if c.await("an answer", func() bool { return *answer != nil }); (*answer).GetResult() != nil {
+		t.Error("the read was answered on the word of the holder's own machine")
+	}
+}
+
+func FuzzTimeFrame(f *testing.F) {
+	whole := (&timeFrame{asker: 1, number: 2, witness: 3, now: clock.Time{Wall: 4, Mono: 5}, machine: 6}).encode(timeReplyFrame)[1:]
+	f.Add(whole)
+	f.Add(whole[:len(whole)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var first, second timeFrame
+		if first.decode(data) == nil && (second.decode(first.encode(timeReplyFrame)[1:]) != nil || first != second) {
+			t.Errorf("%+v came back as %+v", first, second)
+		}
+	})
+}
