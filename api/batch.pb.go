@@ -515,15 +515,20 @@ func (*Op_Import) isOp_Op() {}
 
 func (*Op_PutMany) isOp_Op() {}
 
-// PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, may
-// cross groups, and stops where its range ends. Its result's number counts the keys
-// written.
+// PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, and
+// may cross groups and ranges. Its result's number counts the keys written.
+//
+// KV.Do writes all the keys or fails. It writes each range's keys atomically, so a
+// failure after the first range's is CODE_OUTCOME_UNKNOWN.
 type PutMany struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order, with no key twice.
-	Pairs         []*Pair `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pairs []*Pair `protobuf:"bytes,1,rep,name=pairs,proto3" json:"pairs,omitempty"`
+	// Write only the keys that are in the first key's range. A request on KV.Stream is
+	// addressed to one range, so there it always does just that.
+	FirstRangeOnly bool `protobuf:"varint,60,opt,name=first_range_only,json=firstRangeOnly,proto3" json:"first_range_only,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutMany) Reset() {
@@ -561,6 +566,13 @@ func (x *PutMany) GetPairs() []*Pair {
 		return x.Pairs
 	}
 	return nil
+}
+
+func (x *PutMany) GetFirstRangeOnly() bool {
+	if x != nil {
+		return x.FirstRangeOnly
+	}
+	return false
 }
 
 type Pair struct {
@@ -1557,9 +1569,10 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05batch\x18\a \x01(\v2\x15.leasekeeper.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x06import\x18\b \x01(\v2\x16.leasekeeper.v1.ImportH\x00R\x06import\x124\n" +
 	"\bput_many\x18\t \x01(\v2\x17.leasekeeper.v1.PutManyH\x00R\aputManyB\x04\n" +
-	"\x02op\"5\n" +
+	"\x02op\"_\n" +
 	"\aPutMany\x12*\n" +
-	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\".\n" +
+	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
+	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"4\n" +

@@ -29,6 +29,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // Options configures Dial. The zero value suits a cluster on loopback.
@@ -210,27 +211,36 @@ func (c *Client) Close() error {
 	return c.conns.close()
 }
 
-// Do runs b atomically. A condition that fails is not an error: see
-// Result.Succeeded.
+// Do runs b atomically, unless it is a PutMany that crosses ranges. A condition
+// that fails is not an error: see Result.Succeeded.
 func (c *Client) Do(ctx context.Context, b Batch) (Result, error) {
 	return c.send(ctx, b.request())
 }
 
 func (c *Client) send(ctx context.Context, req *api.Request) (Result, error) {
-	if c.through != nil {
-		return newResult(c.through.run(ctx, req))
+	if batch.WholePutMany(req.Batch) != nil {
+		return c.putEveryRange(ctx, req)
 	}
-	return newResult(c.router.Do(ctx, req))
+	return newResult(c.exchange(ctx, req))
+}
+
+// exchange sends a request to one range.
+func (c *Client) exchange(ctx context.Context, req *api.Request) (*api.Response, error) {
+	if c.through != nil {
+		return c.through.run(ctx, req)
+	}
+	return c.router.Do(ctx, req)
 }
 
 // Start is Do without a goroutine to wait for it. done is called once, perhaps
 // before Start returns. It must not block, since other answers wait behind it.
 func (c *Client) Start(ctx context.Context, b Batch, done func(Result, error)) {
-	if c.through != nil {
-		go func() { done(c.Do(ctx, b)) }()
+	req := b.request()
+	if c.through != nil || batch.WholePutMany(req.Batch) != nil {
+		go func() { done(c.send(ctx, req)) }()
 		return
 	}
-	c.router.Start(ctx, b.request(), func(resp *api.Response, err error) {
+	c.router.Start(ctx, req, func(resp *api.Response, err error) {
 		done(newResult(resp, err))
 	})
 }

@@ -373,7 +373,7 @@ func (v move) copyAll(ctx context.Context, kvs []*client.KeyValue, keyOf func(*c
 // putAll takes one write for each range that has some of the keys, and shows note the first.
 func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair, note func(inRange uint64, key []byte)) error {
 	for len(pairs) > 0 {
-		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.PutMany(pairs)}})
+		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.PutManyInFirstRange(pairs)}})
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ package server
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"sync/atomic"
 
@@ -113,12 +114,25 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 		return s.controller.Refuse(refused)
 	}
 	defer s.controller.Unreserve(caller, size)
-	resp := response(s.cfg.Router.Do(ctx, req))
+	resp := s.route(ctx, req)
 	if resp.Result != nil && !s.unsent.hasRoom(ctx, resp.SizeVT()) {
 		shape, _ := batch.Check(req) // It has a result, so it has passed.
 		return s.controller.DropResult(shape.Writes)
 	}
 	return resp
+}
+
+// route sends req to its range, or a PutMany to each of its ranges.
+func (s *Server) route(ctx context.Context, req *api.Request) *api.Response {
+	if batch.WholePutMany(req.Batch) == nil {
+		return response(s.cfg.Router.Do(ctx, req))
+	}
+	resp, written, err := batch.PutEveryRange(req, func(step *api.Request) (*api.Response, error) { return s.cfg.Router.Do(ctx, step) })
+	if err != nil && written > 0 {
+		// Any other code would tell the caller that nothing was written.
+		return session.Refusal(api.Code_CODE_OUTCOME_UNKNOWN, fmt.Sprintf("the first %d keys were written, and the next range failed: %v", written, err))
+	}
+	return response(resp, err)
 }
 
 func (s *Server) forward(ctx context.Context, req *api.Request, redirect *api.Error, done func(*api.Response)) {

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -51,4 +52,50 @@ func (e *Evaluator) putMany(many *api.PutMany, out *api.OpResult) error {
 		out.Number++
 	}
 	return nil
+}
+
+// WholePutMany returns b's PutMany if b is nothing else and asks for all of its keys to be
+// written, whichever ranges they are in. Otherwise it returns nil.
+func WholePutMany(b *api.Batch) *api.PutMany {
+	if b == nil {
+		return nil
+	}
+	if many := lonePutMany(b); !many.GetFirstRangeOnly() {
+		return many
+	}
+	return nil
+}
+
+// PutEveryRange runs a request that has a WholePutMany, by calling send until no key is left.
+// The first call has the request itself, so a bad key is refused before any is written.
+// It returns the last response, whose number counts all the keys. After an error, written counts
+// the keys of the earlier ranges.
+func PutEveryRange(req *api.Request, send func(*api.Request) (*api.Response, error)) (_ *api.Response, written int64, _ error) {
+	pairs := lonePutMany(req.Batch).Pairs
+	for step := req; ; {
+		resp, err := send(step)
+		if err != nil {
+			return nil, written, err
+		}
+		if written += resp.Result.Results[0].Number; written >= int64(len(pairs)) {
+			resp.Result = &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{Number: written}}}
+			return resp, written, nil
+		}
+		rest := &api.Op{Op: &api.Op_PutMany{PutMany: &api.PutMany{Pairs: pairs[written:]}}}
+		step = &api.Request{
+			Batch: &api.Batch{ThenOps: []*api.Op{rest}}, Id: nextID(step.Id),
+			Space: req.Space, Background: req.Background, Caller: req.Caller,
+		}
+	}
+}
+
+// nextID returns the ID of the step after the one with id, or nil if the sender chooses IDs. A
+// repeat of a step gets its first result, so a repeat of the whole request takes the same steps
+// under the same IDs, and writes no key twice.
+func nextID(id *api.RequestID) *api.RequestID {
+	if id == nil {
+		return nil
+	}
+	sum := sha256.Sum256(id.Nonce)
+	return &api.RequestID{UnixMilli: id.UnixMilli, Nonce: sum[:NonceBytes]}
 }
