@@ -19,6 +19,8 @@ const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
+// No node reads a longer request.
+const maxRequestBytes = 64 * 1024 * 1024;
 
 // LedgerError has a kind: one of finalErrors, or 'outcome-unknown' if time ran out.
 // After that one, repeat the post later with the same ID and content.
@@ -60,7 +62,12 @@ const message = (fields) => (name, value) => {
   return Object.fromEntries(Object.entries(fields).map(([key, check]) => [key, check(`${name}.${key}`, value[key])]));
 };
 
-const merchant = message({ region: text, number: uint32 });
+const merchantFields = message({ region: text, number: uint32 });
+// An encoder may leave out a 0, and the service refuses a call with no number.
+const merchant = (name, value) => {
+  const fields = merchantFields(name, value);
+  return { ...fields, numberIsZero: fields.number === 0 };
+};
 const posting = message({ id: text, amount: integer, data: optional(bytes), floor: optional(integer), unixMilli: optional(integer) });
 // Each of these returns a request that is encoded exactly as it was given, or throws.
 const requests = {
@@ -96,6 +103,8 @@ class Ledger {
   // call makes any call of ledger.proto. Give a long one, such as PostAll, a longer hedgeMs.
   async call(method, given, options = {}) {
     const request = requests[method](method, given);
+    const size = Service.service[method].requestSerialize(request).length;
+    if (size > maxRequestBytes) refuse(`the size of ${method}`, size, `at most ${maxRequestBytes} bytes`);
     if (this.#closed) throw new LedgerError('outcome-unknown', { details: 'the client is closed' });
     const { hedgeMs, timeoutMs } = { ...this.#options, ...options };
     const deadline = Date.now() + timeoutMs;

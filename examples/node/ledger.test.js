@@ -41,3 +41,10 @@ test('closing ends the open calls, and later ones', async (t) => {
   await assert.rejects(open, { kind: 'outcome-unknown' });
   await assert.rejects(books.post(shop, sale), { kind: 'outcome-unknown' });
 });
+
+test('a call that no node would read is invalid, and is not repeated', async (t) => {
+  const books = await connect(t, 0);
+  const data = Buffer.alloc(7000);
+  const postings = Array.from({ length: 10000 }, (_, i) => ({ id: `${i}`, amount: 1, data }));
+  await assert.rejects(books.call('PostAll', { merchant: shop, postings }), { kind: 'invalid' });
+});

@@ -43,7 +43,11 @@ func serve[Response any](ctx context.Context, s *Service, of *api.Merchant, call
 		// Its own status has the code of a decline.
 		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
 	}
-	resp, err := call(ledger.Merchant{Region: of.GetRegion(), Number: of.GetNumber()})
+	m, err := merchantOf(of)
+	if err != nil {
+		return nil, named(ctx, err)
+	}
+	resp, err := call(m)
 	if err != nil {
 		return nil, named(ctx, err)
 	}

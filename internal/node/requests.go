@@ -32,7 +32,7 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer) {
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
 	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, id.Cluster, id.Node)
-	api.RegisterLedgerServer(counting(ledgerapi.Overloaded), ledgerapi.New(id.Cluster, kv.Do))
+	ledgerapi.Register(counting(ledgerapi.Overloaded), ledgerapi.New(id.Cluster, kv.Do))
 }
 
 // yielding is a snapshot that gives way to requests, unless its range needs it for a majority.

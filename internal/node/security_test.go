@@ -136,7 +136,7 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 		try   func(certs.Role) error
 	}{
 		"the ledger": {certs.Client, func(role certs.Role) error {
-			return second(api.NewLedgerClient(value(pools[role].Conn(n.cfg.Addr))).Balance(ctx, &api.BalanceRequest{Merchant: &api.Merchant{Region: "east"}}))
+			return second(api.NewLedgerClient(value(pools[role].Conn(n.cfg.Addr))).Balance(ctx, &api.BalanceRequest{Merchant: &api.Merchant{Region: "east", Number: 1}}))
 		}},
 		"locating users' keys": {certs.Client, func(role certs.Role) error {
 			return second(api.NewKVClient(value(pools[role].Conn(n.cfg.Addr))).Locate(ctx, &api.LocateRequest{}))

@@ -66,7 +66,7 @@ func callService[Request, Response any](ctx context.Context, s service,
 }
 
 func wireMerchant(m ledger.Merchant) *api.Merchant {
-	return &api.Merchant{Region: m.Region, Number: m.Number}
+	return &api.Merchant{Region: m.Region, Number: m.Number, NumberIsZero: m.Number == 0}
 }
 
 func wirePosting(p ledger.Posting) *api.Posting {

@@ -63,7 +63,7 @@ func callServed[Request, Response any](ctx context.Context, s *servedLedger, req
 }
 
 func merchantProto(m ledger.Merchant) *api.Merchant {
-	return &api.Merchant{Region: m.Region, Number: m.Number}
+	return &api.Merchant{Region: m.Region, Number: m.Number, NumberIsZero: m.Number == 0}
 }
 
 func (s *servedLedger) Post(ctx context.Context, m ledger.Merchant, p ledger.Posting) (ledger.Receipt, error) {

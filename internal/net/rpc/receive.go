@@ -16,6 +16,33 @@ import (
 // ErrNoRoom means that Receive was refused the memory for a request, and has not decoded it.
 var ErrNoRoom = errors.New("no memory for the request")
 
+// BadRequestError means that Receive refused a request for its size or its form. It had no
+// effect, and every repeat will be refused too.
+type BadRequestError struct{ status *status.Status }
+
+func badRequest(code codes.Code, format string, args ...any) error {
+	return &BadRequestError{status.Newf(code, format, args...)}
+}
+
+func (e *BadRequestError) Error() string { return e.status.Message() }
+
+// GRPCStatus returns the status that gRPC itself gives such a request.
+func (e *BadRequestError) GRPCStatus() *status.Status { return e.status }
+
+// errCompressed is the answer to any compressed request.
+var errCompressed = badRequest(codes.Unimplemented, "requests cannot be compressed")
+
+// receiveGzip lets a call that is compressed with gzip get as far as Receive, so that its
+// service can word the refusal. Otherwise gRPC refuses it before any handler runs.
+func receiveGzip() grpc.ServerOption {
+	return grpc.RPCDecompressor(noGzip{}) //nolint:staticcheck // Its replacement is global, and compresses responses too.
+}
+
+type noGzip struct{}
+
+func (noGzip) Type() string                 { return "gzip" }
+func (noGzip) Do(io.Reader) ([]byte, error) { return nil, errCompressed }
+
 // callStream is how gRPC's server reads a call. Its documented hooks run either before a
 // request's length is known, or after all of the request has been buffered and decoded.
 // The tests of package server fail if a later gRPC takes these methods away.
@@ -38,9 +65,9 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 	size := int(binary.BigEndian.Uint32(header[1:]))
 	switch {
 	case header[0] != 0:
-		return status.Error(codes.Unimplemented, "requests cannot be compressed")
+		return errCompressed
 	case size > MaxMessage:
-		return status.Errorf(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
+		return badRequest(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
 	case !claim(size):
 		return ErrNoRoom
 	}
@@ -52,7 +79,7 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 	data.Free()
 	defer buf.Free()
 	if err := stream.ReadMessageHeader(header[:]); err == nil {
-		return status.Error(codes.Internal, "the call has more than one request")
+		return badRequest(codes.Internal, "the call has more than one request")
 	} else if !errors.Is(err, io.EOF) {
 		return unreadable(err)
 	}
@@ -62,15 +89,22 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 	}
 	decoded, err := decodedBytes(buf.ReadOnlyData(), into.(proto.Message))
 	if err != nil {
-		return unreadable(err)
+		return malformed(err)
 	}
 	if !claim(decoded) {
 		return ErrNoRoom
 	}
-	return unreadable(m.UnmarshalVT(buf.ReadOnlyData()))
+	if err := m.UnmarshalVT(buf.ReadOnlyData()); err != nil {
+		return malformed(err)
+	}
+	return nil
 }
 
-// unreadable gives err the code that gRPC would. It keeps that of a call that has ended, and nil.
+func malformed(err error) error {
+	return badRequest(codes.Internal, "cannot read the request: %v", err)
+}
+
+// unreadable gives err the code that gRPC would. It keeps that of a call that has ended.
 func unreadable(err error) error {
 	if _, coded := status.FromError(err); coded {
 		return err

@@ -53,6 +53,7 @@ func NewServer(security Security, extra ...grpc.ServerOption) *grpc.Server {
 		grpc.Creds(security.Credentials()),
 		grpc.ConnectionTimeout(HandshakeTimeout),
 		grpc.ForceServerCodecV2(codec{serving: true}),
+		receiveGzip(),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),
 		grpc.StaticStreamWindowSize(streamWindow),
