@@ -130,5 +130,5 @@ func (l *Ledger) borneOut(ctx context.Context, m Merchant, h head, id string, kv
 
 // isReceiptOf reports whether e is the entry that made r, which is the record of id.
 func (r idRecord) isReceiptOf(id string, e Entry) bool {
-	return e.ID == id && e.Balance == r.balance && digestOf(e.Amount, e.Data) == r.content
+	return e.ID == id && r == recordOf(e)
 }

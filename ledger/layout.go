@@ -201,6 +201,11 @@ type idRecord struct {
 	content      digest
 }
 
+// recordOf returns the record that the post of e wrote, if e is as it was posted.
+func recordOf(e Entry) idRecord {
+	return idRecord{seq: e.Seq, balance: e.Balance, content: digestOf(e.Amount, e.Data)}
+}
+
 // A check leaves a void record in the archive in place of a lost history's. It reads as the receipt of an
 // entry that no merchant can have, and so is never believed.
 const (

@@ -307,3 +307,21 @@ func TestAPostLooksUpAndWritesThreeKeys(t *testing.T) {
 		t.Errorf("%d lookups and %d writes", view.lookups, writes)
 	}
 }
+
+func TestReconcileFindsAlteredData(t *testing.T) {
+	for _, place := range []string{liveEntries, archiveEntries} {
+		kv := newOneRange(t).kv
+		l := hasty(kv)
+		fill(t, l, 3)
+		key := shop.keys().entry(liveEntries, 2)
+		stored, err := kv.Get(t.Context(), key)
+		check(t, err)
+		check(t, kv.Put(t.Context(), key, []byte(strings.Replace(string(stored.Value), "2 items", "9 items", 1))))
+		if place == archiveEntries {
+			archiveAll(t, l) // The fingerprint is then of the altered entry.
+		}
+		if _, err := l.Reconcile(t.Context(), shop); !isDamage(err) || !strings.Contains(err.Error(), "entry 2 ") {
+			t.Errorf("with the entry in %s: %v", place, err)
+		}
+	}
+}

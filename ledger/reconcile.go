@@ -10,9 +10,9 @@ import (
 const pageKeys = 1000
 
 // Reconcile checks that m's entries, archived ones too, have no gap, add up to its
-// balance, and each have an ID of their own that a repeat would find, as has each
-// declined post. If not, the error is a *DamageError. Posts and archiving may go on
-// meanwhile: the statement is of an instant during the call.
+// balance, have the content that was posted, and each have an ID of their own that a
+// repeat would find, as has each declined post. If not, the error is a *DamageError.
+// Posts and archiving may go on meanwhile: the statement is of an instant during the call.
 func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 	return l.Audit(ctx, m, func(Entry) {})
 }
@@ -60,7 +60,7 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(En
 		case latest != e.latest:
 			return m.damaged("entry %d has %d as the latest time so far, but that is %d", e.Seq, e.latest, latest)
 		}
-		ids.add(e.ID, e.Seq, e.Balance)
+		ids.add(e.ID, recordOf(e.Entry))
 		if s.moved.first <= e.Seq && e.Seq <= s.moved.last {
 			moved.add(e.Entry)
 		}

@@ -21,13 +21,13 @@ type receipts struct {
 
 var receiptSeed = maphash.MakeSeed()
 
-func (r *receipts) add(id string, seq, balance int64) {
+func (r *receipts) add(id string, record idRecord) {
 	type receipt struct {
-		id           string
-		seq, balance int64
+		id string
+		idRecord
 	}
 	r.count++
-	r.hash += maphash.Comparable(receiptSeed, receipt{id, seq, balance})
+	r.hash += maphash.Comparable(receiptSeed, receipt{id, record})
 }
 
 // checkIDs checks that each entry up to last is the one that its ID's record names,
@@ -65,7 +65,7 @@ func (l *Ledger) compareIDs(ctx context.Context, m Merchant, last int64, entries
 	var recorded receipts
 	err := l.walkIDs(ctx, m, func(id string, r idRecord) {
 		if r.refusal == "" && r.seq <= last {
-			recorded.add(id, r.seq, r.balance)
+			recorded.add(id, r)
 		}
 	})
 	if err != nil || recorded == entries {
@@ -104,6 +104,8 @@ func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e Entry) error {
 		return m.usedTwice(e.ID, e.Seq, r.seq)
 	case r.balance != e.Balance:
 		return m.damaged("entry %d has balance %d, but its receipt has %d", e.Seq, e.Balance, r.balance)
+	case r != recordOf(e):
+		return m.damaged("entry %d does not have the amount and data that were posted with ID %q", e.Seq, e.ID)
 	}
 	return nil
 }
