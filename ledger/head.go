@@ -34,6 +34,8 @@ type head struct {
 	// highest round that may have deleted its IDs from the group. An ID that was not
 	// in the archive after round n was copied is still in the group while purged <= n.
 	copied, purged int64
+	// created is the revision at which the head's key was created.
+	created int64
 }
 
 func (k keys) head() headAt { return headAt(k.of(headKey)) }
@@ -46,9 +48,12 @@ func (key headAt) field(index int) client.Field {
 }
 
 // parseHead reads the result of getting a head. If it is of format 1, only its
-// balance is set.
+// balance and revision are set.
 func (m Merchant) parseHead(found *client.OpResult) (h head, format1 bool, err error) {
 	format1, err = m.parseNumbers(found, &h.balance, &h.seq, &h.latest, &h.written, &h.copied, &h.purged)
+	if len(found.Kvs) > 0 {
+		h.created = found.Kvs[0].CreateRevision
+	}
 	return h, format1, err
 }
 

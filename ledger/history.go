@@ -13,8 +13,9 @@ import (
 type history struct {
 	l *Ledger
 	m Merchant
-	// began is the lease sequence of the first read, if there has been one.
+	// began is the checkpoint of the first read, if there has been one, and era is its eraOf.
 	began *checkpoint
+	era   uint64
 	// revision is the highest that a write to the group has shown, or 0.
 	revision int64
 }
@@ -24,7 +25,7 @@ func (l *Ledger) history(m Merchant) *history { return &history{l: l, m: m} }
 // saw takes a result from the group, and fails if that is of another history.
 func (in *history) saw(result client.Result) error {
 	if in.began == nil {
-		in.began = new(checkpoint(result.LeaseSequence))
+		in.began, in.era = new(checkpoint(result.LeaseSequence)), eraOf(result)
 	}
 	if !in.began.covers(result) {
 		return fmt.Errorf("%w: %w, so repeat the call for %v", client.ErrUnavailable, errRecovered, in.m)

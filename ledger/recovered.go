@@ -33,6 +33,9 @@ func (c checkpoint) covers(result client.Result) bool {
 	return int64(result.LeaseSequence) < int64(c)+recoveryLeap
 }
 
+// eraOf returns a number that changes whenever the range that gave a result is rebuilt, and seldom otherwise.
+func eraOf(result client.Result) uint64 { return result.LeaseSequence / recoveryLeap }
+
 func (l *Ledger) get(ctx context.Context, key string) (client.Result, error) {
 	return l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
 }

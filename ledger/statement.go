@@ -12,29 +12,14 @@ import (
 // errEnough ends a walk whose caller wants no more entries.
 var errEnough = errors.New("the caller has enough entries")
 
-// Bookmark is where a merchant's statements have got to. A number alone cannot say that, since a
-// recovery or a restore gives the numbers of lost entries to others. Store all of its fields.
-//
-// The zero Bookmark is before the first entry. Before gives one for another number.
-type Bookmark struct {
-	// Hash stands for the entries from First to Last. First is 0 until there is one.
-	First, Last, Hash int64
-	// LeaseSequence is that of the key group when it was last known to have them.
-	LeaseSequence uint64
-}
-
-func (b Bookmark) fingerprint() fingerprint {
-	return fingerprint{first: b.First, last: b.Last, hash: b.Hash}
-}
-
 // EntriesAfter yields m's entries from just after mark up to last, oldest first, and moves
 // mark past each. It ends earlier at the newest entry as of its start, and after yielding an error.
 // A statement starts at the bookmark of the one before it. Times cannot divide statements:
 // they are the callers' own, and a post can arrive at any time.
 //
-// After a recovery or a restore it first reads again all that mark has passed, and the error
-// is ErrRewritten if any of that has been lost. If a recovery of m's key group comes between
-// its reads, the error matches client.ErrUnavailable.
+// Another merchant's bookmark gets ErrInvalid. After a recovery, a restore or an erasure of m it
+// first reads again all that mark has passed, and the error is ErrRewritten if any of that has been
+// lost. If a recovery of m's key group comes between its reads, the error matches client.ErrUnavailable.
 func (l *Ledger) EntriesAfter(ctx context.Context, m Merchant, mark *Bookmark, last int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		in := l.history(m)
@@ -89,9 +74,11 @@ func (in *history) resume(ctx context.Context, mark *Bookmark) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	// The mark's can be the higher one, if it is from a restored copy of this cluster.
-	now := uint64(*in.began)
-	if apart := max(now, mark.LeaseSequence) - min(now, mark.LeaseSequence); mark.First > 0 && apart >= recoveryLeap {
+	now, then := sealOf(in.m, h.created, in.era), seal(mark.LeaseSequence)
+	if then.isOfAnotherMerchant(now) {
+		return 0, fmt.Errorf("%w: the bookmark is of another merchant than %v", ErrInvalid, in.m)
+	}
+	if mark.First > 0 && (then != now || mark.Last > h.seq) {
 		found := fingerprint{first: mark.First}
 		if mark.Last <= h.seq {
 			err = in.m.walk(ctx, in.scanGroup, in.scanArchive, mark.First, mark.Last, func(e storedEntry) error {
@@ -105,6 +92,6 @@ func (in *history) resume(ctx context.Context, mark *Bookmark) (int64, error) {
 			return 0, ErrRewritten
 		}
 	}
-	mark.LeaseSequence = now
+	mark.LeaseSequence = uint64(now)
 	return h.seq, nil
 }

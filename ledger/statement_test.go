@@ -10,6 +10,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 )
 
 func TestStatementsJoinUpWhateverTimesPostsHave(t *testing.T) {
@@ -115,5 +116,53 @@ func TestABookmarkThatNoStatementGivesIsRefused(t *testing.T) {
 	for _, mark := range []Bookmark{{Last: -1}, {First: -1}, {First: 2, Last: 1}, {Last: 1, Hash: 1}, {Last: math.MaxInt64}} {
 		_, err := statementAfter(t, l, &mark)
 		wantError(t, err, ErrInvalid)
+	}
+}
+
+// The other merchant's entries are the very same, as after a fee that everybody is charged.
+func TestAnotherMerchantsBookmarkIsRefused(t *testing.T) {
+	l, other := New(newOneRange(t).kv), Merchant{Region: shop.Region, Number: shop.Number + 1}
+	var mark Bookmark
+	fill(t, l, 3)
+	_, err := l.PostAll(t.Context(), other, firstPosts(2))
+	check(t, err)
+	for _, err := range l.EntriesAfter(t.Context(), other, &mark, math.MaxInt64) {
+		check(t, err)
+	}
+	_, err = statementAfter(t, l, &mark)
+	wantError(t, err, ErrInvalid)
+}
+
+func TestABookmarkFromBeforeAnErasureIsRefused(t *testing.T) {
+	for _, from02 := range []bool{false, true} {
+		for _, later := range [][]string{nil, {"x"}, {"x", "b", "c"}} {
+			kv := newOneRange(t).kv
+			l := New(kv)
+			postEach(t, l, 1, "a", "b")
+			var mark Bookmark
+			_, err := statementAfter(t, l, &mark)
+			if check(t, err); from02 {
+				mark.LeaseSequence = 0
+			}
+			_, err = kv.DeleteRange(t.Context(), client.Prefix(string(shop.keys())))
+			check(t, err)
+			postEach(t, l, 1, later...)
+			if ids, err := statementAfter(t, l, &mark); !errors.Is(err, ErrRewritten) {
+				t.Errorf("with %q posted since, %+v got %q and %v", later, mark, ids, err)
+			}
+		}
+	}
+}
+
+func TestABookmarkThat02GaveGoesOn(t *testing.T) {
+	c := newTwoRanges(t)
+	fill(t, c.ledger(), 3)
+	mark := Bookmark{First: 1, Last: 2, Hash: -3262721174646078394}
+	for _, want := range []string{"order } 3", ""} {
+		reads := 0
+		c.before = func(*api.Request) { reads++ }
+		if ids, err := statementAfter(t, c.ledger(), &mark); ids != want || err != nil || want == "" && reads != 1 {
+			t.Errorf("got %q and %v in %d reads, want %q", ids, err, reads, want)
+		}
 	}
 }

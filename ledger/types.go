@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	// ErrInvalid means that an argument was refused and nothing was sent.
+	// ErrInvalid means that an argument was refused and nothing was written.
 	ErrInvalid = errors.New("invalid ledger call")
 	// ErrDeclined means that the post did not happen, and that no post with its
 	// ID ever will. To try again, use a new ID.
@@ -30,8 +30,8 @@ var (
 	ErrConflict = errors.New("the ID belongs to a post with other content: use a new ID")
 	// ErrNotFound means that no entry has the ID.
 	ErrNotFound = errors.New("no entry has this ID")
-	// ErrRewritten means that a recovery or a restore has lost entries that a Bookmark
-	// has passed. Go back to the latest bookmark that is still accepted.
+	// ErrRewritten means that the merchant does not have the entries that a Bookmark has passed,
+	// as after a recovery, a restore or an erasure. Go back to the latest bookmark that is still accepted.
 	ErrRewritten = errors.New("entries before the bookmark have been lost: issue their statements again, from an earlier bookmark")
 
 	errOverflow error = overflowError{}
