@@ -31,14 +31,14 @@ var (
 	errNoGoodCopy  = errors.New("no replica in reach has a good copy of some keys")
 )
 
-// version identifies a range's data. Replicas with the same one store the same keys,
+// dataVersion identifies a range's data. Replicas with the same one store the same keys,
 // whatever entries about leases they have applied since.
-type keyVersion struct {
+type dataVersion struct {
 	head     replica.Position
 	revision int64
 }
 
-func (r *localReplica) keyVersion() keyVersion { return keyVersion{r.state.Head, r.state.Revision} }
+func (r *localReplica) version() dataVersion { return dataVersion{r.state.Head, r.state.Revision} }
 
 // salvage rebuilds a damaged replica when its range has no sound one to lead it.
 //
@@ -47,10 +47,10 @@ func (r *localReplica) keyVersion() keyVersion { return keyVersion{r.state.Head,
 // key on, and each gives what it can read. So the range recovers as long as each key has a
 // good copy somewhere, and nobody needs to know where the others' damage is.
 type salvage struct {
-	replica    *localReplica
-	keyVersion keyVersion
-	own        *pin
-	copy       *incoming
+	replica *localReplica
+	version dataVersion
+	own     *pin
+	copy    *incoming
 	// next is the key from which records are still needed.
 	next []byte
 
@@ -75,7 +75,7 @@ func (r *localReplica) tendSalvage() {
 	case s.repairs.unnoted > 0:
 	case needed && s.now.Mono >= d.salvageAt && (s.repairs.salvages < maxSalvages || r.state.Desc.System()):
 		s.repairs.salvages++
-		v := &salvage{replica: r, keyVersion: r.keyVersion()}
+		v := &salvage{replica: r, version: r.version()}
 		d.salvage = v
 		v.copy = s.track(&incoming{Incoming: s.cfg.Engine.Assemble(r.state, r.self)})
 		v.own = r.pinAt(r.state.Applied.Index, v.then(v.readOwn))
@@ -85,7 +85,7 @@ func (r *localReplica) tendSalvage() {
 // then returns a continuation that runs next, unless it is given an error.
 func (v *salvage) then(next func()) func(error) {
 	return func(err error) {
-		if err == nil && (v.replica.keyVersion() != v.keyVersion || v.replica.store.repairs.unnoted > 0) {
+		if err == nil && (v.replica.version() != v.version || v.replica.store.repairs.unnoted > 0) {
 			err = errDataChanged
 		}
 		if err != nil {
@@ -126,7 +126,7 @@ func (v *salvage) advance() {
 		return
 	}
 	v.waiting = slices.DeleteFunc(v.waiting, func(member ranges.Replica) bool { return !s.reaches(member.Node) })
-	if len(v.waiting) == 0 || r.keyVersion() != v.keyVersion {
+	if len(v.waiting) == 0 || r.version() != v.version {
 		v.waiting = nil
 		v.then(v.choose)(nil)
 		return
@@ -136,7 +136,7 @@ func (v *salvage) advance() {
 	}
 	v.askedAt = s.now.Mono
 	request := wire.Append(wire.Append(nil, r.state.Applied.Term), v.serial)
-	request = wire.Append(wire.Append(wire.Append(request, v.keyVersion.head.Index), v.keyVersion.head.Term), v.keyVersion.revision)
+	request = wire.Append(wire.Append(wire.Append(request, v.version.head.Index), v.version.head.Term), v.version.revision)
 	request = append(request, v.next...)
 	for _, member := range v.waiting {
 		r.correspondent(member).send(askPieceTopic, r.state.Applied.Index, request)
@@ -206,7 +206,7 @@ func (v *salvage) fail(err error) {
 func (s *Store) hearAskPiece(a *aside) {
 	r, at := a.replica, replica.Position{Index: a.index}
 	var serial uint64
-	var wanted keyVersion
+	var wanted dataVersion
 	wire.Read(&a.body, &at.Term)
 	wire.Read(&a.body, &serial)
 	wire.Read(&a.body, &wanted.head.Index)
@@ -224,7 +224,7 @@ func (s *Store) hearAskPiece(a *aside) {
 			return // It will have applied the entry when it is asked again.
 		}
 	}
-	if r == nil || r.closed || r.keyVersion() != wanted {
+	if r == nil || r.closed || r.version() != wanted {
 		reply()
 		return
 	}
