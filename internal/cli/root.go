@@ -75,6 +75,7 @@ func newRoot() *cobra.Command {
 		newRestoreCommand(),
 		newScrubCommand(),
 		newRecoverCommand(),
+		newUpgradeCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),

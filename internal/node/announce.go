@@ -188,5 +188,5 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &peerpb.JoinResponse{Node: uint32(node.ID), View: f.tracker.View().Encode()}, nil
+	return &peerpb.JoinResponse{Node: uint32(node.ID), View: f.tracker.View().Encode(), ClusterVersion: uint32(f.version.Active())}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
@@ -27,7 +28,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	id := p.dir.Identity()
 	view := p.cachedView(id.Cluster)
 	cfg := formation.Config{
-		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region},
+		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region, LatestVersion: uint32(version.Latest)},
 		Join: slices.Clone(p.cfg.Join), Cluster: id.Cluster, Replaces: uint32(id.Replaces),
 		Promise: p.savePlan, Dial: p.endpoint.Stranger, Afresh: p.endpoint.Afresh, Clock: p.cfg.Clock,
 	}
@@ -76,9 +77,12 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 			return nil, fmt.Errorf("setting old data aside: %w", err)
 		}
 	}
-	node := ranges.NodeID(outcome.Joined.GetNode())
+	node, active := ranges.NodeID(outcome.Joined.GetNode()), version.Cluster(outcome.Joined.GetClusterVersion())
 	if outcome.Plan != nil {
-		node, view, err = p.found(outcome.Plan)
+		var plan *bootstrap.Plan
+		if node, plan, err = p.found(outcome.Plan); err == nil {
+			view, active = plan.View(), plan.Version()
+		}
 	} else {
 		view, err = membership.DecodeView(outcome.Joined.View)
 	}
@@ -89,6 +93,10 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 		return nil, err
 	}
 	if err := p.dir.Assign(outcome.Cluster, node); err != nil {
+		return nil, err
+	}
+	// This follows Assign, or a crash could leave the directory free to take the version to another cluster.
+	if err := p.advance(version.At(active)); err != nil {
 		return nil, err
 	}
 	return view, p.dir.AdoptAdmission()
@@ -117,7 +125,7 @@ func (p *process) resume(ctx context.Context, f *formation.Node, view *membershi
 }
 
 // found creates the node's share of a new cluster.
-func (p *process) found(promised *peerpb.Plan) (ranges.NodeID, *membership.View, error) {
+func (p *process) found(promised *peerpb.Plan) (ranges.NodeID, *bootstrap.Plan, error) {
 	p.enter("creating its first replicas")
 	plan, err := bootstrap.Decode(promised.Layout)
 	if err != nil {
@@ -131,7 +139,7 @@ func (p *process) found(promised *peerpb.Plan) (ranges.NodeID, *membership.View,
 	if err != nil {
 		return 0, nil, err
 	}
-	return self.ID, plan.View(), errors.Join(bootstrap.Install(engine, plan, self.ID), engine.Close())
+	return self.ID, plan, errors.Join(bootstrap.Install(engine, plan, self.ID), engine.Close())
 }
 
 func (p *process) savePlan(plan *peerpb.Plan) error {

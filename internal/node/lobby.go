@@ -52,6 +52,8 @@ func (p *process) openLobby() *lobby {
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, l, probe)
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})
+	api.RegisterUpgradeServer(l.servers.Clients, api.UnimplementedUpgradeServer{})
+	api.RegisterUpgradeLocalServer(l.servers.Nodes, api.UnimplementedUpgradeLocalServer{})
 	api.RegisterRecoveryServer(l.servers.Clients, p.recoveryWhileWaiting(l))
 	peerpb.RegisterFormationServer(l.servers.Nodes, l)
 	api.RegisterKVServer(l.servers.Nodes, api.UnimplementedKVServer{})
@@ -94,6 +96,9 @@ func (l *lobby) called(cluster, member string) {
 }
 
 func (l *lobby) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
+	if l.process.conversion.called() {
+		return nil, status.Errorf(codes.Unavailable, "the node is %s", *l.process.phase.Load())
+	}
 	if err := await(ctx, l.opened); err != nil {
 		return nil, err
 	}
@@ -134,6 +139,7 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 			nodes[i] = bootstrap.Node{Directory: c.GetDirectory(), Addr: c.GetAddr(), Region: c.GetRegion()}
 		}
 		layout := bootstrap.LayoutFromProto(req)
+		layout.Version = commonVersion(waiting)
 		if layout.Source.Backup != "" {
 			now := l.process.cfg.Clock.Now().Wall
 			layout.Source.Planned, layout.Source.Began = bootstrap.PlanTime(req.GetRestore(), now), bootstrap.RestoreTime(req.GetRestore(), now)

@@ -43,7 +43,7 @@ type process struct {
 	web       *web.Server
 	// keyring is nil without certificates.
 	keyring *certs.Keyring
-	// version is the cluster's version, as far as this node knows.
+	// version is the directory's stage. Only advance raises it, so it is never ahead of the disk.
 	version *version.Gate
 	// dir is set once, before any goroutine that uses it starts.
 	dir *datadir.Dir
@@ -55,6 +55,8 @@ type process struct {
 	voted bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
+	// conversion holds a directory of release 0.1 back until it can take part.
+	conversion conversion
 	// loading means that the directory, the log or the state is being opened.
 	loading atomic.Bool
 	// phase says why there is no store.
@@ -71,7 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 	out := newLogWriter(cfg.Log)
 	defer out.close()
 	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
-	p.version = version.NewGate(version.Latest)
+	p.version = version.NewGate(version.Oldest)
 	p.web = web.New(p.log)
 	defer p.web.Close()
 	p.cfg.FS = disk.Observe(cfg.FS, func() {
@@ -154,12 +156,17 @@ func (p *process) run(ctx context.Context) (err error) {
 	p.loading.Store(true)
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
+	if !p.awaitConversion(ctx) {
+		p.log.Info("stopped")
+		return nil
+	}
 	p.dropBallast()
 	p.dir, err = datadir.Open(datadir.Options{FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Moved: p.cfg.Moved})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
+	p.version.Advance(p.dir.Identity().Stage)
 	var loss error
 	for {
 		if id := p.dir.Identity(); id.Former.Node != 0 {

@@ -75,6 +75,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	api.RegisterScrubServer(s.Clients, m.scrubber)
 	api.RegisterScrubServer(s.Nodes, m.scrubber)
 	api.RegisterRecoveryServer(s.Clients, m.recovery())
+	m.serveUpgrades(s, local)
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})

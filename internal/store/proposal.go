@@ -2,12 +2,14 @@ package store
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // ErrOutcomeUnknown means that a change is in the log, and may yet apply.
@@ -47,6 +49,15 @@ func (p *proposal) finish(r *localReplica, err error) {
 		p.respond(refusal(api.Code_CODE_UNAVAILABLE, r.state.Desc, err.Error()))
 	}
 	p.respond, p.done = nil, nil
+}
+
+// append is the only way into a range's log. It stops on a command that is too new for the cluster, which
+// the caller must have asked the gate about. Once logged, that would end every earlier program that applied it.
+func (r *localReplica) append(c *replica.Command, haste consensus.Haste) replica.Position {
+	if active := r.store.cfg.Version.Active(); active < c.Kind.Least() {
+		panic(fmt.Sprintf("range %d: a command of kind %d needs cluster version %d, and the cluster is at %d", r.state.Desc.ID, c.Kind, c.Kind.Least(), active))
+	}
+	return r.group.Propose(c.Encode(), haste)
 }
 
 func (r *localReplica) addProposal(p proposal) {

@@ -130,7 +130,7 @@ func (r *localReplica) acquire() {
 	r.tenure.renewAt = r.tenure.renewAt.Add(-time.Duration(r.store.random.Int64N(int64(renew) * 4 / 5)))
 	r.cause = r.acquisitionCause()
 	r.setPhase(keeper.Acquiring)
-	r.addProposal(proposal{position: r.group.Propose(c.Encode(), consensus.Announced)})
+	r.addProposal(proposal{position: r.append(&c, consensus.Announced)})
 }
 
 func (r *localReplica) renew(haste consensus.Haste) {
@@ -153,7 +153,7 @@ func (r *localReplica) propose(c *replica.Command, haste consensus.Haste, p prop
 		r.stamp(c)
 	}
 	c.Signature = r.signature()
-	p.position = r.group.Propose(c.Encode(), haste)
+	p.position = r.append(c, haste)
 	r.addProposal(p)
 	return p.position
 }

@@ -9,10 +9,7 @@
 // node's gate allows a feature, every member runs a program that has that feature.
 package version
 
-import (
-	"fmt"
-	"sync/atomic"
-)
+import "fmt"
 
 // Release is the number of this program's release.
 const Release = "0.3"
@@ -21,6 +18,8 @@ const Release = "0.3"
 type Cluster uint32
 
 const (
+	// V1 is what release 0.1 speaks. This program reads its data, and does not talk to it.
+	V1 Cluster = 1
 	// V2 is what release 0.2 speaks. A cluster that has stored no version is at V2.
 	V2 Cluster = 2
 	// V3 is what release 0.3 speaks once the upgrade to it is final.
@@ -77,45 +76,4 @@ type TooEarlyError struct {
 func (e *TooEarlyError) Error() string {
 	return fmt.Sprintf("the cluster is at version %d, and needs version %d for %v: run release %s on every node, and then `leasekeeper upgrade finalize`",
 		e.Active, e.Feature.Least(), e.Feature, e.Feature.Least().Release())
-}
-
-// Gate holds the highest version that a node knows its cluster to have reached. It is safe
-// for any goroutine, and never blocks.
-type Gate struct {
-	active atomic.Uint32
-}
-
-// NewGate returns a gate at version v.
-func NewGate(v Cluster) *Gate {
-	g := new(Gate)
-	g.Raise(v)
-	return g
-}
-
-// Active returns the cluster's version, as far as the node knows.
-func (g *Gate) Active() Cluster { return Cluster(g.active.Load()) }
-
-// Allows reports whether the node may use f. Once it is true, it stays true.
-func (g *Gate) Allows(f Feature) bool { return g.Active() >= f.Least() }
-
-// Require is Allows for a feature that a caller has asked for. The error is a *TooEarlyError.
-func (g *Gate) Require(f Feature) error {
-	if active := g.Active(); active < f.Least() {
-		return &TooEarlyError{Feature: f, Active: active}
-	}
-	return nil
-}
-
-// Raise notes that the cluster has reached v, and reports whether that was news. Reports
-// can arrive out of order, so a lower version changes nothing.
-func (g *Gate) Raise(v Cluster) bool {
-	for {
-		active := g.active.Load()
-		if active >= uint32(v) {
-			return false
-		}
-		if g.active.CompareAndSwap(active, uint32(v)) {
-			return true
-		}
-	}
 }

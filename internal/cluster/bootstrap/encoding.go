@@ -8,17 +8,19 @@ import (
 	"fmt"
 	"io"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
-const (
-	// planFormat also stands for the way that replicas are dealt. Raise it when that
-	// changes, or nodes of two versions would install different descriptors.
-	planFormat = 1
-	// maxPlanBytes bounds a plan's keys, and so the memory that decoding takes.
-	maxPlanBytes = 512 << 20
-)
+// maxPlanBytes bounds a plan's keys, and so the memory that decoding takes.
+const maxPlanBytes = 512 << 20
+
+// planFormat returns the first byte of the plan of a cluster that starts at version v. A program
+// that does not speak v therefore refuses the plan. The format also stands for the way that
+// replicas are dealt, which may change only with the version, or nodes of two releases would
+// install different descriptors.
+func planFormat(v version.Cluster) byte { return byte(v - 1) }
 
 type planHeader struct {
 	Cluster  string
@@ -41,7 +43,7 @@ func (p *Plan) Encode() []byte {
 		}
 		plain, last = wire.AppendBytes(wire.Append(plain, shared), key[shared:]), key
 	}
-	out := bytes.NewBuffer([]byte{planFormat})
+	out := bytes.NewBuffer([]byte{planFormat(p.version)})
 	zip := gzip.NewWriter(out)
 	_, writeErr := zip.Write(plain)
 	if err := errors.Join(headerErr, writeErr, zip.Close()); err != nil {
@@ -52,14 +54,15 @@ func (p *Plan) Encode() []byte {
 
 // Decode is the inverse of Encode.
 func Decode(data []byte) (*Plan, error) {
-	if len(data) == 0 || data[0] != planFormat {
-		return nil, fmt.Errorf("%w: the plan is not in format %d: run one version on every node", ErrInvalid, planFormat)
+	oldest, latest := planFormat(version.Oldest), planFormat(version.Latest)
+	if len(data) == 0 || data[0] < oldest || data[0] > latest {
+		return nil, fmt.Errorf("%w: the plan is not in format %d to %d: run one version on every node", ErrInvalid, oldest, latest)
 	}
 	header, splits, err := decode(data[1:])
 	if err != nil {
 		return nil, fmt.Errorf("%w: the plan is damaged: %w", ErrInvalid, err)
 	}
-	return layOut(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source})
+	return layOut(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source, version.Oldest + version.Cluster(data[0]-oldest)})
 }
 
 func decode(data []byte) (header planHeader, splits [][]byte, err error) {

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -37,6 +38,7 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 	if err := view.Seed(seed, ranges.ID(len(view.System)+plan.UserRanges())); err != nil {
 		return err
 	}
+	membership.SeedClusterVersion(seed, plan.version)
 	keepsDirectory := keeps(view.SystemRange(nil, true))
 	for desc := range plan.Descriptors() {
 		if keeps(desc) {

@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -29,6 +30,8 @@ type Layout struct {
 	Policies []placement.Policy
 	Nearness placement.Nearness
 	Source   Source
+	// Version is the cluster's first version. Zero is the latest.
+	Version version.Cluster
 }
 
 // Source is the backup that a cluster is to hold. It is zero for an empty cluster.

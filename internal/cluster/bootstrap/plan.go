@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -37,6 +38,7 @@ type Plan struct {
 	splits   [][]byte // sorted
 	rules    placement.Rules
 	source   Source
+	version  version.Cluster
 	topology *placement.Topology
 }
 
@@ -73,7 +75,7 @@ func (p *Plan) lay(layout Layout) (err error) {
 	if p.rules.Table, p.splits, err = layout.arrange(); err != nil {
 		return err
 	}
-	p.source = layout.Source
+	p.source, p.version = layout.Source, cmp.Or(layout.Version, version.Latest)
 	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
 	p.rules.Restore = placement.Restore{
 		Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision, Planned: p.source.Planned,
@@ -103,6 +105,9 @@ func checkNodes(nodes []Node) error {
 
 // Cluster returns the cluster's ID.
 func (p *Plan) Cluster() string { return p.cluster }
+
+// Version returns the version at which the cluster starts.
+func (p *Plan) Version() version.Cluster { return p.version }
 
 // Nodes returns the nodes in order of ID. The caller must not change them.
 func (p *Plan) Nodes() []Node { return p.nodes }

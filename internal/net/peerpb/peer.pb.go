@@ -226,10 +226,12 @@ func (x *Chunk) GetData() []byte {
 
 // Candidate is a data directory that has no node ID yet.
 type Candidate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Addr          string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
-	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Addr      string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
+	Region    string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	// The latest cluster version that its program speaks. Release 0.2 leaves it out.
+	LatestVersion uint32 `protobuf:"varint,40,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -283,6 +285,13 @@ func (x *Candidate) GetRegion() string {
 		return x.Region
 	}
 	return ""
+}
+
+func (x *Candidate) GetLatestVersion() uint32 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
 }
 
 type HelloRequest struct {
@@ -778,9 +787,11 @@ type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// What the answering node caches of the system ranges.
-	View          []byte `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	View []byte `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
+	// The cluster's version. Release 0.2 leaves it out.
+	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -825,6 +836,13 @@ func (x *JoinResponse) GetView() []byte {
 		return x.View
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 type GossipRequest struct {
@@ -947,11 +965,12 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x06Misled\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"U\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"|\n" +
 	"\tCandidate\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\"r\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
+	"\x0elatest_version\x18( \x01(\rR\rlatestVersion\"r\n" +
 	"\fHelloRequest\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\adoubted\x18\x02 \x03(\tR\adoubted\x12\x1a\n" +
@@ -986,10 +1005,11 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x04self\x18\x01 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x1a\n" +
-	"\bsummoned\x18\x04 \x01(\bR\bsummoned\"6\n" +
+	"\bsummoned\x18\x04 \x01(\bR\bsummoned\"_\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
-	"\x04view\x18\x02 \x01(\fR\x04view\"`\n" +
+	"\x04view\x18\x02 \x01(\fR\x04view\x12'\n" +
+	"\x0fcluster_version\x18( \x01(\rR\x0eclusterVersion\"`\n" +
 	"\rGossipRequest\x12/\n" +
 	"\x04self\x18\x02 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04self\x12\x18\n" +
 	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x01\x10\x02\"]\n" +

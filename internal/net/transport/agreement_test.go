@@ -47,7 +47,7 @@ func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
 		_, err := replica.DecodeCommand(c.Encode())
 		fmt.Fprintf(&got, "command %x, decodes %t\n", c.Encode(), err == nil)
 	}
-	if want := agreed[supported.newest]; got.String() != want {
-		t.Errorf("this build has%s\nand wire version %d has%s", &got, supported.newest, want)
+	if want := agreed[int(supported.oldest)]; got.String() != want {
+		t.Errorf("this build has%s\nand wire version %d has%s", &got, supported.oldest, want)
 	}
 }

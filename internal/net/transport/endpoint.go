@@ -26,6 +26,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -63,6 +64,8 @@ const (
 type Options struct {
 	// Advertise is where other nodes reach the listener.
 	Advertise string
+	// Version holds the node's stage, which decides the programs that it talks to. Nil is the oldest.
+	Version *version.Gate
 	// WrapLink may be nil.
 	WrapLink WrapLink
 	Logger   *slog.Logger
@@ -106,6 +109,7 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 	if opts.WrapLink == nil {
 		opts.WrapLink = func(conn net.Conn, _ string) net.Conn { return conn }
 	}
+	opts.Version = cmp.Or(opts.Version, version.NewGate(version.Oldest))
 	opts.MaxClients = cmp.Or(opts.MaxClients, DefaultMaxClients)
 	e := &Endpoint{opts: opts, listener: listener, closed: make(chan struct{})}
 	for i := range e.accepted {
@@ -128,7 +132,11 @@ func (e *Endpoint) Close() error {
 // Stranger returns a connection to whatever node is at addr, for the Formation service.
 func (e *Endpoint) Stranger(addr string) (grpc.ClientConnInterface, error) {
 	conn, err := e.calls.Conn(addr)
-	return introduced{conn, handshake{addr: e.opts.Advertise}}, err
+	return introduced{conn, e.asStranger()}, err
+}
+
+func (e *Endpoint) asStranger() handshake {
+	return handshake{addr: e.opts.Advertise, stage: e.opts.Version.Stage()}
 }
 
 // Afresh is Stranger for unary calls that must reach whoever is at addr now. A kept

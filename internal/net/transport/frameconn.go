@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/framed"
@@ -39,6 +40,9 @@ type frameConn struct {
 	// raw is what was dialled, for the kernel's counts.
 	raw  net.Conn
 	addr string
+	// newest is the callee's newest version, and version is this node's gate.
+	newest  version.Cluster
+	version *version.Gate
 	// ended gets the reason why the connection has.
 	ended chan error
 	// unanswered means that the ping of pingedAt has yet to return. The sender's mu guards pingedAt.
@@ -74,34 +78,35 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 	if to.lane == frameLane {
 		h.others = t.hearsayFor(to.to)
 	}
-	if err = introduceOn(conn, h); !stop() {
+	theirs, err := introduceOn(conn, h)
+	if !stop() {
 		err = errors.New("the node does not answer a new connection")
 	}
 	if err != nil {
 		conn.Close()
 		return nil, err
 	}
-	c := &frameConn{Conn: conn, raw: raw, addr: addr, ended: make(chan error, 1)}
+	c := &frameConn{Conn: conn, raw: raw, addr: addr, newest: theirs.newest, version: t.endpoint.opts.Version, ended: make(chan error, 1)}
 	go c.hearPings()
 	return c, nil
 }
 
-// introduceOn returns the callee's refusal as the error that a call would have got.
-func introduceOn(conn *framed.Conn, h handshake) error {
-	if err := conn.Send(h.encode(supported)); err != nil {
-		return err
+// introduceOn returns the callee's versions, or its refusal as the error that a call would have got.
+func introduceOn(conn *framed.Conn, h handshake) (versions, error) {
+	if err := conn.Send(h.encode(speaking(h.stage))); err != nil {
+		return versions{}, err
 	}
 	answer, err := conn.Receive(nil, maxHandshake)
 	if err != nil {
-		return err
+		return versions{}, err
 	}
 	r := wire.NewReader(answer)
-	readVersions(&r)
+	theirs := readVersions(&r)
 	verdict := status.New(0, "").Proto()
 	if err := errors.Join(proto.Unmarshal(r.Rest(), verdict), r.Err()); err != nil {
-		return err
+		return versions{}, err
 	}
-	return status.ErrorProto(verdict)
+	return theirs, status.ErrorProto(verdict)
 }
 
 func (c *frameConn) hearPings() {
@@ -117,6 +122,10 @@ func (c *frameConn) hearPings() {
 // send writes frame unless it is nil, and a ping if one is due. An error closes the
 // connection, which hearPings reports.
 func (c *frameConn) send(frame []byte, now time.Time) {
+	if shutsOut(c.version, c.newest) {
+		c.Close()
+		return
+	}
 	var both [2][]byte
 	frames := both[:0]
 	if now.Sub(c.pingedAt) >= pingEvery && c.unanswered.CompareAndSwap(false, true) {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/protoadapt"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -25,15 +26,6 @@ const (
 	versionsKey  = "leasekeeper-versions-bin"
 )
 
-// versions is a range of wire versions, which cover all that nodes send each other.
-// Two nodes speak the newest that both know.
-type versions struct{ newest, oldest int }
-
-var supported = versions{newest: 2, oldest: 2}
-
-// encode puts the newest first, where version 1 had its only number.
-func (v versions) encode() []byte { return wire.Append(wire.Append(nil, v.newest), v.oldest) }
-
 var errNotServing = status.Error(codes.Unavailable, "the node is not serving yet")
 
 // handshake rides on every call that is made on a peer connection, and opens each
@@ -41,6 +33,10 @@ var errNotServing = status.Error(codes.Unavailable, "the node is not serving yet
 type handshake struct {
 	// addr is the caller's advertised address.
 	addr string
+	// stage is the caller's. Its floor is the oldest version that the caller speaks.
+	stage version.Stage
+	// newest is the newest version that the caller speaks. Only decoding sets it.
+	newest version.Cluster
 	// The rest is zero when a node calls a stranger.
 	cluster  string
 	from, to ranges.NodeID
@@ -52,11 +48,15 @@ type handshake struct {
 }
 
 func (h handshake) attach(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, handshakeKey, string(h.encode(supported)))
+	return metadata.AppendToOutgoingContext(ctx, handshakeKey, string(h.encode(speaking(h.stage))))
 }
 
 func (h handshake) encode(v versions) []byte {
-	buf := wire.AppendBytes(wire.AppendBytes(v.encode(), []byte(h.addr)), []byte(h.cluster))
+	buf := v.encode()
+	if v.carriesActive() {
+		buf = wire.Append(buf, h.stage.Active)
+	}
+	buf = wire.AppendBytes(wire.AppendBytes(buf, []byte(h.addr)), []byte(h.cluster))
 	var dismissed uint8
 	if h.dismissed {
 		dismissed = 1
@@ -68,24 +68,21 @@ func (h handshake) encode(v versions) []byte {
 	return buf
 }
 
-func readVersions(r *wire.Reader) (v versions) {
-	wire.Read(r, &v.newest)
-	wire.Read(r, &v.oldest)
-	return v
+func readHandshake(ctx context.Context, ours versions) (handshake, error) {
+	return decodeHandshake([]byte(strings.Join(metadata.ValueFromIncomingContext(ctx, handshakeKey), "")), ours)
 }
 
-func readHandshake(ctx context.Context) (handshake, error) {
-	return decodeHandshake([]byte(strings.Join(metadata.ValueFromIncomingContext(ctx, handshakeKey), "")))
-}
-
-func decodeHandshake(opening []byte) (handshake, error) {
+func decodeHandshake(opening []byte, ours versions) (handshake, error) {
 	r := wire.NewReader(opening)
 	theirs := readVersions(&r)
-	if theirs.newest < supported.oldest || theirs.oldest > supported.newest {
-		return handshake{}, refusal("this node speaks wire versions %d to %d, and the caller %d to %d: run matching versions",
-			supported.oldest, supported.newest, min(theirs.oldest, theirs.newest), theirs.newest)
+	if err := ours.admit(theirs); err != nil {
+		return handshake{}, err
 	}
-	h := handshake{addr: string(r.Bytes()), cluster: string(r.Bytes())}
+	h := handshake{newest: theirs.newest, stage: version.Stage{Floor: theirs.oldest}}
+	if theirs.carriesActive() {
+		wire.Read(&r, &h.stage.Active)
+	}
+	h.addr, h.cluster = string(r.Bytes()), string(r.Bytes())
 	wire.Read(&r, &h.from)
 	wire.Read(&r, &h.to)
 	var dismissed uint8
@@ -111,11 +108,11 @@ func refusal(format string, args ...any) error {
 // memberCheck decides whether to take a call that only cluster members may make.
 type memberCheck func(handshake) error
 
-func (member memberCheck) guard(ctx context.Context, method string) error {
-	if err := grpc.SetHeader(ctx, metadata.Pairs(versionsKey, string(supported.encode()))); err != nil {
+func (member memberCheck) guard(ctx context.Context, method string, ours versions) error {
+	if err := grpc.SetHeader(ctx, metadata.Pairs(versionsKey, string(ours.encode()))); err != nil {
 		return err
 	}
-	h, err := readHandshake(ctx)
+	h, err := readHandshake(ctx, ours)
 	forStrangers := strings.HasPrefix(method, "/"+peerpb.Formation_ServiceDesc.ServiceName+"/") && method != peerpb.Formation_Gossip_FullMethodName
 	if err != nil || forStrangers {
 		return err
@@ -136,7 +133,7 @@ func (t *Transport) checkMember(h handshake) error {
 	self := t.cfg.Party(h.from)
 	if self.Trusts(h.caller) && h.caller.Trusts(self) {
 		t.accept(h)
-		return nil
+		return t.catchUp(h.stage)
 	}
 	if self.MisledBy(h.caller) {
 		t.cfg.MisledBy(h.from)
@@ -206,7 +203,7 @@ func (a afresh) Invoke(ctx context.Context, method string, req, reply any, opts 
 		return err
 	}
 	defer conn.Close()
-	return introduced{conn, handshake{addr: e.opts.Advertise}}.Invoke(ctx, method, req, reply, opts...)
+	return introduced{conn, e.asStranger()}.Invoke(ctx, method, req, reply, opts...)
 }
 
 // introduced is a connection whose calls carry a handshake.

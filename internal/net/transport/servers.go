@@ -41,14 +41,16 @@ func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...g
 		return e.former.Load().warn(h, e.notServing())
 	}
 	s := e.newServers(peerpb.UnimplementedPeerServer{}, refuse, clientOpts)
-	s.receiver = func() *frameReceiver { return &frameReceiver{member: refuse} }
+	s.receiver = func() *frameReceiver { return &frameReceiver{version: e.opts.Version, member: refuse} }
 	return s
 }
 
 // NewServers returns the servers of a cluster member.
 func (t *Transport) NewServers(to Receiver) *Servers {
 	s := t.endpoint.newServers(&peerServer{store: to}, t.checkMember, nil)
-	s.receiver = func() *frameReceiver { return &frameReceiver{member: t.checkMember, store: to, heard: t.cfg.Heard} }
+	s.receiver = func() *frameReceiver {
+		return &frameReceiver{version: t.endpoint.opts.Version, member: t.checkMember, store: to, heard: t.cfg.Heard}
+	}
 	return s
 }
 
@@ -61,9 +63,11 @@ func (e *Endpoint) newServers(peer peerpb.PeerServer, member memberCheck, client
 	}
 	vet := e.certified.proved
 	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Vetted(vet))...)
+	nodeOpts := Guard(func(ctx context.Context, method string) error { return member.guard(ctx, method, e.speaks()) })
+	nodeOpts = append(nodeOpts, grpc.ChainStreamInterceptor(e.endOutdatedStreams))
 	s := &Servers{
 		Clients:   rpc.NewServer(e.opts.ServeClients, append(clientOpts, grpc.WaitForHandlers(true), grpc.MaxConcurrentStreams(maxCalls))...),
-		Nodes:     rpc.NewServer(e.opts.ServeNodes, append(Guard(member.guard), grpc.Creds(e.opts.ServeNodes.Vetted(vet)), grpc.WaitForHandlers(true))...),
+		Nodes:     rpc.NewServer(e.opts.ServeNodes, append(nodeOpts, grpc.Creds(e.opts.ServeNodes.Vetted(vet)), grpc.WaitForHandlers(true))...),
 		refuser:   e.newRefuser(),
 		listeners: map[lane]*laneListener{},
 		framed: map[lane]*frameServer{

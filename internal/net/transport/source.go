@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -18,7 +19,8 @@ const HeardEvery = time.Second
 
 // frameReceiver passes the frames of one lane to the store.
 type frameReceiver struct {
-	member memberCheck
+	version *version.Gate
+	member  memberCheck
 	// store and heard are nil if member refuses everyone.
 	store Receiver
 	heard func(ranges.NodeID, string)
@@ -71,13 +73,14 @@ func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
 	if err != nil {
 		return
 	}
-	h, err := decodeHandshake(opening)
+	ours := speaking(r.version.Stage())
+	h, err := decodeHandshake(opening, ours)
 	if err == nil {
 		err = r.member(h)
 	}
 	if err != nil {
 		// The caller hangs up once it has read this. To hang up first could discard it.
-		if answer, err := (proto.MarshalOptions{}).MarshalAppend(supported.encode(), status.Convert(err).Proto()); err == nil && conn.Send(answer) == nil {
+		if answer, err := (proto.MarshalOptions{}).MarshalAppend(ours.encode(), status.Convert(err).Proto()); err == nil && conn.Send(answer) == nil {
 			_, _ = conn.Receive(nil, 0)
 		}
 		return
@@ -86,13 +89,13 @@ func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
 	// The number is taken before the answer, so that the caller's next connection gets a higher one.
 	source, number := r.attach(h.from)
 	defer r.detach(h.from)
-	if conn.Send(supported.encode()) != nil {
+	if conn.Send(ours.encode()) != nil {
 		return
 	}
 	for heardAt := (time.Time{}); ; {
 		frame, err := conn.Receive(nil, rpc.MaxMessage)
 		switch {
-		case err != nil:
+		case err != nil, shutsOut(r.version, h.newest):
 			return
 		case len(frame) > 0:
 			if !source.deliver(r.store, h.from, frame, conn, number) {

@@ -14,13 +14,14 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 func TestOnlyTheLatestConnectionDeliversAndTheLastLeavesNothing(t *testing.T) {
 	store := &member{frames: make(chan []byte, 1)}
-	r := &frameReceiver{member: func(handshake) error { return nil }, store: store, heard: func(ranges.NodeID, string) {}}
+	r := &frameReceiver{version: version.NewGate(version.Oldest), member: func(handshake) error { return nil }, store: store, heard: func(ranges.NodeID, string) {}}
 	var serving sync.WaitGroup
 	open := func() *framed.Conn {
 		near, far := net.Pipe()
@@ -30,7 +31,8 @@ func TestOnlyTheLatestConnectionDeliversAndTheLastLeavesNothing(t *testing.T) {
 			defer callee.Close()
 			r.serve(t.Context(), callee)
 		})
-		must(t, introduceOn(caller, handshake{from: 1}))
+		_, err := introduceOn(caller, handshake{from: 1})
+		must(t, err)
 		return caller
 	}
 	deliver := func(conn *framed.Conn, frame string) {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
@@ -34,6 +35,9 @@ type Config struct {
 	// MisledBy is told of a peer that has taken part since it lost what it acknowledged.
 	// It must not block.
 	MisledBy func(ranges.NodeID)
+	// Advance is told of a member that is at a later stage than Options.Version. It makes that
+	// stage durable, and then raises the gate. The member's call waits for it.
+	Advance func(version.Stage) error
 	// SnapshotBytesPerSecond is shared by all outgoing snapshots.
 	SnapshotBytesPerSecond int
 }
@@ -113,7 +117,8 @@ func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterf
 
 func (t *Transport) handshake(to ranges.NodeID) handshake {
 	return handshake{
-		addr: t.endpoint.opts.Advertise, cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to),
+		addr: t.endpoint.opts.Advertise, stage: t.endpoint.opts.Version.Stage(),
+		cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to),
 		dismissed: t.cfg.Dismissed != nil && t.cfg.Dismissed(to),
 	}
 }

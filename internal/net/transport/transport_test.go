@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
@@ -43,6 +45,7 @@ type member struct {
 	peer        atomic.Pointer[member]
 	party       atomic.Pointer[rules.Party]
 	old, misled atomic.Bool
+	diskFails   atomic.Bool
 }
 
 func (m *member) Deliver(_ ranges.NodeID, frame []byte) { m.frames <- frame }
@@ -88,6 +91,13 @@ func start(t testing.TB, cluster string, id ranges.NodeID) *member {
 		Heard:   func(ranges.NodeID, string) {},
 		Party:   func(ranges.NodeID) rules.Party { return *m.party.Load() }, ProvedOld: func(string) { m.old.Store(true) },
 		MisledBy: func(ranges.NodeID) { m.misled.Store(true) },
+		Advance: func(to version.Stage) error {
+			if m.diskFails.Load() {
+				return syscall.EIO
+			}
+			e.opts.Version.Advance(to)
+			return nil
+		},
 	})
 	m.serve()
 	t.Cleanup(func() {
@@ -230,7 +240,7 @@ func TestNodesSpeakOnlyIfTheirWireVersionsOverlap(t *testing.T) {
 		refused bool
 	}{
 		{"the same range", h.encode(supported), false},
-		{"a later build that still speaks ours", h.encode(versions{supported.newest + 1, supported.newest}), false},
+		{"a later build that still speaks ours", h.encode(versions{supported.newest + 1, supported.oldest}), false},
 		{"a later build that does not", h.encode(versions{supported.newest + 2, supported.newest + 1}), true},
 		{"version 1, which had no range", wire.AppendBytes(wire.Append(nil, 1), []byte(a.addr)), true},
 	} {

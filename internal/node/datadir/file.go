@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/version"
 )
 
 // File names a small file that is replaced whole.
@@ -32,6 +33,9 @@ const (
 	// format is the version of the directory's layout. Version 1 had no history and no
 	// birth times in its identity, and reads as one that has yet to record them.
 	format, oldestFormat = 2, 1
+	// The identity files have the number of the directory's floor in place of format. A program
+	// refuses a number above its own latest version, which is what shuts an earlier release out.
+	latestFormat = uint32(version.Latest)
 	// header is each file's first line: the format, then the CRC of the rest.
 	header = "leasekeeper %d %08x\n"
 )
@@ -41,10 +45,10 @@ var errOtherFormat = errors.New("run the version that wrote it")
 // Write replaces the file, atomically and durably. Calls for one file must not
 // overlap.
 func (d *Dir) Write(file File, data []byte) error {
-	return disk.WriteFile(d.fs, d.join(string(file)), withHeader(data))
+	return disk.WriteFile(d.fs, d.join(string(file)), withHeader(format, data))
 }
 
-func withHeader(data []byte) []byte {
+func withHeader(format uint32, data []byte) []byte {
 	return append(fmt.Appendf(nil, header, format, crc32.ChecksumIEEE(data)), data...)
 }
 
@@ -55,10 +59,10 @@ func (d *Dir) Read(file File) ([]byte, error) {
 		return nil, err
 	}
 	first, data, _ := bytes.Cut(content, []byte("\n"))
-	var version, sum uint32
-	fields, _ := fmt.Sscanf(string(first), header, &version, &sum)
-	if fields > 0 && (version < oldestFormat || version > format) {
-		return nil, fmt.Errorf("its %s file has format %d, and this version reads formats %d to %d: %w", file, version, oldestFormat, format, errOtherFormat)
+	var number, sum uint32
+	fields, _ := fmt.Sscanf(string(first), header, &number, &sum)
+	if fields > 0 && (number < oldestFormat || number > latestFormat) {
+		return nil, fmt.Errorf("its %s file has format %d, and this version reads formats %d to %d: %w", file, number, oldestFormat, latestFormat, errOtherFormat)
 	}
 	if fields < 2 || sum != crc32.ChecksumIEEE(data) {
 		return nil, fmt.Errorf("its %s file is damaged or not a node's: start on an empty directory to join as a new node", file)

@@ -9,6 +9,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -17,6 +18,9 @@ type Identity struct {
 	// Directory is random, and names the directory until it has a node ID.
 	Directory string `json:"directory"`
 	Region    string `json:"region"`
+	// Stage is how far the directory has come in its cluster's upgrades. It outlives Retire,
+	// and is zero in a directory that has never been past version 2.
+	Stage version.Stage `json:"stage,omitzero"`
 	// Cluster is empty until the first Assign, and outlives Retire.
 	Cluster string `json:"cluster"`
 	// Node is zero until Assign, and after Retire.
@@ -97,7 +101,7 @@ func (d *Dir) writeIdentity(id Identity) error {
 	content := func(temporary string) ([]byte, error) {
 		file, statErr := d.stat(d.fs.PathBase(temporary))
 		data, err := json.MarshalIndent(savedIdentity{id, file.id()}, "", "  ")
-		return withHeader(append(data, '\n')), errors.Join(statErr, err)
+		return withHeader(max(format, uint32(id.Stage.Floor)), append(data, '\n')), errors.Join(statErr, err)
 	}
 	for _, file := range []File{spareFile, identityFile} {
 		if err := disk.WriteFileFrom(d.fs, d.join(string(file)), content); err != nil {

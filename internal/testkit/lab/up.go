@@ -142,7 +142,7 @@ func (l *Lab) startDead(ctx context.Context, opts Options) (c *Cluster, dead []N
 			dead = append(dead, n)
 		}
 	}
-	if err := l.install(opts.Binary); err != nil {
+	if err := l.Install(opts.Binary); err != nil {
 		return nil, nil, fmt.Errorf("copying the program into the lab: %w", err)
 	}
 	if c.Certs != "" {

@@ -1,0 +1,113 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+)
+
+const (
+	// conversionEvery spaces the rounds in which an unconverted node asks its peers what they run.
+	conversionEvery = 100 * time.Millisecond
+	// conversionPatience allows for a new connection and a call to the farthest region.
+	conversionPatience = time.Second
+)
+
+// conversion is the wait of a directory that release 0.1 last used. This program cannot talk to
+// that release, and that release cannot open a directory once this program has. So a node that
+// opened its directory while its cluster still ran 0.1 could serve with neither program.
+type conversion struct {
+	// waiting is set while the directory is held back, and heard once a later release has called.
+	waiting, heard atomic.Bool
+}
+
+// called notes a call from another node, which has passed the handshake and so is not of
+// release 0.1. It reports whether the directory is being held back.
+func (c *conversion) called() bool {
+	c.heard.Store(true)
+	return c.waiting.Load()
+}
+
+// conversionObstacle returns why a directory of release 0.1 must be left as it is, or "". newest has the
+// version of each address that answers, and called says whether a later release has called this node.
+//
+// A silent peer counts as stopped, since a dead one must not hold the upgrade up. But if all are
+// silent then this node may only be cut off, and it could not serve alone in any case.
+func conversionObstacle(newest map[string]version.Cluster, called bool) string {
+	var old []string
+	for addr, v := range newest {
+		if v < version.Oldest {
+			old = append(old, addr)
+		}
+	}
+	switch {
+	case len(old) > 0:
+		return fmt.Sprintf("%s still runs release 0.1: stop every node of that release, or run it here again", slices.Min(old))
+	case len(newest) == 0 && !called:
+		return "no other node of this release answers: start the others, and name them in --join if they have moved"
+	}
+	return ""
+}
+
+// awaitConversion returns true once the directory may be opened, or false if ctx ends first.
+func (p *process) awaitConversion(ctx context.Context) bool {
+	cache, unconverted := datadir.Unconverted(p.cfg.FS, p.cfg.Dir)
+	if !unconverted {
+		return true
+	}
+	p.conversion.waiting.Store(true)
+	defer p.conversion.waiting.Store(false)
+	peers := slices.Clone(p.cfg.Join)
+	if view, err := membership.DecodeView(cache); err == nil {
+		for _, node := range addresses(view) {
+			peers = append(peers, node.Addr)
+		}
+	}
+	slices.Sort(peers)
+	peers = slices.DeleteFunc(slices.Compact(peers), func(addr string) bool { return addr == p.advertise })
+
+	for reported := ""; ; {
+		obstacle := conversionObstacle(p.askVersions(ctx, peers), p.conversion.heard.Load())
+		if obstacle == "" {
+			return ctx.Err() == nil
+		}
+		if obstacle != reported {
+			reported = obstacle
+			p.enter("leaving its directory of release 0.1 unchanged, because " + obstacle)
+			p.log.Warn("the directory is of release 0.1, and is left unchanged for now", "why", obstacle)
+		}
+		if !system.Pause(ctx, conversionEvery) {
+			return false
+		}
+	}
+}
+
+// askVersions returns the newest version of each address that answers.
+func (p *process) askVersions(ctx context.Context, addrs []string) map[string]version.Cluster {
+	ctx, cancel := context.WithTimeout(ctx, conversionPatience)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+		newest = map[string]version.Cluster{}
+	)
+	for _, addr := range addrs {
+		asking.Go(func() {
+			if v, err := p.endpoint.NewestAt(ctx, addr); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				newest[addr] = v
+			}
+		})
+	}
+	asking.Wait()
+	return newest
+}
