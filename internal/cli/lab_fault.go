@@ -12,7 +12,7 @@ import (
 func newLabFaultCommand() *cobra.Command {
 	cmd := group("fault", "Make a node or a region fail",
 		newFaultCommand(lab.Kill, "Send SIGKILL", ""),
-		newFaultCommand(lab.PowerLoss, "Lose what was written and not synced, and die", ""),
+		newFaultCommand(lab.PowerLoss, "Die, and lose the reboot marker and what was not synced", ""),
 		newFaultCommand(lab.Pause, "Send SIGSTOP", ""),
 		newFaultCommand(lab.Freeze, "Send SIGSTOP, and stop the monotonic clock as a paused virtual machine does", ""),
 		newFaultCommand(lab.FreezeMachine, "Send SIGSTOP, and stop both clocks, so that the node cannot tell", ""),

@@ -173,6 +173,7 @@ func (r *run) startSpares(dirPrefix string, flags func(i int) []string) (addrs [
 	for i, addr := range addrs {
 		args := []string{"start", "--dir", fmt.Sprint(dirPrefix, "-n", i), "--addr", addr, "--join", strings.Join(addrs, ","), "--cache", "16MiB"}
 		node := exec.Command(r.binary, append(args, flags(i)...)...)
+		node.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+filepath.Dir(dirPrefix))
 		if err := node.Start(); err != nil {
 			return nil, stop, err
 		}

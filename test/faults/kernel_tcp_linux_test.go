@@ -58,7 +58,8 @@ func (h *hosted) start(t *testing.T, i int) {
 	defer log.Close()
 	cmd := exec.Command("ip", "netns", "exec", fmt.Sprint("host", n.ID), binary, "start", "--insecure", "--dir", n.Dir, "--cache", "16MiB",
 		"--addr", fmt.Sprint(subnet, int(n.ID), ":7001"), "--advertise", h.addrs[i], "--http", n.HTTP, "--region", h.regions[i+1], "--join", strings.Join(h.addrs, ","))
-	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2"), log, log
+	check(t, os.MkdirAll(n.RuntimeDir(), 0o700))
+	cmd.Env, cmd.Stdout, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=2", "RUNTIME_DIRECTORY="+n.RuntimeDir()), log, log
 	check(t, cmd.Start())
 	h.processes[i] = cmd
 }

@@ -30,6 +30,7 @@ func (c estate) restartByHand(t *testing.T, index int, setUp string, edit func(*
 	c.killAll(t, n.ID)
 	cmd := exec.Command("bash", "-ec", setUp+`; exec "$@"`, "bash", binary, "start", "--dir", n.Dir, "--addr", n.Addr, "--http", n.HTTP,
 		"--region", n.Region, "--join", strings.Join(c.Addrs(), ","), "--cache", "16MiB")
+	cmd.Env = append(os.Environ(), "RUNTIME_DIRECTORY="+n.RuntimeDir())
 	edit(cmd)
 	check(t, cmd.Start())
 	started := byHand{cmd, make(chan struct{})}

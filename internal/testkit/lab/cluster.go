@@ -52,6 +52,10 @@ type Node struct {
 // Log returns the path of the file that gets the node's output.
 func (n Node) Log() string { return n.Dir + ".log" }
 
+// RuntimeDir returns the directory that stands for the memory of the node's machine, and has its
+// reboot marker. It is inside the lab, so that deleting the lab leaves nothing behind.
+func (n Node) RuntimeDir() string { return n.Dir + ".run" }
+
 // Cluster is the content of cluster.json.
 type Cluster struct {
 	Nodes []Node `json:"nodes"`

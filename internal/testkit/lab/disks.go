@@ -36,7 +36,7 @@ func (l *Lab) CopyDiskTo(ctx context.Context, id NodeID, to string) error {
 	})
 }
 
-// RestoreDisk kills a node and puts back its directory from CopyDisk, as a restore
+// RestoreDisk reboots a node's machine and puts back its directory from CopyDisk, as a restore
 // from a backup would.
 func (l *Lab) RestoreDisk(ctx context.Context, id NodeID) error {
 	return l.restore(ctx, id, ".")
@@ -58,7 +58,7 @@ func (l *Lab) restore(ctx context.Context, id NodeID, names ...string) error {
 		if _, err := os.Stat(n.copyDir()); err != nil {
 			return fmt.Errorf("node %d has no copy of its disk: %w", id, err)
 		}
-		if err := kill(ctx, []Node{n}); err != nil {
+		if err := powerOff(ctx, []Node{n}); err != nil {
 			return err
 		}
 		for _, name := range names {

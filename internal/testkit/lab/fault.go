@@ -13,7 +13,7 @@ type Kind string
 // The kinds of fault.
 const (
 	Kill      Kind = "kill"       // SIGKILL
-	PowerLoss Kind = "power-loss" // lose what was written and not synced, and die
+	PowerLoss Kind = "power-loss" // die, and lose the reboot marker and what was written and not synced
 	Pause     Kind = "pause"      // SIGSTOP
 	Freeze    Kind = "freeze"     // stop the monotonic clock, and SIGSTOP
 	Isolate   Kind = "isolate"    // drop all traffic between Nodes and the other nodes

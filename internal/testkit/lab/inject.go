@@ -53,11 +53,11 @@ func (l *Lab) Inject(ctx context.Context, f Fault) error {
 }
 
 // cutPower has each running victim drop its unsynced writes and die. A paused one
-// cannot, and is only killed.
+// cannot, and is only killed. Each loses its reboot marker, even if it was dead already.
 func (l *Lab) cutPower(ctx context.Context, c *Cluster, f Fault) error {
 	dark := *c
 	dark.Faults = append(slices.Clone(c.Faults), f)
-	return errors.Join(l.publish(ctx, &dark), kill(ctx, c.pick(f.Nodes)), l.save(c))
+	return errors.Join(l.publish(ctx, &dark), powerOff(ctx, c.pick(f.Nodes)), l.save(c))
 }
 
 // Heal ends every fault but a kill. It also resumes nodes paused from outside.

@@ -126,6 +126,14 @@ func kill(ctx context.Context, nodes []Node) error {
 	})
 }
 
+// powerOff kills nodes, and empties their machines' memory.
+func powerOff(ctx context.Context, nodes []Node) error {
+	if err := kill(ctx, nodes); err != nil {
+		return err
+	}
+	return each(nodes, func(n Node) error { return os.RemoveAll(n.RuntimeDir()) })
+}
+
 // pick returns the nodes with the given numbers.
 func (c *Cluster) pick(ids []NodeID) []Node {
 	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n Node) bool { return !slices.Contains(ids, n.ID) })

@@ -173,13 +173,16 @@ func launch(n Node, args []string, threads string) (child, error) {
 		return child{}, err
 	}
 	defer log.Close()
+	if err := os.MkdirAll(n.RuntimeDir(), 0o700); err != nil {
+		return child{}, err
+	}
 
 	cmd := exec.Command(args[0], args[1:]...)
 	// Of two settings the later counts, so the caller's own GOMAXPROCS wins.
 	cmd.Env = append([]string{"GOMAXPROCS=" + threads}, os.Environ()...)
 	// It is set even if empty, so that the caller's own does not decide. As a flag it
 	// would stop a program from before TLS, which the benchmarks compare with.
-	cmd.Env = append(cmd.Env, "LEASEKEEPER_CERTS="+n.certs)
+	cmd.Env = append(cmd.Env, "LEASEKEEPER_CERTS="+n.certs, "RUNTIME_DIRECTORY="+n.RuntimeDir())
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := cmd.Start(); err != nil {
