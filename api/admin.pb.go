@@ -608,7 +608,9 @@ type StatusResponse struct {
 	// How many such spans there are.
 	MissingCount uint64 `protobuf:"varint,5,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
 	// What is wrong with ranges, where the counts do not say enough to act on.
-	Findings      []*RangeGroup `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
+	Findings []*RangeGroup `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
+	// Missing unless some range waits for rebooted nodes to be proved.
+	Waiting       *WaitingRanges `protobuf:"bytes,45,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,201 @@ func (x *StatusResponse) GetFindings() []*RangeGroup {
 	return nil
 }
 
+func (x *StatusResponse) GetWaiting() *WaitingRanges {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
+// WaitingRanges have a majority of their voters running, and too few that are
+// known not to have been restored. Every list is sorted.
+type WaitingRanges struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	User   []uint64               `protobuf:"varint,1,rep,packed,name=user,proto3" json:"user,omitempty"`
+	System []uint64               `protobuf:"varint,2,rep,packed,name=system,proto3" json:"system,omitempty"`
+	// Confirming the disks of these nodes ends the wait.
+	Unproved []uint32 `protobuf:"varint,3,rep,packed,name=unproved,proto3" json:"unproved,omitempty"`
+	// So does the return of these.
+	Silent        []uint32 `protobuf:"varint,4,rep,packed,name=silent,proto3" json:"silent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitingRanges) Reset() {
+	*x = WaitingRanges{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitingRanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitingRanges) ProtoMessage() {}
+
+func (x *WaitingRanges) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitingRanges.ProtoReflect.Descriptor instead.
+func (*WaitingRanges) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WaitingRanges) GetUser() []uint64 {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *WaitingRanges) GetSystem() []uint64 {
+	if x != nil {
+		return x.System
+	}
+	return nil
+}
+
+func (x *WaitingRanges) GetUnproved() []uint32 {
+	if x != nil {
+		return x.Unproved
+	}
+	return nil
+}
+
+func (x *WaitingRanges) GetSilent() []uint32 {
+	if x != nil {
+		return x.Silent
+	}
+	return nil
+}
+
+type ConfirmRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint32               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmRequest) Reset() {
+	*x = ConfirmRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmRequest) ProtoMessage() {}
+
+func (x *ConfirmRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ConfirmRequest) GetNodeIds() []uint32 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+type ConfirmDiskRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmDiskRequest) Reset() {
+	*x = ConfirmDiskRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmDiskRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmDiskRequest) ProtoMessage() {}
+
+func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
+func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+type ConfirmResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ConfirmResponse) Reset() {
+	*x = ConfirmResponse{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ConfirmResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ConfirmResponse) ProtoMessage() {}
+
+func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
+func (*ConfirmResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
 // MissingKeys is the span [start, end). An empty end means the end of the space.
 type MissingKeys struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -697,7 +894,7 @@ type MissingKeys struct {
 
 func (x *MissingKeys) Reset() {
 	*x = MissingKeys{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +906,7 @@ func (x *MissingKeys) String() string {
 func (*MissingKeys) ProtoMessage() {}
 
 func (x *MissingKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +919,7 @@ func (x *MissingKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MissingKeys.ProtoReflect.Descriptor instead.
 func (*MissingKeys) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MissingKeys) GetSpace() Space {
@@ -759,7 +956,7 @@ type NodeSummary struct {
 
 func (x *NodeSummary) Reset() {
 	*x = NodeSummary{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +968,7 @@ func (x *NodeSummary) String() string {
 func (*NodeSummary) ProtoMessage() {}
 
 func (x *NodeSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +981,7 @@ func (x *NodeSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSummary.ProtoReflect.Descriptor instead.
 func (*NodeSummary) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeSummary) GetNode() *NodeAddress {
@@ -833,7 +1030,7 @@ type NodeVitals struct {
 
 func (x *NodeVitals) Reset() {
 	*x = NodeVitals{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +1042,7 @@ func (x *NodeVitals) String() string {
 func (*NodeVitals) ProtoMessage() {}
 
 func (x *NodeVitals) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +1055,7 @@ func (x *NodeVitals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeVitals.ProtoReflect.Descriptor instead.
 func (*NodeVitals) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeVitals) GetNotReady() string {
@@ -931,7 +1128,7 @@ type RangeCounts struct {
 
 func (x *RangeCounts) Reset() {
 	*x = RangeCounts{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1140,7 @@ func (x *RangeCounts) String() string {
 func (*RangeCounts) ProtoMessage() {}
 
 func (x *RangeCounts) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1153,7 @@ func (x *RangeCounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCounts.ProtoReflect.Descriptor instead.
 func (*RangeCounts) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RangeCounts) GetTotal() uint64 {
@@ -1023,7 +1220,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1232,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1245,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangesRequest) GetSpace() Space {
@@ -1121,7 +1318,7 @@ type RangesResponse struct {
 
 func (x *RangesResponse) Reset() {
 	*x = RangesResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1330,7 @@ func (x *RangesResponse) String() string {
 func (*RangesResponse) ProtoMessage() {}
 
 func (x *RangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1343,7 @@ func (x *RangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesResponse.ProtoReflect.Descriptor instead.
 func (*RangesResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RangesResponse) GetRanges() []*ReplicaView {
@@ -1181,7 +1378,7 @@ type SilentNode struct {
 
 func (x *SilentNode) Reset() {
 	*x = SilentNode{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1390,7 @@ func (x *SilentNode) String() string {
 func (*SilentNode) ProtoMessage() {}
 
 func (x *SilentNode) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1403,7 @@ func (x *SilentNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SilentNode.ProtoReflect.Descriptor instead.
 func (*SilentNode) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SilentNode) GetNodeId() uint32 {
@@ -1258,7 +1455,7 @@ type ReplicaView struct {
 
 func (x *ReplicaView) Reset() {
 	*x = ReplicaView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1467,7 @@ func (x *ReplicaView) String() string {
 func (*ReplicaView) ProtoMessage() {}
 
 func (x *ReplicaView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1480,7 @@ func (x *ReplicaView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaView.ProtoReflect.Descriptor instead.
 func (*ReplicaView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaView) GetNodeId() uint32 {
@@ -1424,7 +1621,7 @@ type Traffic struct {
 
 func (x *Traffic) Reset() {
 	*x = Traffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1436,7 +1633,7 @@ func (x *Traffic) String() string {
 func (*Traffic) ProtoMessage() {}
 
 func (x *Traffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1449,7 +1646,7 @@ func (x *Traffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
 func (*Traffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Traffic) GetGroups() []*GroupTraffic {
@@ -1477,7 +1674,7 @@ type GroupTraffic struct {
 
 func (x *GroupTraffic) Reset() {
 	*x = GroupTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1686,7 @@ func (x *GroupTraffic) String() string {
 func (*GroupTraffic) ProtoMessage() {}
 
 func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1699,7 @@ func (x *GroupTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupTraffic.ProtoReflect.Descriptor instead.
 func (*GroupTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GroupTraffic) GetGroup() []byte {
@@ -1533,7 +1730,7 @@ type StageTraffic struct {
 
 func (x *StageTraffic) Reset() {
 	*x = StageTraffic{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1742,7 @@ func (x *StageTraffic) String() string {
 func (*StageTraffic) ProtoMessage() {}
 
 func (x *StageTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1755,7 @@ func (x *StageTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageTraffic.ProtoReflect.Descriptor instead.
 func (*StageTraffic) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StageTraffic) GetStage() string {
@@ -1603,7 +1800,7 @@ type FollowerView struct {
 
 func (x *FollowerView) Reset() {
 	*x = FollowerView{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1812,7 @@ func (x *FollowerView) String() string {
 func (*FollowerView) ProtoMessage() {}
 
 func (x *FollowerView) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1825,7 @@ func (x *FollowerView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowerView.ProtoReflect.Descriptor instead.
 func (*FollowerView) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *FollowerView) GetNodeId() uint32 {
@@ -1682,7 +1879,7 @@ type LeaseChange struct {
 
 func (x *LeaseChange) Reset() {
 	*x = LeaseChange{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1891,7 @@ func (x *LeaseChange) String() string {
 func (*LeaseChange) ProtoMessage() {}
 
 func (x *LeaseChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1904,7 @@ func (x *LeaseChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseChange.ProtoReflect.Descriptor instead.
 func (*LeaseChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LeaseChange) GetUnixMilli() int64 {
@@ -1763,7 +1960,7 @@ type RangeRef struct {
 
 func (x *RangeRef) Reset() {
 	*x = RangeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1972,7 @@ func (x *RangeRef) String() string {
 func (*RangeRef) ProtoMessage() {}
 
 func (x *RangeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1985,7 @@ func (x *RangeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRef.ProtoReflect.Descriptor instead.
 func (*RangeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RangeRef) GetId() uint64 {
@@ -1817,7 +2014,7 @@ type ExplainResponse struct {
 
 func (x *ExplainResponse) Reset() {
 	*x = ExplainResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2026,7 @@ func (x *ExplainResponse) String() string {
 func (*ExplainResponse) ProtoMessage() {}
 
 func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2039,7 @@ func (x *ExplainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainResponse.ProtoReflect.Descriptor instead.
 func (*ExplainResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ExplainResponse) GetReplicas() []*ReplicaView {
@@ -1869,7 +2066,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +2078,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +2091,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SplitRequest) GetKey() []byte {
@@ -1916,7 +2113,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2125,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2138,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitResponse) GetRangeId() uint64 {
@@ -1968,7 +2165,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2177,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2190,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TransferRequest) GetRange() *RangeRef {
@@ -2020,7 +2217,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2229,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2242,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransferResponse) GetRangeId() uint64 {
@@ -2071,7 +2268,7 @@ type NodeRef struct {
 
 func (x *NodeRef) Reset() {
 	*x = NodeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2280,7 @@ func (x *NodeRef) String() string {
 func (*NodeRef) ProtoMessage() {}
 
 func (x *NodeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2293,7 @@ func (x *NodeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRef.ProtoReflect.Descriptor instead.
 func (*NodeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeRef) GetNodeId() uint32 {
@@ -2120,7 +2317,7 @@ type MarkNodeRequest struct {
 
 func (x *MarkNodeRequest) Reset() {
 	*x = MarkNodeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2132,7 +2329,7 @@ func (x *MarkNodeRequest) String() string {
 func (*MarkNodeRequest) ProtoMessage() {}
 
 func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2145,7 +2342,7 @@ func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *MarkNodeRequest) GetNodeId() uint32 {
@@ -2188,7 +2385,7 @@ type MarkNodeResponse struct {
 
 func (x *MarkNodeResponse) Reset() {
 	*x = MarkNodeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2397,7 @@ func (x *MarkNodeResponse) String() string {
 func (*MarkNodeResponse) ProtoMessage() {}
 
 func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2410,7 @@ func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *MarkNodeResponse) GetMark() NodeMark {
@@ -2243,7 +2440,7 @@ type RangeGroup struct {
 
 func (x *RangeGroup) Reset() {
 	*x = RangeGroup{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2255,7 +2452,7 @@ func (x *RangeGroup) String() string {
 func (*RangeGroup) ProtoMessage() {}
 
 func (x *RangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2268,7 +2465,7 @@ func (x *RangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeGroup.ProtoReflect.Descriptor instead.
 func (*RangeGroup) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RangeGroup) GetReason() string {
@@ -2317,7 +2514,7 @@ type RemainingResponse struct {
 
 func (x *RemainingResponse) Reset() {
 	*x = RemainingResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2526,7 @@ func (x *RemainingResponse) String() string {
 func (*RemainingResponse) ProtoMessage() {}
 
 func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2539,7 @@ func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingResponse.ProtoReflect.Descriptor instead.
 func (*RemainingResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RemainingResponse) GetMark() NodeMark {
@@ -2421,7 +2618,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2630,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2643,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *SafeToStopResponse) GetSafe() bool {
@@ -2480,7 +2677,7 @@ type SetPlacementRequest struct {
 
 func (x *SetPlacementRequest) Reset() {
 	*x = SetPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2492,7 +2689,7 @@ func (x *SetPlacementRequest) String() string {
 func (*SetPlacementRequest) ProtoMessage() {}
 
 func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2505,7 +2702,7 @@ func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetPlacementRequest) GetPolicy() *PlacementPolicy {
@@ -2523,7 +2720,7 @@ type SetPlacementResponse struct {
 
 func (x *SetPlacementResponse) Reset() {
 	*x = SetPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2732,7 @@ func (x *SetPlacementResponse) String() string {
 func (*SetPlacementResponse) ProtoMessage() {}
 
 func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2745,7 @@ func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 type ListPlacementRequest struct {
@@ -2559,7 +2756,7 @@ type ListPlacementRequest struct {
 
 func (x *ListPlacementRequest) Reset() {
 	*x = ListPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2571,7 +2768,7 @@ func (x *ListPlacementRequest) String() string {
 func (*ListPlacementRequest) ProtoMessage() {}
 
 func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2584,7 +2781,7 @@ func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementRequest.ProtoReflect.Descriptor instead.
 func (*ListPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 type ListPlacementResponse struct {
@@ -2596,7 +2793,7 @@ type ListPlacementResponse struct {
 
 func (x *ListPlacementResponse) Reset() {
 	*x = ListPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2608,7 +2805,7 @@ func (x *ListPlacementResponse) String() string {
 func (*ListPlacementResponse) ProtoMessage() {}
 
 func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2621,7 +2818,7 @@ func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementResponse.ProtoReflect.Descriptor instead.
 func (*ListPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListPlacementResponse) GetPolicies() []*PlacementPolicy {
@@ -2640,7 +2837,7 @@ type PlacementProgressRequest struct {
 
 func (x *PlacementProgressRequest) Reset() {
 	*x = PlacementProgressRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2652,7 +2849,7 @@ func (x *PlacementProgressRequest) String() string {
 func (*PlacementProgressRequest) ProtoMessage() {}
 
 func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2665,7 +2862,7 @@ func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressRequest.ProtoReflect.Descriptor instead.
 func (*PlacementProgressRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PlacementProgressRequest) GetPrefix() []byte {
@@ -2687,7 +2884,7 @@ type PlacementProgressResponse struct {
 
 func (x *PlacementProgressResponse) Reset() {
 	*x = PlacementProgressResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2896,7 @@ func (x *PlacementProgressResponse) String() string {
 func (*PlacementProgressResponse) ProtoMessage() {}
 
 func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2909,7 @@ func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressResponse.ProtoReflect.Descriptor instead.
 func (*PlacementProgressResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PlacementProgressResponse) GetRanges() uint64 {
@@ -2744,7 +2941,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2756,7 +2953,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2769,7 +2966,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 type PulseResponse struct {
@@ -2784,7 +2981,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2993,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +3006,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PulseResponse) GetVitals() *NodeVitals {
@@ -2855,7 +3052,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +3064,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +3077,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SurveyRequest) GetAbout() uint32 {
@@ -2943,7 +3140,7 @@ type CutLink struct {
 
 func (x *CutLink) Reset() {
 	*x = CutLink{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3152,7 @@ func (x *CutLink) String() string {
 func (*CutLink) ProtoMessage() {}
 
 func (x *CutLink) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3165,7 @@ func (x *CutLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutLink.ProtoReflect.Descriptor instead.
 func (*CutLink) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CutLink) GetFrom() uint32 {
@@ -3001,14 +3198,16 @@ type SurveyResponse struct {
 	// The node answers, and can do no work, as with a stalled disk.
 	Unable bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
 	// The histories that lost a conflict, and whose files the node keeps.
-	Conflicts     uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	Conflicts uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// With SURVEY_QUESTION_STATUS, one for each range that waits as this node sees it.
+	Waiting       []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3020,7 +3219,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3033,7 +3232,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -3099,6 +3298,13 @@ func (x *SurveyResponse) GetConflicts() uint64 {
 	return 0
 }
 
+func (x *SurveyResponse) GetWaiting() []*WaitingRanges {
+	if x != nil {
+		return x.Waiting
+	}
+	return nil
+}
+
 // SpaceSurvey takes about 30 bytes for each lease, replicas included.
 type SpaceSurvey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -3119,7 +3325,7 @@ type SpaceSurvey struct {
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3131,7 +3337,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3144,7 +3350,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -3196,7 +3402,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3414,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3427,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -3257,7 +3463,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3269,7 +3475,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3282,7 +3488,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -3310,7 +3516,7 @@ type SplitHeldRequest struct {
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3528,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3541,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -3369,7 +3575,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3587,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3600,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -3421,7 +3627,7 @@ type OutbidHeldRequest struct {
 
 func (x *OutbidHeldRequest) Reset() {
 	*x = OutbidHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3639,7 @@ func (x *OutbidHeldRequest) String() string {
 func (*OutbidHeldRequest) ProtoMessage() {}
 
 func (x *OutbidHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3652,7 @@ func (x *OutbidHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutbidHeldRequest.ProtoReflect.Descriptor instead.
 func (*OutbidHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *OutbidHeldRequest) GetRangeId() uint64 {
@@ -3472,7 +3678,7 @@ type OutbidHeldResponse struct {
 
 func (x *OutbidHeldResponse) Reset() {
 	*x = OutbidHeldResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3690,7 @@ func (x *OutbidHeldResponse) String() string {
 func (*OutbidHeldResponse) ProtoMessage() {}
 
 func (x *OutbidHeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3703,7 @@ func (x *OutbidHeldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutbidHeldResponse.ProtoReflect.Descriptor instead.
 func (*OutbidHeldResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *OutbidHeldResponse) GetWinner() *Range {
@@ -3516,7 +3722,7 @@ type SupersedeRequest struct {
 
 func (x *SupersedeRequest) Reset() {
 	*x = SupersedeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3734,7 @@ func (x *SupersedeRequest) String() string {
 func (*SupersedeRequest) ProtoMessage() {}
 
 func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3747,7 @@ func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersedeRequest.ProtoReflect.Descriptor instead.
 func (*SupersedeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SupersedeRequest) GetWinner() *Range {
@@ -3559,7 +3765,7 @@ type SupersedeResponse struct {
 
 func (x *SupersedeResponse) Reset() {
 	*x = SupersedeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3571,7 +3777,7 @@ func (x *SupersedeResponse) String() string {
 func (*SupersedeResponse) ProtoMessage() {}
 
 func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3584,7 +3790,7 @@ func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersedeResponse.ProtoReflect.Descriptor instead.
 func (*SupersedeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
@@ -3622,14 +3828,24 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\vuser_ranges\x18\x04 \x01(\x04R\n" +
 	"userRanges\x12\x18\n" +
 	"\awarning\x18\x05 \x01(\tR\awarning\"\x0f\n" +
-	"\rStatusRequest\"\xbd\x02\n" +
+	"\rStatusRequest\"\xf6\x02\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1b.leasekeeper.v1.NodeSummaryR\x05nodes\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x04user\x123\n" +
 	"\x06system\x18\x03 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x06system\x125\n" +
 	"\amissing\x18\x04 \x03(\v2\x1b.leasekeeper.v1.MissingKeysR\amissing\x12#\n" +
 	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\x126\n" +
-	"\bfindings\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\"b\n" +
+	"\bfindings\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\x127\n" +
+	"\awaiting\x18- \x01(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\"o\n" +
+	"\rWaitingRanges\x12\x12\n" +
+	"\x04user\x18\x01 \x03(\x04R\x04user\x12\x16\n" +
+	"\x06system\x18\x02 \x03(\x04R\x06system\x12\x1a\n" +
+	"\bunproved\x18\x03 \x03(\rR\bunproved\x12\x16\n" +
+	"\x06silent\x18\x04 \x03(\rR\x06silent\"+\n" +
+	"\x0eConfirmRequest\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\"\x14\n" +
+	"\x12ConfirmDiskRequest\"\x11\n" +
+	"\x0fConfirmResponse\"b\n" +
 	"\vMissingKeys\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3796,7 +4012,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\x8d\x03\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xc6\x03\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
@@ -3806,7 +4022,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\rR\amembers\x12\x18\n" +
 	"\aunheard\x18\a \x03(\rR\aunheard\x12\x16\n" +
 	"\x06unable\x18\b \x01(\bR\x06unable\x12\x1c\n" +
-	"\tconflicts\x18\t \x01(\x04R\tconflicts\"\x84\x01\n" +
+	"\tconflicts\x18\t \x01(\x04R\tconflicts\x127\n" +
+	"\awaiting\x18- \x03(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +
 	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
@@ -3854,7 +4071,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x14SURVEY_QUESTION_STOP\x10\x01\x12\x19\n" +
 	"\x15SURVEY_QUESTION_LEAVE\x10\x02\x12\x1d\n" +
 	"\x19SURVEY_QUESTION_PLACEMENT\x10\x03\x12\x1a\n" +
-	"\x16SURVEY_QUESTION_STATUS\x10\x042\xbf\a\n" +
+	"\x16SURVEY_QUESTION_STATUS\x10\x042\x8b\b\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1b.leasekeeper.v1.InitRequest\x1a\x1c.leasekeeper.v1.InitResponse(\x01\x12G\n" +
 	"\x06Status\x12\x1d.leasekeeper.v1.StatusRequest\x1a\x1e.leasekeeper.v1.StatusResponse\x12G\n" +
@@ -3865,14 +4082,16 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\bMarkNode\x12\x1f.leasekeeper.v1.MarkNodeRequest\x1a .leasekeeper.v1.MarkNodeResponse\x12G\n" +
 	"\tRemaining\x12\x17.leasekeeper.v1.NodeRef\x1a!.leasekeeper.v1.RemainingResponse\x12I\n" +
 	"\n" +
-	"SafeToStop\x12\x17.leasekeeper.v1.NodeRef\x1a\".leasekeeper.v1.SafeToStopResponse\x12Y\n" +
+	"SafeToStop\x12\x17.leasekeeper.v1.NodeRef\x1a\".leasekeeper.v1.SafeToStopResponse\x12J\n" +
+	"\aConfirm\x12\x1e.leasekeeper.v1.ConfirmRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12Y\n" +
 	"\fSetPlacement\x12#.leasekeeper.v1.SetPlacementRequest\x1a$.leasekeeper.v1.SetPlacementResponse\x12\\\n" +
 	"\rListPlacement\x12$.leasekeeper.v1.ListPlacementRequest\x1a%.leasekeeper.v1.ListPlacementResponse\x12h\n" +
-	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xb6\x04\n" +
+	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\x8a\x05\n" +
 	"\n" +
 	"AdminLocal\x12D\n" +
 	"\x05Pulse\x12\x1c.leasekeeper.v1.PulseRequest\x1a\x1d.leasekeeper.v1.PulseResponse\x12G\n" +
-	"\x06Survey\x12\x1d.leasekeeper.v1.SurveyRequest\x1a\x1e.leasekeeper.v1.SurveyResponse\x12M\n" +
+	"\x06Survey\x12\x1d.leasekeeper.v1.SurveyRequest\x1a\x1e.leasekeeper.v1.SurveyResponse\x12R\n" +
+	"\vConfirmDisk\x12\".leasekeeper.v1.ConfirmDiskRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12M\n" +
 	"\bReplicas\x12\x1f.leasekeeper.v1.ReplicasRequest\x1a .leasekeeper.v1.ReplicasResponse\x12L\n" +
 	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12U\n" +
 	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponse\x12S\n" +
@@ -3893,7 +4112,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -3905,147 +4124,157 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*InitResponse)(nil),              // 7: leasekeeper.v1.InitResponse
 	(*StatusRequest)(nil),             // 8: leasekeeper.v1.StatusRequest
 	(*StatusResponse)(nil),            // 9: leasekeeper.v1.StatusResponse
-	(*MissingKeys)(nil),               // 10: leasekeeper.v1.MissingKeys
-	(*NodeSummary)(nil),               // 11: leasekeeper.v1.NodeSummary
-	(*NodeVitals)(nil),                // 12: leasekeeper.v1.NodeVitals
-	(*RangeCounts)(nil),               // 13: leasekeeper.v1.RangeCounts
-	(*RangesRequest)(nil),             // 14: leasekeeper.v1.RangesRequest
-	(*RangesResponse)(nil),            // 15: leasekeeper.v1.RangesResponse
-	(*SilentNode)(nil),                // 16: leasekeeper.v1.SilentNode
-	(*ReplicaView)(nil),               // 17: leasekeeper.v1.ReplicaView
-	(*Traffic)(nil),                   // 18: leasekeeper.v1.Traffic
-	(*GroupTraffic)(nil),              // 19: leasekeeper.v1.GroupTraffic
-	(*StageTraffic)(nil),              // 20: leasekeeper.v1.StageTraffic
-	(*FollowerView)(nil),              // 21: leasekeeper.v1.FollowerView
-	(*LeaseChange)(nil),               // 22: leasekeeper.v1.LeaseChange
-	(*RangeRef)(nil),                  // 23: leasekeeper.v1.RangeRef
-	(*ExplainResponse)(nil),           // 24: leasekeeper.v1.ExplainResponse
-	(*SplitRequest)(nil),              // 25: leasekeeper.v1.SplitRequest
-	(*SplitResponse)(nil),             // 26: leasekeeper.v1.SplitResponse
-	(*TransferRequest)(nil),           // 27: leasekeeper.v1.TransferRequest
-	(*TransferResponse)(nil),          // 28: leasekeeper.v1.TransferResponse
-	(*NodeRef)(nil),                   // 29: leasekeeper.v1.NodeRef
-	(*MarkNodeRequest)(nil),           // 30: leasekeeper.v1.MarkNodeRequest
-	(*MarkNodeResponse)(nil),          // 31: leasekeeper.v1.MarkNodeResponse
-	(*RangeGroup)(nil),                // 32: leasekeeper.v1.RangeGroup
-	(*RemainingResponse)(nil),         // 33: leasekeeper.v1.RemainingResponse
-	(*SafeToStopResponse)(nil),        // 34: leasekeeper.v1.SafeToStopResponse
-	(*SetPlacementRequest)(nil),       // 35: leasekeeper.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil),      // 36: leasekeeper.v1.SetPlacementResponse
-	(*ListPlacementRequest)(nil),      // 37: leasekeeper.v1.ListPlacementRequest
-	(*ListPlacementResponse)(nil),     // 38: leasekeeper.v1.ListPlacementResponse
-	(*PlacementProgressRequest)(nil),  // 39: leasekeeper.v1.PlacementProgressRequest
-	(*PlacementProgressResponse)(nil), // 40: leasekeeper.v1.PlacementProgressResponse
-	(*PulseRequest)(nil),              // 41: leasekeeper.v1.PulseRequest
-	(*PulseResponse)(nil),             // 42: leasekeeper.v1.PulseResponse
-	(*SurveyRequest)(nil),             // 43: leasekeeper.v1.SurveyRequest
-	(*CutLink)(nil),                   // 44: leasekeeper.v1.CutLink
-	(*SurveyResponse)(nil),            // 45: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 46: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 47: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 48: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 49: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 50: leasekeeper.v1.TransferHeldRequest
-	(*OutbidHeldRequest)(nil),         // 51: leasekeeper.v1.OutbidHeldRequest
-	(*OutbidHeldResponse)(nil),        // 52: leasekeeper.v1.OutbidHeldResponse
-	(*SupersedeRequest)(nil),          // 53: leasekeeper.v1.SupersedeRequest
-	(*SupersedeResponse)(nil),         // 54: leasekeeper.v1.SupersedeResponse
-	(Space)(0),                        // 55: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 56: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 57: leasekeeper.v1.Range
+	(*WaitingRanges)(nil),             // 10: leasekeeper.v1.WaitingRanges
+	(*ConfirmRequest)(nil),            // 11: leasekeeper.v1.ConfirmRequest
+	(*ConfirmDiskRequest)(nil),        // 12: leasekeeper.v1.ConfirmDiskRequest
+	(*ConfirmResponse)(nil),           // 13: leasekeeper.v1.ConfirmResponse
+	(*MissingKeys)(nil),               // 14: leasekeeper.v1.MissingKeys
+	(*NodeSummary)(nil),               // 15: leasekeeper.v1.NodeSummary
+	(*NodeVitals)(nil),                // 16: leasekeeper.v1.NodeVitals
+	(*RangeCounts)(nil),               // 17: leasekeeper.v1.RangeCounts
+	(*RangesRequest)(nil),             // 18: leasekeeper.v1.RangesRequest
+	(*RangesResponse)(nil),            // 19: leasekeeper.v1.RangesResponse
+	(*SilentNode)(nil),                // 20: leasekeeper.v1.SilentNode
+	(*ReplicaView)(nil),               // 21: leasekeeper.v1.ReplicaView
+	(*Traffic)(nil),                   // 22: leasekeeper.v1.Traffic
+	(*GroupTraffic)(nil),              // 23: leasekeeper.v1.GroupTraffic
+	(*StageTraffic)(nil),              // 24: leasekeeper.v1.StageTraffic
+	(*FollowerView)(nil),              // 25: leasekeeper.v1.FollowerView
+	(*LeaseChange)(nil),               // 26: leasekeeper.v1.LeaseChange
+	(*RangeRef)(nil),                  // 27: leasekeeper.v1.RangeRef
+	(*ExplainResponse)(nil),           // 28: leasekeeper.v1.ExplainResponse
+	(*SplitRequest)(nil),              // 29: leasekeeper.v1.SplitRequest
+	(*SplitResponse)(nil),             // 30: leasekeeper.v1.SplitResponse
+	(*TransferRequest)(nil),           // 31: leasekeeper.v1.TransferRequest
+	(*TransferResponse)(nil),          // 32: leasekeeper.v1.TransferResponse
+	(*NodeRef)(nil),                   // 33: leasekeeper.v1.NodeRef
+	(*MarkNodeRequest)(nil),           // 34: leasekeeper.v1.MarkNodeRequest
+	(*MarkNodeResponse)(nil),          // 35: leasekeeper.v1.MarkNodeResponse
+	(*RangeGroup)(nil),                // 36: leasekeeper.v1.RangeGroup
+	(*RemainingResponse)(nil),         // 37: leasekeeper.v1.RemainingResponse
+	(*SafeToStopResponse)(nil),        // 38: leasekeeper.v1.SafeToStopResponse
+	(*SetPlacementRequest)(nil),       // 39: leasekeeper.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),      // 40: leasekeeper.v1.SetPlacementResponse
+	(*ListPlacementRequest)(nil),      // 41: leasekeeper.v1.ListPlacementRequest
+	(*ListPlacementResponse)(nil),     // 42: leasekeeper.v1.ListPlacementResponse
+	(*PlacementProgressRequest)(nil),  // 43: leasekeeper.v1.PlacementProgressRequest
+	(*PlacementProgressResponse)(nil), // 44: leasekeeper.v1.PlacementProgressResponse
+	(*PulseRequest)(nil),              // 45: leasekeeper.v1.PulseRequest
+	(*PulseResponse)(nil),             // 46: leasekeeper.v1.PulseResponse
+	(*SurveyRequest)(nil),             // 47: leasekeeper.v1.SurveyRequest
+	(*CutLink)(nil),                   // 48: leasekeeper.v1.CutLink
+	(*SurveyResponse)(nil),            // 49: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 50: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 51: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 52: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 53: leasekeeper.v1.SplitHeldRequest
+	(*TransferHeldRequest)(nil),       // 54: leasekeeper.v1.TransferHeldRequest
+	(*OutbidHeldRequest)(nil),         // 55: leasekeeper.v1.OutbidHeldRequest
+	(*OutbidHeldResponse)(nil),        // 56: leasekeeper.v1.OutbidHeldResponse
+	(*SupersedeRequest)(nil),          // 57: leasekeeper.v1.SupersedeRequest
+	(*SupersedeResponse)(nil),         // 58: leasekeeper.v1.SupersedeResponse
+	(Space)(0),                        // 59: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 60: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 61: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
 	6,  // 1: leasekeeper.v1.InitRequest.round_trips:type_name -> leasekeeper.v1.RegionRoundTrip
 	4,  // 2: leasekeeper.v1.InitRequest.restore:type_name -> leasekeeper.v1.RestoreSource
-	11, // 3: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
-	13, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
-	13, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
-	10, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
-	32, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	55, // 8: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	56, // 9: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
-	0,  // 10: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
-	12, // 11: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	55, // 12: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
-	1,  // 13: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
-	17, // 14: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
-	16, // 15: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	57, // 16: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	21, // 17: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
-	22, // 18: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
-	18, // 19: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
-	19, // 20: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
-	20, // 21: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
-	17, // 22: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	16, // 23: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	23, // 24: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
-	0,  // 25: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 26: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 27: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	32, // 28: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	32, // 29: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	32, // 30: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
-	5,  // 31: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
-	5,  // 32: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	32, // 33: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
-	12, // 34: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	2,  // 35: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	44, // 36: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
-	12, // 37: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	46, // 38: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	46, // 39: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	32, // 40: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	32, // 41: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	14, // 42: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	23, // 43: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	17, // 44: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	57, // 45: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
-	57, // 46: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
-	57, // 47: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
-	3,  // 48: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 49: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	14, // 50: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	23, // 51: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	25, // 52: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	27, // 53: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	30, // 54: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	29, // 55: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	29, // 56: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	35, // 57: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	37, // 58: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	39, // 59: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	41, // 60: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	43, // 61: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	47, // 62: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	49, // 63: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	50, // 64: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	51, // 65: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
-	53, // 66: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
-	7,  // 67: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 68: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	15, // 69: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	24, // 70: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	26, // 71: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	28, // 72: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	31, // 73: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	33, // 74: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	34, // 75: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	36, // 76: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	38, // 77: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	40, // 78: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	42, // 79: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	45, // 80: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	48, // 81: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	26, // 82: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	28, // 83: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	52, // 84: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
-	54, // 85: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
-	67, // [67:86] is the sub-list for method output_type
-	48, // [48:67] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	15, // 3: leasekeeper.v1.StatusResponse.nodes:type_name -> leasekeeper.v1.NodeSummary
+	17, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
+	17, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
+	14, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
+	36, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	10, // 8: leasekeeper.v1.StatusResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
+	59, // 9: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	60, // 10: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	0,  // 11: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
+	16, // 12: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
+	59, // 13: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	1,  // 14: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
+	21, // 15: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
+	20, // 16: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	61, // 17: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	25, // 18: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
+	26, // 19: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
+	22, // 20: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
+	23, // 21: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
+	24, // 22: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
+	21, // 23: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	20, // 24: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	27, // 25: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
+	0,  // 26: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 27: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 28: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	36, // 29: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	36, // 30: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	36, // 31: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	5,  // 32: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
+	5,  // 33: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	36, // 34: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	16, // 35: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	2,  // 36: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
+	48, // 37: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
+	16, // 38: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	50, // 39: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	50, // 40: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	36, // 41: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	36, // 42: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	10, // 43: leasekeeper.v1.SurveyResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
+	18, // 44: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	27, // 45: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	21, // 46: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	61, // 47: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
+	61, // 48: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
+	61, // 49: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
+	3,  // 50: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 51: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	18, // 52: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	27, // 53: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	29, // 54: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	31, // 55: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	34, // 56: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	33, // 57: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	33, // 58: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	11, // 59: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
+	39, // 60: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	41, // 61: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	43, // 62: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	45, // 63: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	47, // 64: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	12, // 65: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
+	51, // 66: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	53, // 67: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	54, // 68: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	55, // 69: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
+	57, // 70: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
+	7,  // 71: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 72: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	19, // 73: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	28, // 74: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	30, // 75: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	32, // 76: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	35, // 77: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	37, // 78: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	38, // 79: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	13, // 80: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
+	40, // 81: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	42, // 82: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	44, // 83: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	46, // 84: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	49, // 85: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	13, // 86: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
+	52, // 87: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	30, // 88: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	32, // 89: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	56, // 90: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
+	58, // 91: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
+	71, // [71:92] is the sub-list for method output_type
+	50, // [50:71] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -4054,15 +4283,15 @@ func file_leasekeeper_v1_admin_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_kv_proto_init()
-	file_leasekeeper_v1_admin_proto_msgTypes[30].OneofWrappers = []any{}
-	file_leasekeeper_v1_admin_proto_msgTypes[40].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

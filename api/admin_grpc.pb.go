@@ -28,6 +28,7 @@ const (
 	Admin_MarkNode_FullMethodName          = "/leasekeeper.v1.Admin/MarkNode"
 	Admin_Remaining_FullMethodName         = "/leasekeeper.v1.Admin/Remaining"
 	Admin_SafeToStop_FullMethodName        = "/leasekeeper.v1.Admin/SafeToStop"
+	Admin_Confirm_FullMethodName           = "/leasekeeper.v1.Admin/Confirm"
 	Admin_SetPlacement_FullMethodName      = "/leasekeeper.v1.Admin/SetPlacement"
 	Admin_ListPlacement_FullMethodName     = "/leasekeeper.v1.Admin/ListPlacement"
 	Admin_PlacementProgress_FullMethodName = "/leasekeeper.v1.Admin/PlacementProgress"
@@ -57,6 +58,9 @@ type AdminClient interface {
 	Remaining(ctx context.Context, in *NodeRef, opts ...grpc.CallOption) (*RemainingResponse, error)
 	// SafeToStop checks that every range keeps a caught-up majority without a node.
 	SafeToStop(ctx context.Context, in *NodeRef, opts ...grpc.CallOption) (*SafeToStopResponse, error)
+	// Confirm gives nodes an operator's word that their disks were not restored, which
+	// ends the wait of ranges that need them. It works while the system ranges are down.
+	Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	SetPlacement(ctx context.Context, in *SetPlacementRequest, opts ...grpc.CallOption) (*SetPlacementResponse, error)
 	ListPlacement(ctx context.Context, in *ListPlacementRequest, opts ...grpc.CallOption) (*ListPlacementResponse, error)
 	// PlacementProgress counts the ranges under a prefix that are in place.
@@ -164,6 +168,16 @@ func (c *adminClient) SafeToStop(ctx context.Context, in *NodeRef, opts ...grpc.
 	return out, nil
 }
 
+func (c *adminClient) Confirm(ctx context.Context, in *ConfirmRequest, opts ...grpc.CallOption) (*ConfirmResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmResponse)
+	err := c.cc.Invoke(ctx, Admin_Confirm_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) SetPlacement(ctx context.Context, in *SetPlacementRequest, opts ...grpc.CallOption) (*SetPlacementResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetPlacementResponse)
@@ -218,6 +232,9 @@ type AdminServer interface {
 	Remaining(context.Context, *NodeRef) (*RemainingResponse, error)
 	// SafeToStop checks that every range keeps a caught-up majority without a node.
 	SafeToStop(context.Context, *NodeRef) (*SafeToStopResponse, error)
+	// Confirm gives nodes an operator's word that their disks were not restored, which
+	// ends the wait of ranges that need them. It works while the system ranges are down.
+	Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error)
 	SetPlacement(context.Context, *SetPlacementRequest) (*SetPlacementResponse, error)
 	ListPlacement(context.Context, *ListPlacementRequest) (*ListPlacementResponse, error)
 	// PlacementProgress counts the ranges under a prefix that are in place.
@@ -258,6 +275,9 @@ func (UnimplementedAdminServer) Remaining(context.Context, *NodeRef) (*Remaining
 }
 func (UnimplementedAdminServer) SafeToStop(context.Context, *NodeRef) (*SafeToStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SafeToStop not implemented")
+}
+func (UnimplementedAdminServer) Confirm(context.Context, *ConfirmRequest) (*ConfirmResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Confirm not implemented")
 }
 func (UnimplementedAdminServer) SetPlacement(context.Context, *SetPlacementRequest) (*SetPlacementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetPlacement not implemented")
@@ -440,6 +460,24 @@ func _Admin_SafeToStop_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_Confirm_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Confirm(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Confirm_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Confirm(ctx, req.(*ConfirmRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_SetPlacement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SetPlacementRequest)
 	if err := dec(in); err != nil {
@@ -534,6 +572,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_SafeToStop_Handler,
 		},
 		{
+			MethodName: "Confirm",
+			Handler:    _Admin_Confirm_Handler,
+		},
+		{
 			MethodName: "SetPlacement",
 			Handler:    _Admin_SetPlacement_Handler,
 		},
@@ -559,6 +601,7 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 const (
 	AdminLocal_Pulse_FullMethodName        = "/leasekeeper.v1.AdminLocal/Pulse"
 	AdminLocal_Survey_FullMethodName       = "/leasekeeper.v1.AdminLocal/Survey"
+	AdminLocal_ConfirmDisk_FullMethodName  = "/leasekeeper.v1.AdminLocal/ConfirmDisk"
 	AdminLocal_Replicas_FullMethodName     = "/leasekeeper.v1.AdminLocal/Replicas"
 	AdminLocal_SplitHeld_FullMethodName    = "/leasekeeper.v1.AdminLocal/SplitHeld"
 	AdminLocal_TransferHeld_FullMethodName = "/leasekeeper.v1.AdminLocal/TransferHeld"
@@ -575,6 +618,7 @@ type AdminLocalClient interface {
 	// Pulse is cheap enough to ask ten times a second.
 	Pulse(ctx context.Context, in *PulseRequest, opts ...grpc.CallOption) (*PulseResponse, error)
 	Survey(ctx context.Context, in *SurveyRequest, opts ...grpc.CallOption) (*SurveyResponse, error)
+	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Replicas(ctx context.Context, in *ReplicasRequest, opts ...grpc.CallOption) (*ReplicasResponse, error)
 	SplitHeld(ctx context.Context, in *SplitHeldRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	TransferHeld(ctx context.Context, in *TransferHeldRequest, opts ...grpc.CallOption) (*TransferResponse, error)
@@ -606,6 +650,16 @@ func (c *adminLocalClient) Survey(ctx context.Context, in *SurveyRequest, opts .
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SurveyResponse)
 	err := c.cc.Invoke(ctx, AdminLocal_Survey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminLocalClient) ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ConfirmResponse)
+	err := c.cc.Invoke(ctx, AdminLocal_ConfirmDisk_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -671,6 +725,7 @@ type AdminLocalServer interface {
 	// Pulse is cheap enough to ask ten times a second.
 	Pulse(context.Context, *PulseRequest) (*PulseResponse, error)
 	Survey(context.Context, *SurveyRequest) (*SurveyResponse, error)
+	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmResponse, error)
 	Replicas(context.Context, *ReplicasRequest) (*ReplicasResponse, error)
 	SplitHeld(context.Context, *SplitHeldRequest) (*SplitResponse, error)
 	TransferHeld(context.Context, *TransferHeldRequest) (*TransferResponse, error)
@@ -693,6 +748,9 @@ func (UnimplementedAdminLocalServer) Pulse(context.Context, *PulseRequest) (*Pul
 }
 func (UnimplementedAdminLocalServer) Survey(context.Context, *SurveyRequest) (*SurveyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Survey not implemented")
+}
+func (UnimplementedAdminLocalServer) ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmDisk not implemented")
 }
 func (UnimplementedAdminLocalServer) Replicas(context.Context, *ReplicasRequest) (*ReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Replicas not implemented")
@@ -762,6 +820,24 @@ func _AdminLocal_Survey_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminLocalServer).Survey(ctx, req.(*SurveyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminLocal_ConfirmDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ConfirmDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminLocalServer).ConfirmDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminLocal_ConfirmDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminLocalServer).ConfirmDisk(ctx, req.(*ConfirmDiskRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -870,6 +946,10 @@ var AdminLocal_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Survey",
 			Handler:    _AdminLocal_Survey_Handler,
+		},
+		{
+			MethodName: "ConfirmDisk",
+			Handler:    _AdminLocal_ConfirmDisk_Handler,
 		},
 		{
 			MethodName: "Replicas",

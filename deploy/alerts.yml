@@ -32,6 +32,14 @@ groups:
         annotations:
           summary: "At least {{ $value }} {{ $labels.class }} ranges have no lease. Run: leasekeeper status"
 
+      # Several replicas report each range, so the largest count is a lower bound.
+      - alert: LeasekeeperRangesAwaitProof
+        expr: max(leasekeeper_ranges_awaiting_proof) > 0
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "At least {{ $value }} ranges wait because nodes rebooted while others were down. Bring those back. Or run leasekeeper status, and for each rebooted disk that was not restored: leasekeeper node confirm ID"
+
       - alert: LeasekeeperSlowRecovery
         expr: |
           sum by (class) (increase(leasekeeper_lease_recovery_seconds_count[10m]))

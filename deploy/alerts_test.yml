@@ -25,6 +25,21 @@ tests:
           - exp_labels: {severity: page, class: user}
             exp_annotations: {summary: "At least 7 user ranges have no lease. Run: leasekeeper status"}
 
+  - name: ranges that wait for proof page with the command, unless the wait is brief
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_ranges_awaiting_proof{instance="a"}', values: '4 0 7 7 0'}
+      - {series: 'leasekeeper_ranges_awaiting_proof{instance="b"}', values: '0 0 5 5 0'}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: LeasekeeperRangesAwaitProof, exp_alerts: []}
+      - eval_time: 3m
+        alertname: LeasekeeperRangesAwaitProof
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: "At least 7 ranges wait because nodes rebooted while others were down. Bring those back. Or run leasekeeper status, and for each rebooted disk that was not restored: leasekeeper node confirm ID"
+      - {eval_time: 4m, alertname: LeasekeeperRangesAwaitProof, exp_alerts: []}
+
   - name: a node that is being sent replicas still reports the ranges that have no majority
     interval: 1s
     input_series:

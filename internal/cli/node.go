@@ -15,13 +15,14 @@ import (
 )
 
 func newNodeCommand() *cobra.Command {
-	return group("node", "List, drain and decommission nodes",
+	return group("node", "List, drain, confirm and decommission nodes",
 		newNodeListCommand(),
 		newDrainCommand(),
 		newUnmarkCommand("undrain", "Let a drained node hold leases again", api.NodeMark_NODE_MARK_DRAINING),
 		newDecommissionCommand(),
 		newUnmarkCommand("recommission", "Call off a decommission", api.NodeMark_NODE_MARK_DECOMMISSIONING),
 		newSafeToStopCommand(),
+		newConfirmCommand(),
 	)
 }
 

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/node"
+	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/hooks"
 )
 
@@ -35,12 +36,17 @@ func newStartCommand() *cobra.Command {
 A second signal ends it at once.
 
 A node with an empty directory joins the cluster of the nodes in --join, or waits
-for 'init' if they have none yet.`,
+for 'init' if they have none yet.
+
+The node keeps a marker in $RUNTIME_DIRECTORY, or else in /dev/shm. A start that
+finds none follows a reboot, after which the disk might be an old snapshot. The
+node then counts in a range only once the other replicas have shown it to be
+current, or after 'node confirm'.`,
 		Example: `  leasekeeper start --dir n1 --region east --addr 127.0.0.1:7001 --http 127.0.0.1:7002 --join 127.0.0.1:7001,127.0.0.1:7004`,
 		Args:    arguments(0, 0),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			outliveOutput()
-			cfg.Join, cfg.Log = join.list, cmd.ErrOrStderr()
+			cfg.Join, cfg.Log, cfg.MarkerDirs = join.list, cmd.ErrOrStderr(), marker.Dirs()
 			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
 			cfg.LogRetentionBytes = int64(logRetention)
@@ -75,7 +81,8 @@ for 'init' if they have none yet.`,
 	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
 	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")
-	flags.BoolVar(&cfg.Moved, "moved", false, "declare that --dir was moved here from a node that has not run since, and is no old copy")
+	flags.BoolVar(&cfg.Moved, "moved", false, "say that --dir has come from another address, so that it finds its cluster through --join alone")
+	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that the disk is never restored from a snapshot, so that the node counts at once after a reboot")
 	flags.Var(&cache, "cache", "memory for the state engine's caches (default 3/8 of the machine's or container's)")
 	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 1/12 of --cache, from 32MiB to 256MiB)")
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")

@@ -26,6 +26,8 @@ type clusterStatus struct {
 	Nodes    []nodeRow      `json:"nodes"`
 	// Missing has the first spans of keys of which no node that answered has a replica.
 	Missing []missingKeys `json:"missing_keys,omitempty"`
+	// Waiting is set while some range waits for rebooted nodes to be proved.
+	Waiting *waitingRanges `json:"waiting,omitempty"`
 }
 
 type missingKeys struct {
@@ -135,6 +137,7 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	if marked > 0 {
 		s.problemf("%s drained or leaving: see 'leasekeeper node list'", count(marked, "node"))
 	}
+	s.addWaiting(resp.GetWaiting())
 	s.addMissingKeys(resp)
 	s.addRangeProblems(resp.GetSystem(), "system range", " --system")
 	s.addRangeProblems(resp.GetUser(), "user range", "")

@@ -44,9 +44,19 @@ type Config struct {
 	Certs string
 	// Insecure allows addresses other than loopback without certificates.
 	Insecure bool
-	// Moved is the operator's word that Dir was moved here from a stopped node
-	// that has not run since, and so is not an old copy.
+	// Moved says that Dir has come from another address. The node forgets the addresses that it
+	// has cached, and finds its cluster through Join.
 	Moved bool
+	// TrustDisk is the operator's word that Dir is never put back from a snapshot, so the node counts
+	// as soon as it starts. That keeps the promised failover times when a machine reboots while two
+	// other voters are down. It is off because a disk that does go back can then lose acknowledged
+	// writes. Turn it on only for disks that cannot be restored. See journal/reboot-marker.md.
+	//
+	// A directory that shows itself to be a copy still waits, unless Moved is set too.
+	TrustDisk bool
+	// MarkerDirs are the directories in tmpfs that may hold the reboot marker, the best first.
+	// With none, every start counts as a reboot.
+	MarkerDirs []string
 
 	// CacheBytes and MemTableBytes size the state engine. Zero suits the memory that
 	// the process may use.

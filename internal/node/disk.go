@@ -37,6 +37,9 @@ type diskWatch struct {
 	store  *store.Store
 	engine *state.Engine
 	log    *slog.Logger
+	// countsUnproved reports whether the node would count in its ranges straight after a reboot.
+	// Only then is it worth a sync each second to notice a log that was put back meanwhile.
+	countsUnproved func() bool
 
 	// space and hasBallast are tend's alone.
 	space      fullness
@@ -52,7 +55,12 @@ func (w *diskWatch) tend(ctx context.Context) {
 		})
 	})
 	pulsing.Go(func() {
-		system.Repeat(ctx, w.log, "saving how far the log has reached", datadir.SaveReachEvery, func(context.Context) error { return w.dir.SaveReach() })
+		system.Repeat(ctx, w.log, "saving how far the log has reached", datadir.SaveReachEvery, func(context.Context) error {
+			if !w.countsUnproved() {
+				return nil
+			}
+			return w.dir.SaveReach()
+		})
 	})
 	system.Repeat(ctx, w.log, "tending the data directory", tendEvery, func(context.Context) error {
 		if err := w.recordProof(); err != nil {

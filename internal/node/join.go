@@ -34,6 +34,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	}
 	phase := "joining its cluster as a new node"
 	var err error
+	p.first = false
 	switch {
 	case id.Old != "":
 		loss = errors.New(id.Old)
@@ -56,6 +57,8 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 		phase = fmt.Sprintf("%s, since it can no longer be node %d (%v)", phase, id.Node, loss)
 		p.log.Error("this directory can no longer be the node that it was, and will join as a new one", "node", id.Node, "why", loss)
 	}
+	// A promise is kept on the disk, so an earlier process may have founded the cluster under it.
+	p.first = cfg.Promised == nil
 	cfg.Held = func(why error) {
 		p.enter(fmt.Sprintf("%s, and cannot join yet: %v", phase, why))
 		p.log.Warn("cannot join a cluster yet", "error", why)

@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -29,8 +30,9 @@ const callGrace = 300 * time.Millisecond
 // member is a process with a node ID: the store, and all that is wired to it.
 type member struct {
 	*process
-	id    datadir.Identity
-	lobby *lobby
+	id     datadir.Identity
+	lobby  *lobby
+	marker *marker.Marker
 
 	engine    *state.Engine
 	transport *transport.Transport
@@ -60,8 +62,8 @@ func (n network) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(
 	n.Transport.SendSnapshot(to, yielding{snap, n.member.store.Admission()}, done)
 }
 
-func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error) {
-	m := &member{process: p, id: p.dir.Identity(), lobby: lobby, probe: health.NewServer()}
+func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Marker) (*member, error) {
+	m := &member{process: p, id: p.dir.Identity(), lobby: lobby, marker: held, probe: health.NewServer()}
 	var err error
 	if m.engine, err = p.openEngine(); err != nil {
 		return nil, err
@@ -77,6 +79,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby) (*member, error
 	})
 	m.store, err = store.New(store.Config{
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
+		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
 		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log, Version: p.version,
 		Retention: store.Retention{Extended: store.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
@@ -124,12 +127,12 @@ func (m *member) run(stop context.Context) error {
 	m.fail = fail
 	var work sync.WaitGroup
 	work.Go(func() { fail(m.store.Run(ctx)) })
-	disk := &diskWatch{fs: m.cfg.FS, path: m.cfg.Dir, dir: m.dir, store: m.store, engine: m.engine, log: m.log}
+	disk := &diskWatch{fs: m.cfg.FS, path: m.cfg.Dir, dir: m.dir, store: m.store, engine: m.engine, log: m.log, countsUnproved: m.countsUnproved}
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.saveMisleaders, m.barLost,
+		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting,
 	} {
 		work.Go(func() { duty(ctx) })
 	}

@@ -19,6 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/web"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
@@ -53,6 +54,8 @@ type process struct {
 	waiting bool
 	// voted means that the last member took part in its ranges.
 	voted bool
+	// first means that the node's ID is new, and that this process asked for it under a name that no earlier one used.
+	first bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
 	// conversion holds a directory of release 0.1 back until it can take part.
@@ -161,7 +164,9 @@ func (p *process) run(ctx context.Context) (err error) {
 		return nil
 	}
 	p.dropBallast()
-	p.dir, err = datadir.Open(datadir.Options{FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Moved: p.cfg.Moved})
+	p.dir, err = datadir.Open(datadir.Options{
+		FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Current: p.cfg.Moved && p.cfg.TrustDisk,
+	})
 	if err != nil {
 		return err
 	}
@@ -226,7 +231,9 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	if err != nil {
 		return err
 	}
-	m, err := p.load(view, lobby)
+	held := p.openMarker()
+	defer held.Close()
+	m, err := p.load(view, lobby, held)
 	if damaged(err) {
 		return fmt.Errorf("%w: %w", errUnusable, err)
 	} else if err != nil {
@@ -245,7 +252,7 @@ func (p *process) noteDiskUse() {
 
 // load opens the log and state. Starting peers wait meanwhile, since those may prove them
 // old, but only for as long as it gets on.
-func (p *process) load(view *membership.View, lobby *lobby) (*member, error) {
+func (p *process) load(view *membership.View, lobby *lobby, held *marker.Marker) (*member, error) {
 	p.enter("loading replicas")
 	p.endpoint.StillLoading()
 	p.loading.Store(true)
@@ -253,7 +260,7 @@ func (p *process) load(view *membership.View, lobby *lobby) (*member, error) {
 	if err := p.dir.Check(); err != nil {
 		return nil, err
 	}
-	return p.newMember(view, lobby)
+	return p.newMember(view, lobby, held)
 }
 
 func (p *process) openEngine() (*state.Engine, error) {

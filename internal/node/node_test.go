@@ -61,7 +61,7 @@ type testNode struct {
 
 func newNode(t *testing.T) *testNode {
 	n := &testNode{t: t}
-	n.cfg = Config{Dir: t.TempDir(), Region: "east", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, StopTime: time.Minute, Log: n}
+	n.cfg = Config{Dir: t.TempDir(), Region: "east", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, StopTime: time.Minute, Log: n, MarkerDirs: []string{t.TempDir()}}
 	n.cfg.Addr, n.cfg.HTTP = freeAddrs(t)
 	t.Cleanup(func() {
 		if t.Failed() {

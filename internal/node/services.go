@@ -64,6 +64,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
+	local.OnConfirm = m.confirm
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})

@@ -24,7 +24,7 @@ func (m *member) stand() error {
 	if err := m.checkFiles(); err != nil {
 		return errors.Join(err, m.store.Stop())
 	}
-	if err := m.dir.RecordStart(m.store.Started()); err != nil {
+	if err := m.recordStart(); err != nil {
 		return errors.Join(err, m.store.Stop())
 	}
 	m.id = m.dir.Identity()

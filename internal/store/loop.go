@@ -177,7 +177,11 @@ func (s *Store) startSync() clock.Mono {
 	s.board.syncingSince.Store(int64(s.cfg.Clock.Now().Mono))
 	s.work(LogLane, func() error {
 		defer s.board.syncingSince.Store(0)
-		return write.Run()
+		err := write.Run()
+		if err == nil && s.cfg.Synced != nil {
+			s.cfg.Synced(write.Position())
+		}
+		return err
 	}, func() {
 		s.host.FinishSync(write)
 		if sweep := s.log.StartSweep(s.self.diskFull); sweep != nil {

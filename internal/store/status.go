@@ -55,6 +55,8 @@ type Status struct {
 	// Vetted means that its peers have not found its disk old. With
 	// Config.Copied, it means that all of them have found it current.
 	Vetted bool
+	// AmongCopies means that its directory is a copy which its peers cannot prove current.
+	AmongCopies bool
 	// CaughtUp means that no leader finds it behind, and its engine keeps up.
 	CaughtUp           bool
 	Draining, DiskFull bool
@@ -178,7 +180,7 @@ func (s *Store) publishStatus() {
 	case me.stopped:
 		status.NotReady = ErrStopped.Error()
 	case me.amongCopies:
-		status.NotReady = onlyCopies
+		status.NotReady, status.AmongCopies = onlyCopies(s.cfg.Node), true
 	case !me.vetted && s.cfg.Copied:
 		status.NotReady = "the data directory is a copy, and not every peer has confirmed that it is current"
 	case !me.vetted:

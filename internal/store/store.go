@@ -87,6 +87,8 @@ type Config struct {
 	Copied bool
 	// Excused, if set, names the peers that a copy does not wait for. It must not block.
 	Excused func(ranges.NodeID) bool
+	// Synced, if set, is told the log's position after each sync, by a worker, before anything in it is acknowledged.
+	Synced func(ranges.LogPosition)
 	// Failed, if set, is told why Run is about to end, which a failed disk can put off for ever.
 	Failed func(error)
 }

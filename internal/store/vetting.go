@@ -9,8 +9,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// witnessWait is the least time that a starting node gives a silent peer to say that its
-// disk is old. Those that answer later are still heeded.
+// witnessWait is the least time that a starting node gives a silent peer to say that its disk is
+// old, in a cluster that has not been finalized. Those that answer later are still heeded.
 const witnessWait = time.Second
 
 // Dialer is a Network that has to connect, and whose handshake shows whether the disk is old.
@@ -25,7 +25,7 @@ type Dialer interface {
 // the network's giving up tells a dead peer from a slow one, so no peer that it can reach is passed over.
 func (s *Store) mayYetTestify(l *link) bool {
 	dialer, dials := s.cfg.Network.(Dialer)
-	return l.LatestAt == 0 && (s.cfg.Copied || s.now.Mono.Sub(s.self.startedAt) < witnessWait || dials && !dialer.Tried(l.node))
+	return l.LatestAt == 0 && (s.now.Mono.Sub(s.self.startedAt) < witnessWait || dials && !dialer.Tried(l.node))
 }
 
 // awaitsLoading reports whether a starting node must wait for peers that are reading their files,
@@ -42,8 +42,10 @@ func (s *Store) awaitsLoading() bool {
 	})
 }
 
-const onlyCopies = "the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: " +
-	"if they were moved and their originals have not run since, start each with --moved"
+func onlyCopies(self ranges.NodeID) string {
+	return fmt.Sprintf("the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: "+
+		"if its original has not run since the copy was made, run 'leasekeeper node confirm %d'", self)
+}
 
 // Started returns the position at which this process found the log.
 func (s *Store) Started() ranges.LogPosition { return s.self.startPosition }
@@ -54,7 +56,8 @@ func (s *Store) Synced() ranges.LogPosition { return ranges.LogPosition(s.self.s
 // Witness returns the furthest that this node has seen a peer's log reach.
 func (s *Store) Witness(peer ranges.NodeID) ranges.Witness { return s.log.Witness(peer) }
 
-// vet lets the node take part once its peers have had their chance to find its disk old.
+// vet decides when a node may take part. One that is no copy may at once, since its word counts
+// only where it is proved. So may a copy that an operator has confirmed.
 //
 // A copy needs every peer, twice. Once all have been heard it writes its log, and it takes
 // part when all have witnessed that. A peer that has witnessed one process ignores any
@@ -67,25 +70,29 @@ func (s *Store) Witness(peer ranges.NodeID) ranges.Witness { return s.log.Witnes
 func (s *Store) vet() {
 	me := &s.self
 	me.confirmed = false
+	copied := s.cfg.Copied && !s.claims.own.Confirmed
 	awaits := func(missing func(*link) bool) bool {
 		return slices.ContainsFunc(s.links, func(l *link) bool {
 			return l.shared > 0 && missing(l) && s.log.Witness(l.node) != ranges.Barred && (s.cfg.Excused == nil || !s.cfg.Excused(l.node))
 		})
 	}
+	if copied && awaits(func(l *link) bool { return l.LatestAt == 0 }) {
+		return
+	}
 	if awaits(s.mayYetTestify) || s.awaitsLoading() {
 		return
 	}
 	warned := me.amongCopies
-	if me.amongCopies = s.cfg.Copied && slices.ContainsFunc(s.index.all(), func(e entry) bool { return e.desc.Majority(s.cannotTestify) }); me.amongCopies {
+	if me.amongCopies = copied && slices.ContainsFunc(s.index.all(), func(e entry) bool { return e.desc.Majority(s.cannotTestify) }); me.amongCopies {
 		if !warned {
-			s.cfg.Logger.Error(onlyCopies)
+			s.cfg.Logger.Error(onlyCopies(s.cfg.Node))
 		}
 		return
 	}
 	me.confirmed = !awaits(func(l *link) bool {
 		return l.Latest.Flags&health.Unproved == 0 && l.Latest.Witness.Process != s.cfg.Process
 	})
-	me.claiming = s.cfg.Copied && awaits(func(l *link) bool {
+	me.claiming = copied && awaits(func(l *link) bool {
 		return l.Latest.Witness.Process != s.cfg.Process || s.log.Witness(l.node).Process != l.Latest.Process
 	})
 	if me.claiming {

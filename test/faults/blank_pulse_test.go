@@ -9,10 +9,10 @@ import (
 	"time"
 )
 
-// The pulse is left empty, as XFS leaves it when the power fails.
+// The pulse is left empty, as XFS leaves it when the power fails. Only a disk that is trusted needs this check.
 func TestALogAndStateThatArePutBackAfterAPowerCutAreNoticedWithNoWitness(t *testing.T) {
 	t.Parallel()
-	c := newEstate(t, 5, 3)
+	c := newTrustingEstate(t, 5, 3)
 	c.raiseAfterCopy(t)
 	c.hold(t, 3*time.Second)
 	c.killAll(t, 1, 2, 3)

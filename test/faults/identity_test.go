@@ -283,7 +283,7 @@ func TestOldMachinesAreRefusedAfterAMove(t *testing.T) {
 	for i, n := range old {
 		opts := c.copyOf(t, n)
 		if i == 0 {
-			opts.Flags = []string{"--moved"} // The three are a range's majority. The other two prove themselves.
+			opts.Flags = []string{"--moved", "--trust-disk"} // The three are a range's majority. The other two prove themselves.
 		}
 		moved = append(moved, c.startOutsider(t, opts))
 	}
@@ -356,6 +356,7 @@ func expectOldCopiesToWait(t *testing.T, copied int) {
 	}
 	var old []*lab.Outsider
 	for _, opts := range copies {
+		opts.Flags = []string{"--moved"} // It says nothing of their age.
 		opts.Join = append(addrsOf(copies), c.Addrs()[copied:]...)
 		old = append(old, c.startOutsider(t, opts))
 	}
@@ -365,11 +366,11 @@ func expectOldCopiesToWait(t *testing.T, copied int) {
 		}
 	}
 	for _, o := range old {
-		c.awaitOutput(t, o.Node, "start each with --moved")
+		c.awaitOutput(t, o.Node, "leasekeeper node confirm")
 	}
 }
 
-// Three nodes' --moved makes the copies a move of the whole cluster, as far as they can tell.
+// The operator's word for three nodes makes the copies a move of the whole cluster, as far as they can tell.
 func TestAStagingCopyThatHasRunStaysApartFromProduction(t *testing.T) {
 	t.Parallel()
 	c := newEstate(t, 5, identityRanges)
@@ -380,7 +381,7 @@ func TestAStagingCopyThatHasRunStaysApartFromProduction(t *testing.T) {
 		copies = append(copies, c.copyOf(t, n))
 	}
 	for i := 2; i < len(copies); i++ {
-		copies[i].Flags = []string{"--moved"}
+		copies[i].Flags = []string{"--moved", "--trust-disk"}
 	}
 	staging := c.startTogether(t, copies)
 	c.awaitReady(t, staging...)

@@ -110,7 +110,7 @@ func TestDamageInThreeLogsCostsNoNodeItsID(t *testing.T) {
 // disk goes back to before the first three took over, so many ranges use one term twice.
 func TestAForkedClusterServesAgainAndKeepsBothHistories(t *testing.T) {
 	t.Parallel()
-	c := newEstate(t, 5, identityRanges)
+	c := newTrustingEstate(t, 5, identityRanges)
 	c.raiseOnThree(t, func() {
 		check(t, c.CopyDisk(c.ctx, 3))
 		c.letFollowersHear(t) // So that the other two have seen it get further than its copy.

@@ -65,7 +65,7 @@ func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newEstate(t, 5, 3)
+			c := newTrustingEstate(t, 5, 3)
 			c.forkAfterTheRaise(t)
 			c.killAll(t, 4, 5)
 			c.startAll(t, 1)
@@ -80,7 +80,7 @@ func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 
 func TestASurvivorTellsOfARollbackWhoseNodeHasGone(t *testing.T) {
 	t.Parallel()
-	c := newEstate(t, 5, 3)
+	c := newTrustingEstate(t, 5, 3)
 	c.forkAfterTheRaise(t)
 	c.killAll(t, 3)
 	c.startAll(t, 1, 2)

@@ -47,8 +47,8 @@ type Options struct {
 	Region string
 	// Now puts the process ID above those of an older copy's later starts.
 	Now clock.Wall
-	// Moved is an operator's word that a copy is the node's latest state.
-	Moved bool
+	// Current is an operator's word that a copy is the node's latest state.
+	Current bool
 }
 
 // Dir is a locked data directory. It is safe for concurrent use.
@@ -122,17 +122,17 @@ func (d *Dir) start(opts Options) error {
 		}
 	}
 	id.Process = nextProcess(id.Process, opts.Now)
-	if opts.Moved && id.Old != "" {
+	if opts.Current && id.Old != "" {
 		id.Old, id.Former = "", Former{}
 	}
 	// A name stands for one set of votes, so two directories must never be admitted
 	// under the same. One that has no node keeps its name only for a plan's sake.
 	_, noPlan := d.fs.Stat(d.join(string(PlanFile)))
-	if id.Node == 0 && (errors.Is(noPlan, fs.ErrNotExist) || id.Cluster != "" || id.Copied && !opts.Moved) {
+	if id.Node == 0 && (errors.Is(noPlan, fs.ErrNotExist) || id.Cluster != "" || id.Copied && !opts.Current) {
 		id.Directory = rand.Text()
 	}
 	// A mark without a birth time is taken again, in case the file system has one.
-	if id.Copied && (id.Node == 0 || opts.Moved) || !id.Copied && id.Mark.Born == 0 {
+	if id.Copied && (id.Node == 0 || opts.Current) || !id.Copied && id.Mark.Born == 0 {
 		if err := d.remark(&id); err != nil {
 			return err
 		}

@@ -121,9 +121,9 @@ func TestOnlyAnOperatorUndoesAProofOfAge(t *testing.T) {
 	opts := options(t.TempDir())
 	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("proof", false) })
 	restarted := visit(t, opts)
-	opts.Moved = true
+	opts.Current = true
 	if moved := visit(t, opts); restarted.Old != "proof" || moved.Old != "" {
-		t.Errorf("a restart gave %+v, and one with --moved %+v", restarted, moved)
+		t.Errorf("a restart gave %+v, and one that is declared current %+v", restarted, moved)
 	}
 }
 
@@ -156,7 +156,7 @@ func TestACopyCanBeVouchedFor(t *testing.T) {
 	shell(t, root, "cp -Rp node moved; cp -Rp node proved")
 	moved, proved := options(filepath.Join(root, "moved")), options(filepath.Join(root, "proved"))
 	declared := moved
-	declared.Moved = true
+	declared.Current = true
 	visit(t, declared)
 	visit(t, proved, (*Dir).ProveCurrent)
 	for _, opts := range []Options{moved, proved} {

@@ -46,7 +46,7 @@ func newCluster(t testing.TB, nodes, userRanges int) *cluster {
 		c.view.Nodes = append(c.view.Nodes, membership.Node{ID: id, Region: regions[i%3], Seat: uint32(i / 3), Version: 1})
 		c.stores[id] = &fakeStore{}
 		listener, server := bufconn.Listen(1<<16), rpc.NewServer(nil)
-		api.RegisterAdminLocalServer(server, NewLocal(id, c.stores[id], c.View))
+		api.RegisterAdminLocalServer(server, c.local(id))
 		go func() { _ = server.Serve(listener) }()
 		conns[id] = must(rpc.Dial("127.0.0.1:1", nil, grpc.WithContextDialer(func(context.Context, string) (net.Conn, error) { return listener.Dial() })))
 		t.Cleanup(func() { _ = conns[id].Close(); server.Stop() })
@@ -63,11 +63,20 @@ func newCluster(t testing.TB, nodes, userRanges int) *cluster {
 		c.addRange(desc)
 	}
 	c.Service = New(Config{
-		Node: 1, Local: NewLocal(1, c.stores[1], c.View), Members: c,
+		Node: 1, Local: c.local(1), Members: c,
 		Conn:        func(id ranges.NodeID) (grpc.ClientConnInterface, error) { return conns[id], nil },
 		NextRangeID: func(context.Context) (ranges.ID, error) { return 1000, c.systemDown },
 	})
 	return c
+}
+
+func (c *cluster) local(id ranges.NodeID) *Local {
+	local := NewLocal(id, c.stores[id], c.View)
+	local.OnConfirm = func() error {
+		c.stores[id].confirmations++
+		return nil
+	}
+	return local
 }
 
 func (c *cluster) addRange(desc *ranges.Descriptor) {
@@ -127,6 +136,7 @@ func (c *cluster) Mark(_ context.Context, id ranges.NodeID, edit func(*membershi
 }
 
 type fakeStore struct {
+	confirmations     int
 	reports           []store.Report
 	stopped, draining bool
 	// ailing has what else Status should say.

@@ -40,6 +40,8 @@ type Local struct {
 	api.UnimplementedAdminLocalServer
 	// RangeBytes is the node's --range-size. Set it before the first call.
 	RangeBytes int64
+	// OnConfirm takes an operator's word for the node's disk. Set it before the first call.
+	OnConfirm func() error
 
 	node  ranges.NodeID
 	store Store
@@ -97,6 +99,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	summing := req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STATUS
 	if summing {
 		findings.merge(ailments(l.node, now))
+		resp.Waiting = EncodeWaiting(now.Waiting)
 	}
 	for i := range reports {
 		r, space := &reports[i], resp.User
@@ -159,6 +162,7 @@ func ailments(node ranges.NodeID, now store.Status) (found []*api.RangeGroup) {
 	add(now.Stranded > 0, "has found no good copy for %d of its damaged replicas: bring back any nodes that are down", now.Stranded)
 	add(now.Diverged > 0, "holds %d of the ranges whose replicas differ: run 'leasekeeper scrub'", now.Diverged)
 	add(now.Conflicts > 0, "keeps %d histories that lost a conflict: 'leasekeeper recover' lists them", now.Conflicts)
+	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))
 	add(now.Degraded, "is slower than the rest of its region, and gives its leases away: check its CPU, disk and network")
 	add(now.WriteFailure != nil, "cannot write its tables, and keeps trying: %v", now.WriteFailure)

@@ -31,6 +31,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		}
 	}
 	resp, whole := &api.StatusResponse{User: c.user.counts(), System: c.system.counts(), Findings: c.findings.sorted()}, c.whole()
+	resp.Waiting = c.waiting()
 	missing, err := s.missingKeys(ctx, c)
 	if err != nil {
 		return nil, err

@@ -305,7 +305,7 @@ func (p *Plan) Refusal() error {
 	}
 	if i := slices.IndexFunc(p.Hosts, p.awaitsProof); i >= 0 {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
-			"start it with --moved if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
+			"run 'leasekeeper node confirm %[1]d' if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
 	}
 	return nil
 }

@@ -59,6 +59,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("system_leases", "System ranges that this node would serve.", float64(held.System))
 	gauge("preferred_leases", "User ranges that this node would serve in their preferred region.", float64(held.Preferred))
 	gauge("replicas", "Replicas on this node.", float64(s.Replicas))
+	gauge("ranges_awaiting_proof", "Ranges that have a running majority, and wait because too much of it has rebooted.", float64(len(s.Waiting)))
 	gauge("ready", "1 if /readyz would succeed.", truth(c.NotReady() == ""))
 	gauge("caught_up", "1 if no leader finds this node behind.", truth(s.CaughtUp))
 	gauge("draining", "1 if the node is giving its leases away on request.", truth(s.Draining))

@@ -87,6 +87,9 @@ func (l *Log) keepBarsUnsaved() {
 	l.unsaved = slices.DeleteFunc(l.unsaved, func(node ranges.NodeID) bool { return l.witnesses[node] != ranges.Barred })
 }
 
+// Position returns the log's position once the write is durable.
+func (w *Write) Position() ranges.LogPosition { return w.position }
+
 // Run makes the write durable. After an error its fate is unknown, and the log can
 // only be closed.
 func (w *Write) Run() error {

@@ -24,7 +24,7 @@ func TestCopiesOfAMajorityAreNotProvedByPeersThatWereDown(t *testing.T) {
 		}
 		s.run("repeat 1: start M,W; advance 15s; status H; status E; status N")
 	})
-	if said := strings.Join(s.said, "\n"); v != nil || !strings.Contains(said, "put: 8") || strings.Count(said, "start each with --moved") != 3 {
+	if said := strings.Join(s.said, "\n"); v != nil || !strings.Contains(said, "put: 8") || strings.Count(said, "leasekeeper node confirm") != 3 {
 		t.Errorf("%v\n%s", v, said)
 	}
 }

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/node/marker"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
+	"tallybrook.example/leasekeeper/internal/store"
+)
+
+const (
+	waitingLookEvery = 500 * time.Millisecond
+	// waitingPatience keeps the log quiet while the machines of a cold start come up one by one.
+	waitingPatience = 2 * time.Second
+	waitingLogEvery = time.Minute
+)
+
+// openMarker never fails, since a node with no marker is as safe as one that has rebooted.
+func (p *process) openMarker() *marker.Marker {
+	id := p.dir.Identity()
+	opts := marker.Options{Dirs: p.cfg.MarkerDirs, Cluster: id.Cluster, Node: id.Node, First: p.first}
+	if len(id.History) > 0 {
+		opts.Last = id.History[len(id.History)-1].Process
+	}
+	held, err := marker.Open(opts)
+	switch {
+	case err != nil:
+		p.log.Warn("cannot keep a reboot marker, so each restart counts as a reboot: set "+marker.DirVariable+" to a directory in tmpfs", "error", err)
+	case held.OnDisk():
+		p.log.Warn("the reboot marker is not in tmpfs, so it must never be restored together with the data directory", "marker", held.Path())
+	}
+	return held
+}
+
+// recordStart makes this process the latest of the data directory and of its marker.
+func (m *member) recordStart() error {
+	found := m.store.Started()
+	err := m.marker.Begin(m.id.Process, found, func() error { return m.dir.RecordStart(found) })
+	if errors.Is(err, marker.ErrBehind) {
+		return fmt.Errorf("%w: %w", store.ErrOldDisk, err)
+	}
+	if m.marker.Confirmed() {
+		m.store.Confirm()
+	}
+	if err == nil && !m.marker.Kept() && !m.first {
+		m.log.Info("no reboot marker shows this disk to be current, so the node starts a new incarnation", "trust_disk", m.cfg.TrustDisk)
+	}
+	return err
+}
+
+func (m *member) countsUnproved() bool {
+	return m.cfg.TrustDisk || !m.version.Allows(version.IncarnationProofs)
+}
+
+// confirm takes an operator's word that the disk has not been restored. It holds until the next reboot.
+func (m *member) confirm() error {
+	if m.dir.Identity().Copied {
+		if err := m.dir.ProveCurrent(); err != nil {
+			return err
+		}
+	}
+	m.marker.Confirm()
+	m.store.Confirm()
+	m.log.Warn("an operator has confirmed that this disk was not restored")
+	return nil
+}
+
+// logWaiting reports the ranges that wait for proof, and says how to end the wait.
+func (m *member) logWaiting(ctx context.Context) {
+	// due is when to log next, or zero while no range waits.
+	var due time.Time
+	for logged := false; system.Pause(ctx, waitingLookEvery); {
+		waiting, now := admin.SumWaiting(admin.EncodeWaiting(m.store.Status().Waiting)), time.Now()
+		switch {
+		case waiting == nil:
+			if logged {
+				m.log.Info("no range waits for a rebooted node any more")
+			}
+			due, logged = time.Time{}, false
+		case due.IsZero():
+			due = now.Add(waitingPatience)
+		case now.After(due):
+			m.log.Error(explain.Waiting(waiting))
+			due, logged = now.Add(waitingLogEvery), true
+		}
+	}
+}
