@@ -18,6 +18,8 @@ type Batch struct {
 	// operation runs, as etcd does. Two of them can then both find a key missing,
 	// and both act on that.
 	ConditionsFirst bool
+	// WantRevision sets Result.Revision even if the batch only reads.
+	WantRevision bool
 }
 
 func (b Batch) proto() *api.Batch {
@@ -36,7 +38,7 @@ func (b Batch) request() *api.Request {
 	if len(b.If)+len(b.Else) == 0 && len(b.Then) == 1 && p.ThenOps[0].GetDeleteRange() != nil {
 		p.ElseOps = p.ThenOps
 	}
-	return &api.Request{Batch: p}
+	return &api.Request{Batch: p, WantRevision: b.WantRevision}
 }
 
 func opProtos(ops []Op) []*api.Op {

@@ -91,7 +91,7 @@ type Result struct {
 	FailedCondition int
 	// Ops has one result for each operation of the branch that ran.
 	Ops []*OpResult
-	// Revision is the key group's, after a batch that writes.
+	// Revision is the key group's, after a batch that writes or sets WantRevision.
 	Revision int64
 	// Who answered, for which range, and under which lease. A recovery puts the sequence
 	// of each range that it rebuilds at least 2^20 above every earlier one in the cluster.

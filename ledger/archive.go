@@ -119,7 +119,11 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweepi
 	if last > 0 {
 		// Rounds need a head of format 2, and posts of format 1 must be shut out
 		// before IDs move without a change of their mark.
-		if err := l.upgrade(ctx, m); err != nil {
+		changed, err := l.convert(ctx, m)
+		if changed {
+			defer l.inBackground(m, l.sweepIfLarge) // Started now, it would repeat this pass's work.
+		}
+		if err != nil {
 			return 0, err
 		}
 		spared = 0

@@ -101,15 +101,25 @@ func (in *history) readHead(ctx context.Context, ops ...client.Op) (head, []*cli
 	return h, found[len(gets):], err
 }
 
-// upgrade brings m from format 1 to format 2, and does nothing if that has been done.
-// The store builds the head from what it finds, so posts of format 1 that are under
-// way cannot make it fail: each is either counted or refused.
+// upgrade brings m from format 1 to format 2, and does nothing if that has been done. It starts
+// archiving a large merchant, whose count of bytes written begins at 0 and so would not.
 func (l *Ledger) upgrade(ctx context.Context, m Merchant) error {
-	_, err := l.kv.Do(ctx, upgradeBatch(m.keys()))
-	if errors.Is(err, client.ErrNotInteger) {
-		return nil
+	changed, err := l.convert(ctx, m)
+	if changed {
+		l.inBackground(m, l.sweepIfLarge)
 	}
 	return err
+}
+
+// convert is upgrade without the archiving, and reports whether it may have changed m.
+// The store builds the head from what it finds, so posts of format 1 that are under
+// way cannot make it fail: each is either counted or refused.
+func (l *Ledger) convert(ctx context.Context, m Merchant) (changed bool, _ error) {
+	_, err := l.kv.Do(ctx, upgradeBatch(m.keys()))
+	if errors.Is(err, client.ErrNotInteger) {
+		return false, nil
+	}
+	return err == nil || errors.Is(err, client.ErrOutcomeUnknown), err
 }
 
 func upgradeBatch(k keys) client.Batch {

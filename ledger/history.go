@@ -16,7 +16,7 @@ type history struct {
 	// began is the checkpoint of the first read, if there has been one, and era is its eraOf.
 	began *checkpoint
 	era   uint64
-	// revision is the highest that a write to the group has shown, or 0.
+	// revision is the highest that the group has shown, or 0.
 	revision int64
 }
 
@@ -34,9 +34,15 @@ func (in *history) saw(result client.Result) error {
 	return nil
 }
 
-// requireRevision follows an answer that showed no revision. Later writes must have a condition on one, so it
-// takes the lowest. If the group is far past that, the first of them does nothing but show the present one.
-func (in *history) requireRevision() { in.revision = max(in.revision, 1) }
+// begin is the first read of a call that writes. It learns a revision, so that every write can
+// have the condition that the group is still in this history.
+func (in *history) begin(ctx context.Context) error {
+	result, err := in.l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(in.m.keys().of(headKey))}, WantRevision: true})
+	if err != nil {
+		return err
+	}
+	return in.saw(result)
+}
 
 // read runs ops on the group.
 func (in *history) read(ctx context.Context, ops ...client.Op) ([]*client.OpResult, error) {

@@ -12,8 +12,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
-	"tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 // idReads are the calls that take several reads. Each returns the IDs that it got, oldest first.
@@ -135,29 +133,44 @@ func TestAnImportAcrossARecoveryThatLostItsArchivedPostsLeavesNoHole(t *testing.
 	wantEntries(t, c.ledger(), wave+1)
 }
 
-// An import for a merchant of format 1 begins with single posts.
-func TestSinglePostsOfAnImportStopAtARecovery(t *testing.T) {
-	var ahead error
-	for _, at := range []int{20, 21} {
-		c, sent := newTwoRanges(t), 0
-		fillFormat1(t, format1.New(c.group.store.kv), 1)
-		c.before = func(*api.Request) {
-			if sent++; sent == at {
-				c.recover(&c.group, 0)
+// Both imports have a batch that fails and is sent again. The group loses all of the call's posts
+// before each of its requests in turn, and none may then be made, or declined for want of the others.
+func TestNoPostOfAnImportGoesAheadOfLostOnes(t *testing.T) {
+	overflowing := firstPosts(6)[1:]
+	overflowing[2].Amount = math.MaxInt64
+	for name, test := range map[string]struct {
+		prepare func(*twoRanges)
+		posts   []Posting
+	}{
+		"in format 1":      {func(c *twoRanges) { fillFormat1(t, client.Through(c.do), 1) }, firstPosts(postsPerBatch + 2)[1:]},
+		"near an overflow": {func(c *twoRanges) { fill(t, c.ledger(), 1) }, overflowing},
+	} {
+		for at := 2; ; at++ { // The first request is the read that fixes the call's history.
+			c, sent := newTwoRanges(t), 0
+			test.prepare(c)
+			kept := len(c.group.writes)
+			c.before = func(req *api.Request) {
+				// The archiving that an upgrade starts reads the head with other keys, and is not counted.
+				if ops := req.Batch.ThenOps; len(ops) == 1 || ops[0].GetGet() == nil {
+					if sent++; sent == at {
+						c.recover(&c.group, kept)
+					}
+				}
+			}
+			l := hasty(inOrder{client.Through(c.do)})
+			_, err := l.PostAll(t.Context(), shop, test.posts)
+			if check(t, l.Wait(t.Context())); sent < at {
+				check(t, err)
+				break
+			}
+			c.before = func(*api.Request) {}
+			wantError(t, err, client.ErrUnavailable)
+			ids, err := l.kv.Scan(t.Context(), shop.keys().ids(liveIDs, "", ""), client.ScanOptions{})
+			if check(t, err); len(ids.KeyValues) != 1 {
+				t.Errorf("%s, with the recovery before request %d, %d posts went ahead", name, at, len(ids.KeyValues)-1)
 			}
 		}
-		if _, err := hasty(inOrder{client.Through(c.do)}).PostAll(t.Context(), shop, firstPosts(postsPerBatch)[1:]); !errors.Is(err, client.ErrUnavailable) {
-			t.Fatalf("got %v", err)
-		}
-		entries, err := c.ledger().List(t.Context(), shop, MaxList)
-		check(t, err)
-		if len(entries) > 1 {
-			t.Errorf("%d posts went ahead of the lost ones", len(entries))
-		} else if len(entries) == 1 {
-			ahead = errors.New("one post went ahead of the lost ones")
-		}
 	}
-	known.Failure(t, "single-post-of-an-import", ahead)
 }
 
 // inOrder delivers the batches that are started together one at a time.

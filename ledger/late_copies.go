@@ -72,11 +72,12 @@ func (l *Ledger) latestCopy(ctx context.Context, m Merchant, id string, plain *c
 }
 
 // confirmed returns the first answer for an ID in the history that has survived, or ErrNotFound.
-// plain is what the archive has under the ID.
-func (l *Ledger) confirmed(ctx context.Context, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
+// plain is what the archive has under the ID. The requests on which the answer rests go through w.
+func (l *Ledger) confirmed(ctx context.Context, w *witness, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
+	witnessed := New(w)
 	key := m.keys().id(liveIDs, id)
 	for range postAttempts {
-		h, live, err := l.readHead(ctx, m, client.Get(key))
+		h, live, err := witnessed.readHead(ctx, m, client.Get(key))
 		switch {
 		case err != nil:
 			return nil, err
@@ -85,19 +86,19 @@ func (l *Ledger) confirmed(ctx context.Context, m Merchant, id string, plain *cl
 		case h.purged == 0:
 			return nil, ErrNotFound // No ID has left the group.
 		}
-		if _, err := l.borneOut(ctx, m, h, id, plain); !errors.Is(err, ErrNotFound) {
+		if _, err := witnessed.borneOut(ctx, m, h, id, plain); !errors.Is(err, ErrNotFound) {
 			return plain, err
 		}
-		kv, err := l.latestCopy(ctx, m, id, plain)
+		kv, err := witnessed.latestCopy(ctx, m, id, plain)
 		if err != nil {
 			return nil, err
 		}
-		if record, err := l.borneOut(ctx, m, h, id, kv); record.refusal == "" {
+		if record, err := witnessed.borneOut(ctx, m, h, id, kv); record.refusal == "" {
 			return kv, err
 		}
 		// A refusal has no entry to bear it out, and a post that looked before it was copied may be
 		// on its way. So the group decides, as for any first answer.
-		result, err := l.kv.Do(ctx, client.Batch{
+		result, err := w.Do(ctx, client.Batch{
 			If:   []client.Condition{client.Missing(key), m.keys().head().nonePurgedSince(h.copied)},
 			Then: []client.Op{client.Put(key, kv.Value)},
 		})

@@ -74,9 +74,6 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 				_ = l.learn(m, result.Ops[thenHead]) // The batch has just read it as a head.
 			}
 			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
-			if upgraded {
-				l.inBackground(m, l.sweepIfLarge)
-			}
 			return a.answer(result.Ops[thenVerdict])
 		case result.FailedCondition == ifIDUnused:
 			return m.repeat(p.ID, a.content, result.Ops[elseID].Kvs[0])

@@ -59,13 +59,13 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 		}
 		open[i] = &openPost{attempt: a, into: &answers[i]}
 	}
-	in := l.history(m)
-	if err := in.lasts(ctx); err != nil { // The first answers may come from the archive.
+	in := &importer{history: l.history(m)}
+	if err := in.begin(ctx); err != nil {
 		return nil, err
 	}
 	for fruitless := 0; len(open) > 0; {
-		wave := open[:min(len(open), batchesPerWave*postsPerBatch)]
-		if err := l.postWave(ctx, in, wave); err != nil {
+		wave := nextWave(open)
+		if err := in.postWave(ctx, wave); err != nil {
 			return nil, err
 		}
 		left := unanswered(wave)
@@ -88,6 +88,23 @@ type openPost struct {
 	attempt
 	into     *Answer
 	answered bool
+	// alone means that it was in a batch that overflowed, and so goes in a wave of its own.
+	alone bool
+}
+
+// nextWave returns the first of open, which is not empty.
+func nextWave(open []*openPost) []*openPost {
+	if open[0].alone {
+		return open[:1]
+	}
+	return open[:min(len(open), batchesPerWave*postsPerBatch)]
+}
+
+// importer is one call of PostAll.
+type importer struct {
+	*history
+	// upgraded means that the call has brought the merchant to format 2.
+	upgraded bool
 }
 
 // settle records a final answer, and returns any other error.
@@ -105,17 +122,14 @@ func unanswered(posts []*openPost) []*openPost {
 
 // postWave answers some of posts. It sends several batches at once, and they may arrive
 // in any order. So each one applies only if the IDs of all those before it have records.
-func (l *Ledger) postWave(ctx context.Context, in *history, posts []*openPost) error {
-	m := in.m
+func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
+	l, m := in.l, in.m
 	copied, checked := l.rounds.get(m), checkpoint(0)
 	if copied > 0 {
 		if err := l.settleArchived(ctx, m, posts); err != nil {
 			return err
 		}
-		if left := unanswered(posts); len(left) < len(posts) {
-			posts = left
-			in.requireRevision()
-		}
+		posts = unanswered(posts)
 		for _, p := range posts {
 			checked = max(checked, p.checked)
 		}
@@ -144,10 +158,12 @@ func (l *Ledger) postWave(ctx context.Context, in *history, posts []*openPost) e
 		}
 		var err error
 		switch {
-		case errors.Is(s.err, client.ErrNotInteger), errors.Is(s.err, client.ErrOverflow):
-			// Post knows what to do about either error, once the earlier posts have their answers.
+		case errors.Is(s.err, client.ErrNotInteger):
+			return in.upgrade(ctx) // The later batches have failed as well, or will be found to have answers.
+		case errors.Is(s.err, client.ErrOverflow):
+			// Only once the earlier posts have their answers is it known that these are next.
 			if len(unanswered(posts[:slices.Index(posts, s.posts[0])])) == 0 {
-				err = l.postSingly(ctx, in, s.posts)
+				err = in.noteOverflow(ctx, s.posts)
 			}
 		case s.err != nil:
 			err = s.err
@@ -182,15 +198,23 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 	return looks.Wait()
 }
 
-func (l *Ledger) postSingly(ctx context.Context, in *history, posts []*openPost) error {
-	in.requireRevision()
+// upgrade follows a batch that found no head of format 2.
+func (in *importer) upgrade(ctx context.Context) error {
+	if in.upgraded {
+		return in.unlessRebuilt(ctx, in.m.damaged("%q does not hold the ledger's numbers", in.m.keys().head()))
+	}
+	in.upgraded = true
+	return in.l.upgrade(ctx, in.m)
+}
+
+// noteOverflow follows a batch that an overflow has undone. That does not say which post is at fault, so
+// each is sent again alone. One that overflows alone is sent a third time, to record its refusal.
+func (in *importer) noteOverflow(ctx context.Context, posts []*openPost) error {
+	if posts[0].overflows {
+		return in.unlessRebuilt(ctx, in.m.damaged("one of its counters cannot be raised"))
+	}
 	for _, p := range posts {
-		if err := p.settle(l.Post(ctx, in.m, p.Posting)); err != nil {
-			return err
-		}
-		if err := in.lasts(ctx); err != nil {
-			return err
-		}
+		p.alone, p.overflows = true, len(posts) == 1
 	}
 	return nil
 }
@@ -218,10 +242,7 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 		b.If = append(b.If, client.Exists(k.id(liveIDs, p.ID)))
 	}
 	var size int64
-	var each client.Batch
-	if revision > 0 {
-		each.If = []client.Condition{k.notRebuiltSince(revision)}
-	}
+	each := client.Batch{If: []client.Condition{k.notRebuiltSince(revision)}}
 	for _, p := range posts {
 		id := k.id(liveIDs, p.ID)
 		size += p.size()

@@ -14,7 +14,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	format1 "tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 func firstPosts(count int64) (posts []Posting) {
@@ -35,9 +34,9 @@ func (s shuffling) Start(ctx context.Context, b client.Batch, done func(client.R
 func TestPostAllKeepsItsOrderThroughFailuresAndArchiving(t *testing.T) {
 	const count = 1300
 	s := newOneRange(t)
-	fillFormat1(t, format1.New(s.kv), 3)
+	fillFormat1(t, s.kv, 3)
 	var writes atomic.Int64
-	s.intercept.Store(new(func(*api.Request) bool { return writes.Add(1) == 125 }))
+	s.intercept.Store(new(func(*api.Request) bool { return writes.Add(1) == 10 }))
 	l := New(shuffling{s.kv})
 	_, err := l.PostAll(t.Context(), shop, firstPosts(700))
 	wantError(t, err, client.ErrDiskFull)

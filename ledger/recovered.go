@@ -73,7 +73,7 @@ func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*cl
 			return found[0], before, nil
 		}
 		w := &witness{Requester: l.kv}
-		kv, err := New(w).confirmed(ctx, m, id, found[0])
+		kv, err := l.confirmed(ctx, w, m, id, found[0])
 		if before.covers(w.latest) {
 			return kv, before, err
 		}

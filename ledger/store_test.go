@@ -94,7 +94,12 @@ func (s *oneRange) run(req *api.Request) (*api.Response, error) {
 		return nil, net.ErrClosed
 	}
 	if !shape.Writes {
-		return s.engine.Read(req, s.desc)
+		// The engine has no record of the range, and so no revision, until its first write.
+		resp, err := s.engine.Read(&api.Request{Batch: req.Batch}, s.desc)
+		if err == nil && req.WantRevision {
+			resp.Revision = s.state.Revision
+		}
+		return resp, err
 	}
 	return statetest.Write(s.engine, &s.state, req, clock.System{}.Now().Wall)
 }

@@ -96,7 +96,7 @@ func (l *Ledger) inBackground(m Merchant, work func(context.Context, Merchant) e
 
 func (l *Ledger) sweepIfLarge(ctx context.Context, m Merchant) error {
 	h, oldest, err := l.oldestLive(ctx, m)
-	if err != nil || h.seq-oldest < largeUpgrade {
+	if err != nil || h.seq-oldest+1 < largeUpgrade {
 		return err
 	}
 	return l.sweep(ctx, m)

@@ -7,7 +7,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	format1 "tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 func liveKeys(t *testing.T, kv *client.Client) int {
@@ -46,15 +45,42 @@ func TestHistoryLeavesByItselfEvenIfASweeperDies(t *testing.T) {
 func TestOnlyALargeLedgerOfFormat1IsSweptWhenItIsUpgraded(t *testing.T) {
 	for count, want := range map[int64]int{500: 501, largeUpgrade: keepEntries} {
 		s := newOneRange(t)
-		fillFormat1(t, format1.New(s.kv), count)
+		fillFormat1(t, s.kv, count)
 		l := New(s.kv)
 		p, e := nth(count + 1)
 		_, err := l.Post(t.Context(), shop, p)
 		check(t, err)
 		check(t, l.Wait(t.Context()))
-		t.Run(fmt.Sprint(count), func(t *testing.T) { wantLiveKeys(t, s.kv, want) })
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			// The sweep starts beside the post, and may have chosen its entries before that one was made.
+			_, oldest, err := l.oldestLive(t.Context(), shop)
+			if check(t, err); oldest == count-keepEntries+1 {
+				want++
+			}
+			wantLiveKeys(t, s.kv, want)
+		})
 		if got, err := l.Reconcile(t.Context(), shop); err != nil || got != (Statement{Entries: e.Seq, Balance: e.Balance}) {
 			t.Errorf("reconciling: %+v, %v", got, err)
 		}
+	}
+}
+
+func TestEveryCallThatUpgradesALargeLedgerStartsItsArchiving(t *testing.T) {
+	const count = largeUpgrade + 10
+	first, _ := nth(1)
+	for name, call := range map[string]func(*Ledger) error{
+		"a repeat":                func(l *Ledger) error { _, err := l.Post(t.Context(), shop, first); return err },
+		"an import":               func(l *Ledger) error { _, err := l.PostAll(t.Context(), shop, []Posting{first}); return err },
+		"an Archive of one entry": func(l *Ledger) error { _, err := l.Archive(t.Context(), shop, count-4); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			kv := newOneRange(t).kv
+			putKeys(t, kv, format1Keys(count, 3))
+			l := hasty(kv)
+			check(t, call(l))
+			check(t, l.Wait(t.Context()))
+			wantLiveKeys(t, kv, keepEntries)
+		})
 	}
 }

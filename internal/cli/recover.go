@@ -66,13 +66,9 @@ serving, and is safe to repeat.`,
 		}
 		recovering := *confirm && (len(plan.Ranges) > 0 || plan.Begun())
 		if recovering {
-			if plan.Refusal() == nil {
-				partedBy(plan.TakenBack()).upgradeEarly(cmd, cluster)
-			}
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
 			}
-			partedBy(plan.TakenBack()).upgradeRest(cmd, cluster)
 		}
 		result := newRecoveryResult(plan)
 		result.Recovered = recovering

@@ -80,7 +80,6 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 		if err != nil {
 			return err
 		}
-		partedBy(source.Gaps()).upgradeRest(cmd, flags.cluster)
 		result := newBackupResult(source.Manifest, outcome.Cluster, began)
 		result.Repeated = outcome.Repeated
 		return printResult(cmd, result, func(w io.Writer) {

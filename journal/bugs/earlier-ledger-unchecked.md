@@ -41,3 +41,23 @@ The earlier package is shut out of such a merchant even if nothing was lost. Whe
 ## Tests
 
 `earlier_ledger_test.go` in `test/faults`, whose two tests made a second entry before the fix. `TestTheEarlierPackagePostsNothingTwiceAfterItsArchiveHasLostIDs` in `ledger` shows a repeat that comes before the upgrade, and is still marked `earlier-ledger-unchecked`.
+
+## Closed by refusing the client
+
+Upgrading merchants from `recover` and `restore` only narrowed the window, so it was deleted, with the copy of the old package that its tests used. Nodes now refuse the Go client of 0.1, which that package was released with.
+
+No release states a version, and the client of 0.2 and callers in other languages had to go on working.
+
+| Check | Fault |
+|---|---|
+| Refuse a stream that states no version | It refuses 0.2's client and every other language too |
+| Refuse a stream that does not ask for a clock sample | Other languages need not ask, and 0.2 does not on a stream that it has just opened again |
+| Refuse the old post's batch | The store would have to know the ledger's keys, and look at every write |
+| **Refuse the lookup with which 0.1 dials** | It costs other requests nothing, but does not stop a program that dialled before the upgrade |
+
+That lookup asks for 512 ranges from the first key, with the content type and metadata of our own Go client. `Preload` in 0.2 can send the same, over gRPC, but only after it has learned its cluster and been told that the route is not cached.
+So a lookup that names a cluster is refused only by a node that has the route. Should the cache fill between the two lookups, that `Preload` fails once with `ErrUnavailable`.
+
+Two ways in remain, and the upgrade steps name both: a program of 0.1 that is never restarted, and a copy of the old package that is compiled against a later client. Neither can post to a merchant of format 2.
+
+The old package wrote `ledger/testdata/format-1` before it was deleted. The tests are `TestOnlyTheGoClientOfTheFirstReleaseIsRefused` and `ledger/format1_test.go`, and those named above are gone.

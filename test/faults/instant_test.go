@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -20,8 +19,6 @@ import (
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/instant"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
-	"tallybrook.example/leasekeeper/ledger"
-	"tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 const instantNodes, instantRanges = 5, 60
@@ -214,36 +211,9 @@ func (c cluster) startInstantTraffic(t *testing.T) *instant.Traffic {
 			return err
 		},
 	}
-	if help := must(c.runCLI("backup", "--help"))(t); !strings.Contains(help, "--partial") {
-		cfg.Ledger = func(kv *client.Client) instant.Books { return firstLedger{format1.New(kv)} }
-	}
 	ctx, cancel := context.WithTimeout(c.ctx, settleTimeout)
 	defer cancel()
 	traffic := must(instant.Start(ctx, cfg))(t)
 	t.Cleanup(traffic.Stop)
 	return traffic
-}
-
-// firstLedger lets -binary name the first release, which refuses the present ledger's batches.
-type firstLedger struct{ books *format1.Ledger }
-
-func (l firstLedger) Post(ctx context.Context, m ledger.Merchant, p ledger.Posting) (ledger.Receipt, error) {
-	r, err := l.books.Post(ctx, format1.Merchant(m), format1.Posting{ID: p.ID, Amount: p.Amount})
-	return ledger.Receipt{Seq: r.Seq, Balance: r.Balance, Repeat: r.Repeat}, presentError(m, err)
-}
-
-func (l firstLedger) Archive(ctx context.Context, m ledger.Merchant, keep int64) (int64, error) {
-	return l.books.Archive(ctx, format1.Merchant(m), keep)
-}
-
-func (l firstLedger) Reconcile(ctx context.Context, m ledger.Merchant) (ledger.Statement, error) {
-	s, err := l.books.Reconcile(ctx, format1.Merchant(m))
-	return ledger.Statement{Entries: s.Entries, Balance: s.Balance}, presentError(m, err)
-}
-
-func presentError(m ledger.Merchant, err error) error {
-	if damage, ok := errors.AsType[*format1.DamageError](err); ok {
-		return &ledger.DamageError{Merchant: m, Problem: damage.Problem}
-	}
-	return err
 }

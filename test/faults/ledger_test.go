@@ -23,7 +23,6 @@ import (
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/ledger"
-	"tallybrook.example/leasekeeper/ledger/testdata/format1"
 )
 
 // stallingLink carries a client's connections. While it is stalled it keeps what the
@@ -90,7 +89,7 @@ func TestADeclinedPayoutNeverApplies(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, 5, 3)
 	type postFunc func(ctx context.Context, kv *client.Client, id string, amount int64) error
-	shop, oldShop, zero := ledger.Merchant{Region: "east", Number: 1}, format1.Merchant{Region: "east", Number: 2}, new(int64(0))
+	shop, naive, zero := ledger.Merchant{Region: "east", Number: 1}, ledger.Merchant{Region: "east", Number: 2}, new(int64(0))
 	for name, run := range map[string]struct {
 		merchant ledger.Merchant
 		post     postFunc
@@ -102,10 +101,14 @@ func TestADeclinedPayoutNeverApplies(t *testing.T) {
 			return err
 		}, ledger.ErrDeclined, 1010},
 		// This shows that the stalled attempt does arrive, and so that the test can fail.
-		"format 1 pays it": {ledger.Merchant(oldShop), func(ctx context.Context, kv *client.Client, id string, amount int64) error {
-			_, err := format1.New(kv).Post(ctx, oldShop, format1.Posting{ID: id, Amount: amount, Floor: zero})
+		"a decline that is not recorded is paid": {naive, func(ctx context.Context, kv *client.Client, id string, amount int64) error {
+			record := naive.String() + "/id/" + id
+			_, err := kv.Do(ctx, client.Batch{
+				If:   []client.Condition{client.Missing(record)},
+				Then: []client.Op{client.Add(naive.String()+"/balance", amount, client.AtLeast(0)), client.Put(record, nil)},
+			})
 			return err
-		}, format1.ErrDeclined, 510},
+		}, client.ErrOutOfBounds, 510},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var link stallingLink
@@ -130,9 +133,10 @@ func TestADeclinedPayoutNeverApplies(t *testing.T) {
 			check(t, run.post(c.ctx, other, "sale", 1000))
 			link.release()
 			c.hold(t, 2*time.Second)
-			if got := must(ledger.New(other).Reconcile(c.ctx, run.merchant))(t); got.Balance != run.want {
-				t.Errorf("the balance is %d, want %d", got.Balance, run.want)
+			if got := must(ledger.New(other).Balance(c.ctx, run.merchant))(t); got != run.want {
+				t.Errorf("the balance is %d, want %d", got, run.want)
 			}
+			must(ledger.New(other).Reconcile(c.ctx, shop))(t)
 		})
 	}
 }
@@ -176,18 +180,17 @@ func TestAPostWrittenFromTheDocsAppliesOnce(t *testing.T) {
 	}
 }
 
-// The real ledger is of format 1, so that any build can store it.
 func TestTheWorkloadLeavesARealLedgerAlone(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, 5, 6)
 	kv := c.connect(t)
-	books := format1.New(kv)
+	books := ledger.New(kv)
 	var posts sync.WaitGroup
 	for number := 0; number < c.Merchants; number += 9 {
-		m := format1.Merchant{Region: lab.Regions[number*len(lab.Regions)/c.Merchants], Number: uint32(number)}
+		m := ledger.Merchant{Region: lab.Regions[number*len(lab.Regions)/c.Merchants], Number: uint32(number)}
 		posts.Go(func() {
-			_, first := books.Post(c.ctx, m, format1.Posting{ID: "a", Amount: 100})
-			_, second := books.Post(c.ctx, m, format1.Posting{ID: "b", Amount: 20})
+			_, first := books.Post(c.ctx, m, ledger.Posting{ID: "a", Amount: 100})
+			_, second := books.Post(c.ctx, m, ledger.Posting{ID: "b", Amount: 20})
 			_, archived := books.Archive(c.ctx, m, 1)
 			if err := errors.Join(first, second, archived); err != nil {
 				t.Error(err)

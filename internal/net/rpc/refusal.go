@@ -21,9 +21,14 @@ func ForCluster(ctx context.Context, cluster string) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, clusterKey, cluster)
 }
 
+// MeantClusters returns what the caller of an incoming call gave to ForCluster.
+func MeantClusters(ctx context.Context) []string {
+	return metadata.ValueFromIncomingContext(ctx, clusterKey)
+}
+
 // CheckCluster refuses an incoming call that names a cluster other than own.
 func CheckCluster(ctx context.Context, own string) error {
-	for _, meant := range metadata.ValueFromIncomingContext(ctx, clusterKey) {
+	for _, meant := range MeantClusters(ctx) {
 		if meant != "" && meant != own {
 			return refuse(codes.FailedPrecondition, api.Code_CODE_UNAVAILABLE, "the node at this address is in cluster %q, not %q", own, meant)
 		}

@@ -310,23 +310,6 @@ func (p *Plan) Refusal() error {
 	return nil
 }
 
-// TakenBack returns the users' keys that may lose writes by this plan, or have by an earlier run.
-func (p *Plan) TakenBack() (spans []keys.Span) {
-	for _, r := range p.Ranges {
-		if !r.Desc.System() {
-			if spans = append(spans, r.Damaged...); !r.Complete {
-				spans = append(spans, r.Desc.Span)
-			}
-		}
-	}
-	for _, desc := range p.healthy {
-		if !desc.System() && wasRebuilt(desc) {
-			spans = append(spans, desc.Span)
-		}
-	}
-	return spans
-}
-
 func (p *Plan) adviseOn(silent membership.Node) error {
 	if slices.ContainsFunc(p.Hosts, func(h *Host) bool { return h.Node() == 0 && h.Addr == silent.Addr }) {
 		return fmt.Errorf("node %d cannot return as itself (%s): add it to --lost, and leave it running so that its files are used", silent.ID, p.WhySilent(silent))

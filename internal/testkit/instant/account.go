@@ -19,26 +19,13 @@ const (
 	repeatsAtOnce = 64
 )
 
-// Books is what the traffic uses of package ledger.
-type Books interface {
-	Post(context.Context, ledger.Merchant, ledger.Posting) (ledger.Receipt, error)
-	Archive(ctx context.Context, m ledger.Merchant, keep int64) (int64, error)
-	Reconcile(context.Context, ledger.Merchant) (ledger.Statement, error)
-}
-
 // account makes a few posts to one merchant in each step, and meanwhile archives all but
 // the newest entry into a range of its own. Post n has the ID n and the amount n.
-type account struct {
-	ledger.Merchant
-	open func(*client.Client) Books
-}
+type account struct{ ledger.Merchant }
 
-func newAccounts(places []string, open func(*client.Client) Books) (all []activity) {
-	if open == nil {
-		open = func(kv *client.Client) Books { return ledger.New(kv) }
-	}
+func newAccounts(places []string) (all []activity) {
 	for i := range accounts {
-		all = append(all, account{ledger.Merchant{Region: places[i%len(places)] + "ledger", Number: uint32(i)}, open})
+		all = append(all, account{ledger.Merchant{Region: places[i%len(places)] + "ledger", Number: uint32(i)}})
 	}
 	return all
 }
@@ -53,15 +40,15 @@ func (a account) splits() []string {
 
 func (a account) step(ctx context.Context, clients clients, n int64) error {
 	var both errgroup.Group
-	both.Go(func() error { return a.post(ctx, a.open(clients[0]), (n-1)*postsPerStep+1, n*postsPerStep) })
+	both.Go(func() error { return a.post(ctx, ledger.New(clients[0]), (n-1)*postsPerStep+1, n*postsPerStep) })
 	both.Go(func() error {
-		_, err := a.open(clients[1]).Archive(ctx, a.Merchant, 1)
+		_, err := ledger.New(clients[1]).Archive(ctx, a.Merchant, 1)
 		return err
 	})
 	return both.Wait()
 }
 
-func (a account) post(ctx context.Context, books Books, first, last int64) error {
+func (a account) post(ctx context.Context, books *ledger.Ledger, first, last int64) error {
 	var posts errgroup.Group
 	posts.SetLimit(repeatsAtOnce)
 	for n := first; n <= last; n++ {
@@ -76,7 +63,7 @@ func (a account) post(ctx context.Context, books Books, first, last int64) error
 // check repeats every post that was ever sent, as callers who are unsure of the backup's
 // age would. The merchant must then have each of them once.
 func (a account) check(ctx context.Context, kv *client.Client, begun int64) (steps int64, problem string, err error) {
-	books, posts := a.open(kv), begun*postsPerStep
+	books, posts := ledger.New(kv), begun*postsPerStep
 	var after ledger.Statement
 	restored, err := books.Reconcile(ctx, a.Merchant)
 	if err == nil {

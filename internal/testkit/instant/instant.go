@@ -37,8 +37,6 @@ type Config struct {
 	Split func(ctx context.Context, key string) error
 	// Regions are the first parts of the keys, which are REGION/~instant/ and more.
 	Regions []string
-	// Ledger is nil for package ledger. A cluster of an earlier release needs that release's.
-	Ledger func(*client.Client) Books
 }
 
 // activity is one run of steps, each of which begins after the last has happened.
@@ -76,7 +74,7 @@ func Start(ctx context.Context, cfg Config) (*Traffic, error) {
 	for i, region := range cfg.Regions {
 		places[i] = region + "/~instant/"
 	}
-	t := &Traffic{activities: append(append(newChains(places), newPayouts(places)...), newAccounts(places, cfg.Ledger)...)}
+	t := &Traffic{activities: append(append(newChains(places), newPayouts(places)...), newAccounts(places)...)}
 	t.done = make([]atomic.Int64, len(t.activities))
 	lasting, stop := context.WithCancel(context.WithoutCancel(ctx))
 	t.stop = stop

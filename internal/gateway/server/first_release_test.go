@@ -1,0 +1,56 @@
+package server_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+// unnamed is protobuf's codec under the plain content type, as a generated stub sends it.
+type unnamed struct{ encoding.CodecV2 }
+
+func (unnamed) Name() string { return "" }
+
+func TestOnlyTheGoClientOfTheFirstReleaseIsRefused(t *testing.T) {
+	firstPage, stub := &api.LocateRequest{Limit: 512}, grpc.ForceCodecV2(unnamed{encoding.GetCodecV2("proto")})
+	for name, test := range map[string]struct {
+		req            *api.LocateRequest
+		cluster        *string
+		options        []grpc.CallOption
+		cold, forNodes bool
+		refused        bool
+	}{
+		"0.1 dials":                          {req: firstPage, cluster: new(""), refused: true},
+		"0.1 dials a node that just started": {req: firstPage, cluster: new(""), cold: true, refused: true},
+		"0.1 dials a cluster by its ID":      {req: firstPage, cluster: new("ours"), refused: true},
+		"0.2 dials":                          {req: &api.LocateRequest{End: []byte{0}, Cached: true, Limit: 1}, cluster: new("")},
+		"0.2 loads routes":                   {req: &api.LocateRequest{Cached: true, Limit: 512}, cluster: new("ours")},
+		"0.2 preloads what is not cached":    {req: firstPage, cluster: new("ours"), cold: true},
+		"a backup lists the ranges":          {req: &api.LocateRequest{}, cluster: new("ours")},
+		"a stub names its cluster":           {req: firstPage, cluster: new("ours"), options: []grpc.CallOption{stub}},
+		"a caller names no cluster":          {req: firstPage},
+		"a node asks":                        {req: firstPage, cluster: new(""), forNodes: true},
+	} {
+		locate := func(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+			if req.Cached && !test.cold {
+				return &api.LocateResponse{Routes: []byte("a route")}, nil
+			}
+			return new(api.LocateResponse), nil
+		}
+		kv, ctx := serve(t, server.Config{Cluster: "ours", Store: &store{submit: succeed}, Locate: locate, System: test.forNodes}), t.Context()
+		if test.cluster != nil {
+			ctx = rpc.ForCluster(ctx, *test.cluster)
+		}
+		_, err := kv.Locate(ctx, test.req, test.options...)
+		if (err != nil) != test.refused || err != nil && !strings.Contains(err.Error(), "rebuild it") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
