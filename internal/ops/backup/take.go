@@ -25,6 +25,8 @@ const (
 	maxInstants = 3
 )
 
+func defaultParallel(nodes int) int { return min(max(rangesPerNode*nodes, leastParallel), MaxParallel) }
+
 // Take backs the cluster up into dir, which must be new or empty. The backup is
 // durable when it returns. If it fails, it removes the files that it made. Its error
 // is a *DownError if ranges were down for opts.Patience and opts.Partial is not set.
@@ -49,7 +51,7 @@ func Take(ctx context.Context, dir string, opts Options, progress *Progress) (m 
 	layout := bootstrap.LayoutFromProto(about.Placement)
 	m = &Manifest{ID: rand.Text(), Cluster: c.id, Began: began, Policies: layout.Policies, Nearness: layout.Nearness, PlacementCached: about.Cached}
 
-	files, err := createFiles(dir, cmp.Or(opts.Parallel, min(max(rangesPerNode*len(c.members), leastParallel), MaxParallel)))
+	files, err := createFiles(dir, cmp.Or(opts.Parallel, defaultParallel(len(c.members))))
 	defer func() {
 		for _, f := range files {
 			name, discard := f.Name(), err != nil
