@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -19,7 +18,7 @@ import (
 
 // lightLoad is checked traffic that any machine can carry. It returns what ends and judges it.
 func (c cluster) lightLoad(t *testing.T) (finish func()) {
-	traffic := must(workload.Start(c.ctx, c.ledger(t), workload.Config{Merchants: c.Merchants, Rate: 500, Profile: workload.Day, Seed: rand.Uint64()}))(t)
+	traffic := must(workload.Start(c.ctx, c.ledger(t), workload.Config{Merchants: c.Merchants, Rate: 500, Profile: workload.Day, Seed: newSeed(t, "traffic")}))(t)
 	return func() {
 		traffic.Stop()
 		check(t, traffic.Wait().Err())

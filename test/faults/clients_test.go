@@ -71,7 +71,7 @@ func TestNewClientsDoNotWaitForTheDirectory(t *testing.T) {
 		}
 	}
 
-	run := must(workload.Start(c.ctx, c.ledger(t), workload.Config{Merchants: c.Merchants, Rate: 2000, Profile: workload.Day, Seed: rand.Uint64()}))(t)
+	run := must(workload.Start(c.ctx, c.ledger(t), workload.Config{Merchants: c.Merchants, Rate: 2000, Profile: workload.Day, Seed: newSeed(t, "traffic")}))(t)
 	together(t, 100, 100, func(int) error {
 		kv, err := c.newcomer(c.Addrs()[:1], fromWest, 20)
 		if err != nil {
@@ -109,7 +109,7 @@ func TestClientsRedialSilentConnections(t *testing.T) {
 		"gRPC":   {DialOptions: []grpc.DialOption{grpc.WithContextDialer(connect)}},
 	} {
 		kv := must(c.newcomer(c.Addrs(), opts, 0))(t)
-		run := must(workload.Start(c.ctx, ledger.New(kv), workload.Config{Merchants: c.Merchants, Rate: 500, Profile: workload.Day, Seed: rand.Uint64()}))(t)
+		run := must(workload.Start(c.ctx, ledger.New(kv), workload.Config{Merchants: c.Merchants, Rate: 500, Profile: workload.Day, Seed: newSeed(t, "traffic")}))(t)
 		c.hold(t, 2*time.Second)
 		open.Swap(new(atomic.Bool)).Store(true)
 		c.hold(t, 4*time.Second)

@@ -52,6 +52,14 @@ func onOneNode(kind lab.Kind) func(*testing.T, cluster) {
 	}
 }
 
+// holdUpTo waits for a random time. Like the choice of a node, it is logged, so that a failure can be set up again.
+func (c cluster) holdUpTo(t *testing.T, most time.Duration) {
+	t.Helper()
+	drawn := rand.N(most)
+	t.Logf("waiting %v", drawn)
+	c.hold(t, drawn)
+}
+
 func TestABackupIsOneInstantThroughSplitsMovesAndWrongClocks(t *testing.T) {
 	t.Parallel()
 	var changes sync.WaitGroup
@@ -76,7 +84,7 @@ func TestABackupIsOneInstantThroughSplitsMovesAndWrongClocks(t *testing.T) {
 					t.Error(err)
 				}
 			})
-			c.hold(t, rand.N(200*time.Millisecond)) // So that the cut falls among them.
+			c.holdUpTo(t, 200*time.Millisecond) // So that the cut falls among them.
 		}, during: func(*testing.T, cluster) { changes.Wait() }},
 	)
 }
@@ -172,7 +180,7 @@ func (c cluster) judgeBackups(t *testing.T, disturbances ...disturbance) {
 		dirs[i], floors[i] = t.TempDir(), traffic.Floor()
 		backup := c.begin(t, "backup", dirs[i], "--timeout=2s", "--parallel=2", "--rate="+cmp.Or(d.rate, "80kB"))
 		if d.during != nil {
-			c.hold(t, rand.N(60*time.Millisecond)) // The cut and its marks come at about this time.
+			c.holdUpTo(t, 60*time.Millisecond) // The cut and its marks come at about this time.
 			d.during(t, c)
 			if _, err := os.Stat(filepath.Join(dirs[i], "manifest")); err == nil && d.outlasted {
 				t.Fatalf("%s: the backup was over too soon", d.name)

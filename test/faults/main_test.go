@@ -205,6 +205,14 @@ func (c cluster) load(t *testing.T, profile workload.Profile, acknowledged io.Wr
 	return must(workload.Start(ctx, books, cfg))(t), abandon
 }
 
+// newSeed draws a seed, and logs it with what it is for.
+func newSeed(t *testing.T, purpose string) uint64 {
+	t.Helper()
+	seed := rand.Uint64()
+	t.Logf("%s from seed %d", purpose, seed)
+	return seed
+}
+
 func round(d time.Duration) time.Duration { return d.Round(10 * time.Millisecond) }
 
 func check(t *testing.T, err error) {

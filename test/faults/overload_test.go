@@ -57,8 +57,7 @@ func TestOverload(t *testing.T) {
 	t.Run("disk-pauses", func(t *testing.T) {
 		var firstShare int
 		changes, _ := flood(t, full, func(c cluster) {
-			seed := rand.Uint64()
-			t.Logf("pauses from seed %d", seed)
+			seed := newSeed(t, "pauses")
 			first := must(drill.Hiccup(c.ctx, c.Lab, lab.StallDisk, floodFor, rand.New(rand.NewPCG(seed, 0))))(t)[0]
 			firstShare = confinedRanges() / 3 / len(must(c.InRegion(must(c.Node(first))(t).Region))(t))
 		})

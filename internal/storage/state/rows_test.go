@@ -146,6 +146,7 @@ func TestWhenALookupMaySkipTheWriteBuffers(t *testing.T) {
 func TestWritesSeeEveryChangeAcrossFlushes(t *testing.T) {
 	n := open(t, Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 16 * rowShare * rowBytes, MemTableBytes: 1 << 20})
 	st, seed := n.create(1, "", ""), rand.Uint64()
+	t.Logf("seed %d", seed)
 	random, versions := rand.New(rand.NewPCG(seed, 0)), map[string]int64{}
 	var flusher sync.WaitGroup
 	defer flusher.Wait()
@@ -168,7 +169,7 @@ func TestWritesSeeEveryChangeAcrossFlushes(t *testing.T) {
 				seen = kv.Version
 			}
 			if seen != versions[key] {
-				t.Fatalf("seed %d, step %d: %s has version %d, not %d", seed, i, key, seen, versions[key])
+				t.Fatalf("step %d: %s has version %d, not %d", i, key, seen, versions[key])
 			}
 			versions[key] = next
 		}
