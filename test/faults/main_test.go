@@ -13,7 +13,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -34,8 +33,11 @@ const (
 )
 
 var (
+	// run reports the error.
+	machineCores, errMachineCores = lab.MachineCores()
+
 	// Nine nodes and the load share the machine, so the sizes grow with it.
-	cores      = min(runtime.GOMAXPROCS(0), 20)
+	cores      = min(machineCores, 20)
 	userRanges = flag.Int("ranges", 600*cores, "user ranges, a multiple of 3")
 	rate       = flag.Float64("rate", 500*float64(cores), "ledger requests a second")
 	port       = flag.Int("port", 0, "the lab's first port (default free ones)")
@@ -59,6 +61,9 @@ func TestMain(m *testing.M) {
 }
 
 func run(m *testing.M) error {
+	if errMachineCores != nil {
+		return errMachineCores
+	}
 	var stop func()
 	suite, stop = signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

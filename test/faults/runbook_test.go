@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,6 +63,10 @@ type service struct {
 
 func (s *service) start() {
 	s.process = s.command(context.Background(), "exec leasekeeper start 2>>"+s.name+".log")
+	// On part of a machine, the node still has the threads that it would take on the whole.
+	if machineCores > runtime.GOMAXPROCS(0) {
+		s.process.Env = append(s.process.Env, fmt.Sprint("GOMAXPROCS=", machineCores))
+	}
 	s.process.Env = append(s.process.Env,
 		"LEASEKEEPER_DIR="+s.name, "LEASEKEEPER_CERTS=certs/"+s.name, "LEASEKEEPER_REGION="+s.region, "LEASEKEEPER_JOIN="+s.join,
 		fmt.Sprint("LEASEKEEPER_ADDR=127.0.0.1:", s.port), fmt.Sprint("LEASEKEEPER_ADVERTISE=localhost:", s.port))

@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -151,8 +150,12 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 		l.Binary(), "start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
 	}, c.StartFlags)
+	machine, err := MachineCores()
+	if err != nil {
+		return child{}, err
+	}
 	// Twice the fair share, since load is never even.
-	threads := strconv.Itoa(max(2*cmp.Or(c.SharedCores, runtime.GOMAXPROCS(0))/len(c.Nodes), minThreads))
+	threads := strconv.Itoa(max(2*cmp.Or(c.SharedCores, machine)/len(c.Nodes), minThreads))
 	if c.Cores > 0 {
 		threads = ""
 	}
