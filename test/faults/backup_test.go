@@ -151,6 +151,8 @@ func TestALedgerBackedUpThroughFailuresReconciles(t *testing.T) {
 }
 
 // A tenth of the data is one key group.
+//
+//lanes:disk
 func TestBackupAndRestoreInBulk(t *testing.T) {
 	const valueBytes, batchKeys = 256, 1000
 	c, dir := newCluster(t), t.TempDir()

@@ -57,6 +57,7 @@ func together(t *testing.T, n, atOnce int, do func(i int) error) {
 	}
 }
 
+//lanes:wide
 func TestNewClientsDoNotWaitForTheDirectory(t *testing.T) {
 	c := newClusterOf(t, 5, 12_000)
 	c.hold(t, 3*time.Second) // Nodes mirror the directory in the seconds after it has a lease.
@@ -124,6 +125,7 @@ func TestClientsRedialSilentConnections(t *testing.T) {
 	}
 }
 
+//lanes:wide
 func TestThousandsOfClientsOutlastARestartAndLeaveRoomForAnOperator(t *testing.T) {
 	c := newClusterOf(t, 5, 30)
 	west := must(c.Node(must(c.InRegion("west"))(t)[0]))(t)

@@ -105,6 +105,8 @@ func (c costly) unwantedChanges(t *testing.T) int {
 // harmless runs work while another client posts to a merchant of every range. That one must
 // never wait long, no lease may be lost, and no node may outgrow its memory. A lease may
 // still be handed over to even out the load.
+//
+//lanes:disk
 func (c costly) harmless(t *testing.T, work func()) {
 	other := c.connect(t)
 	var posts atomic.Int64

@@ -20,6 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
+//lanes:disk
 func TestGrowShrinkAndRestart(t *testing.T) {
 	c := newLiving(t)
 	const ballast = 600
@@ -92,6 +93,7 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 	verifyLarge()
 }
 
+//lanes:disk
 func TestLostDisksAndDeadNodesAreRebuilt(t *testing.T) {
 	const deadAfter = 20 * time.Second
 	t.Setenv("LEASEKEEPER_DEAD_AFTER", deadAfter.String())
@@ -145,6 +147,7 @@ func TestLostDisksAndDeadNodesAreRebuilt(t *testing.T) {
 	})
 }
 
+//lanes:disk
 func TestLostRegionIsRebuiltOnlyOnCommand(t *testing.T) {
 	const deadAfter = 15 * time.Second
 	t.Setenv("LEASEKEEPER_DEAD_AFTER", deadAfter.String())

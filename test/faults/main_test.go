@@ -94,6 +94,7 @@ type cluster struct {
 	ctx context.Context
 }
 
+//lanes:wide
 func newCluster(t *testing.T) cluster { return newClusterOf(t, nodes, *userRanges) }
 
 func newClusterOf(t *testing.T, nodes, userRanges int) cluster {

@@ -200,6 +200,8 @@ func TestRepairOfAHugeGroupConvergesUnderWrites(t *testing.T) {
 }
 
 // Central has missed more of a group than the log keeps, and the majority needs it.
+//
+//lanes:disk
 func TestHugeGroupWithFourLiveReplicasHasALease(t *testing.T) {
 	const size = 256
 	c := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3, StartFlags: []string{"--log-retention=32MiB", "--range-size=1GiB"}})
@@ -232,6 +234,7 @@ func TestReplicasLeaveANodeBelowItsDiskReserve(t *testing.T) {
 	check(t, expectValue(c.ctx, kv, leftHalf+"1", value))
 }
 
+//lanes:disk
 func TestNewDiskIsFilledAt64MBASecond(t *testing.T) {
 	const ranges, each = 6, 56
 	c := newClusterOf(t, 5, ranges)

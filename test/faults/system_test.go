@@ -19,6 +19,8 @@ import (
 
 // A crash orphans the system ranges among a node's worth of user ranges, while no
 // core is idle.
+//
+//lanes:machine
 func TestSystemRangesComeFirstInAStorm(t *testing.T) {
 	// Leases are seen by polling, so this much either way shows no order.
 	const resolution = 100 * time.Millisecond

@@ -11,6 +11,8 @@ import (
 )
 
 // Each run tries other faults. "leasekeeper verify --seed" repeats one that fails.
+//
+//lanes:wide
 func TestVerify(t *testing.T) {
 	result := must(verify.Run(suite, verify.Options{
 		Duration: 90 * time.Second, Seed: uint64(rand.Uint32()), Nodes: nodes, Ranges: 300, RTT: rtt, Rate: min(*rate, 2000),

@@ -1,0 +1,166 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+func needsIn(t *testing.T, source string) (map[string]needs, error) {
+	dir := t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, "a_test.go"), []byte("package a\n"+source), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return readNeeds(dir)
+}
+
+func TestATestHasTheNeedsOfAllThatItCalls(t *testing.T) {
+	got, err := needsIn(t, `
+func TestPlain(t *testing.T) { options.Parallel = 2 }
+func TestDirect(t *testing.T) { t.Parallel() }
+func TestIndirect(t *testing.T) { first(t) }
+func first(t *testing.T) { c.second(t) }
+//lanes:wide
+func (c cluster) second(t *testing.T) { first(t) }
+// It has a comment too.
+//
+//lanes:machine
+func TestBoth(t *testing.T) { first(t) }
+`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for test, want := range map[string]needs{"TestPlain": 0, "TestDirect": parallel, "TestIndirect": wide, "TestBoth": wide | machine} {
+		if got[test] != want {
+			t.Errorf("%s needs %04b, want %04b", test, got[test], want)
+		}
+	}
+	if _, err := needsIn(t, "//lanes:wdie\nfunc f() {}"); err == nil {
+		t.Error("a misspelt directive was ignored")
+	}
+}
+
+func TestThePlanHasEveryTestOnceAndTheLongestFirst(t *testing.T) {
+	inLanes, wholeMachine := plan(
+		[]string{"short", "small", "long", "storm", "new", "tiny"},
+		map[string]needs{"small": parallel, "tiny": parallel | machine, "storm": machine, "long": wide},
+		readSeconds("# a comment\n   0 short PASS\n  90 long PASS\n  50 gone PASS\n"),
+	)
+	if want := []job{{[]string{"new"}, 0}, {[]string{"long"}, wide}, {[]string{"short"}, 0}}; !reflect.DeepEqual(inLanes, want) {
+		t.Errorf("the lanes get %v", inLanes)
+	}
+	if want := []job{{[]string{"storm"}, machine}, {[]string{"small", "tiny"}, parallel}}; !reflect.DeepEqual(wholeMachine, want) {
+		t.Errorf("the whole machine gets %v", wholeMachine)
+	}
+}
+
+func someCPUs(count int) (cpus []uint64) {
+	for i := range count {
+		cpus = append(cpus, uint64(100+i))
+	}
+	return cpus
+}
+
+func TestJobsThatOverlapShareNeitherACoreNorTheDisk(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		cpus := someCPUs(rapid.IntRange(1, 40).Draw(t, "cores"))
+		lanes := rapid.IntRange(1, maxLanes(len(cpus))).Draw(t, "lanes")
+		var jobs []job
+		seconds := rapid.SliceOf(rapid.IntRange(1, 300)).Draw(t, "seconds")
+		for i := range seconds {
+			jobs = append(jobs, job{[]string{strconv.Itoa(i)}, rapid.SampledFrom([]needs{0, wide, disk, wide | disk}).Draw(t, "needs")})
+		}
+		rapid.SyncTest(t, func(t *rapid.T) {
+			const theDisk = 0 // No CPU has this number.
+			var mu sync.Mutex
+			busy, runs := map[uint64]bool{}, make([]int, len(jobs))
+			mark := func(resources []uint64, taken bool) {
+				mu.Lock()
+				defer mu.Unlock()
+				for _, r := range resources {
+					if busy[r] == taken {
+						t.Errorf("two jobs have %d", r)
+					}
+					busy[r] = taken
+				}
+			}
+			runInLanes(jobs, cpus, lanes, func(j job, l lane) {
+				if len(l.cpus) == 0 || j.needs != 0 && len(l.cpus) < len(cpus)/2 {
+					t.Errorf("a %v job got the cores %v", j.needs, l)
+				}
+				resources := slices.Clone(l.cpus)
+				if j.needs.has(disk) {
+					resources = append(resources, theDisk)
+				}
+				i, _ := strconv.Atoi(j.tests[0])
+				runs[i]++
+				mark(resources, true)
+				time.Sleep(time.Duration(seconds[i]) * time.Second)
+				mark(resources, false)
+			})
+			if slices.ContainsFunc(runs, func(n int) bool { return n != 1 }) {
+				t.Errorf("the jobs ran so many times: %v", runs)
+			}
+		})
+	})
+}
+
+func TestTheNarrowLanesJoinWhenTheSmallJobsAreDone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		began, got := time.Now(), map[string]string{}
+		jobs := []job{{[]string{"a"}, wide}, {[]string{"b"}, disk}, {[]string{"c"}, disk}, {[]string{"d"}, 0}, {[]string{"e"}, 0}}
+		runInLanes(jobs, someCPUs(32), 3, func(j job, l lane) {
+			mu.Lock()
+			got[j.tests[0]] = fmt.Sprint(len(l.cpus), " cores at ", time.Since(began))
+			mu.Unlock()
+			time.Sleep(time.Second)
+		})
+		want := map[string]string{"a": "16 cores at 1s", "b": "16 cores at 0s", "c": "16 cores at 1s", "d": "8 cores at 0s", "e": "8 cores at 0s"}
+		if !maps.Equal(got, want) {
+			t.Errorf("the jobs got %v", got)
+		}
+	})
+}
+
+func TestTheSuitePassesOnlyIfEveryTestRanAndNoneFailed(t *testing.T) {
+	const first = "=== RUN   TestA\n--- PASS: TestA (1.00s)\n=== RUN   TestB\n"
+	exited := errors.New("exit status 1")
+	for name, c := range map[string]struct {
+		output   string
+		err      error
+		repeated string
+	}{
+		"all pass":              {first + "--- PASS: TestB (2.00s)\n", nil, ""},
+		"one skips":             {first + "--- SKIP: TestB (0.00s)\n", nil, ""},
+		"one never starts":      {"=== RUN   TestA\n--- PASS: TestA (1.00s)\nPASS\n", nil, "TestB did not finish"},
+		"only its subtest ends": {first + "    --- PASS: TestB/part (1.00s)\n", nil, "TestB did not finish"},
+		"one fails":             {first + "    b_test.go:1: the cause\n--- FAIL: TestB (2.00s)\n", exited, "the cause"},
+		"a repeat passes":       {first + "--- FAIL: TestB (2.00s)\n=== RUN   TestB\n--- PASS: TestB (2.00s)\n", exited, "TestB failed"},
+		"one panics":            {first + "--- FAIL: TestB (2.00s)\npanic: why\n" + strings.Repeat("a frame\n", 100), exited, "panic: why"},
+		"go test fails later":   {first + "--- PASS: TestB (2.00s)\nFAIL\n", exited, "exit status 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newResults([]string{"TestA", "TestB"})
+			r.add(c.output, c.err)
+			var repeated strings.Builder
+			r.repeatFailures(&repeated)
+			if passed := r.summarize(io.Discard); passed != (c.repeated == "") || !strings.Contains(repeated.String(), c.repeated) {
+				t.Errorf("passed is %v, and it repeated:\n%s", passed, &repeated)
+			}
+		})
+	}
+}

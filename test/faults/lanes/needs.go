@@ -1,0 +1,115 @@
+package main
+
+import (
+	"fmt"
+	"go/ast"
+	"go/parser"
+	"go/token"
+	"path/filepath"
+	"strings"
+)
+
+// needs is what a test asks of the machine. With none of these, any lane will do.
+type needs uint8
+
+const (
+	// parallel tests call t.Parallel, and so share one process and the whole machine.
+	parallel needs = 1 << iota
+	// wide tests get half of the machine, since a narrow lane could not carry them.
+	wide
+	// disk tests are wide, and never overlap with each other. They write in bulk, or have
+	// little margin for a slow sync.
+	disk
+	// machine tests run with nothing beside them, on every core.
+	machine
+)
+
+const directivePrefix = "//lanes:"
+
+var directives = map[string]needs{"wide": wide, "disk": disk, "machine": machine}
+
+// has reports whether n has any of need.
+func (n needs) has(need needs) bool { return n&need != 0 }
+
+func (n needs) String() string {
+	switch {
+	case n.has(parallel):
+		return "parallel"
+	case n.has(machine):
+		return "machine"
+	case n.has(disk):
+		return "disk"
+	case n.has(wide):
+		return "wide"
+	}
+	return "small"
+}
+
+// readNeeds returns the needs of each function in a directory's test files. They are
+// those that its directives name, and those of everything that it calls.
+//
+// Calls are matched by name alone. That can only add needs, which costs time and
+// weakens no test: one that is wrongly taken for parallel is still run alone by go test.
+func readNeeds(dir string) (map[string]needs, error) {
+	paths, err := filepath.Glob(filepath.Join(dir, "*_test.go"))
+	if err != nil {
+		return nil, err
+	}
+	found, callees := map[string]needs{"Parallel": parallel}, map[string][]string{}
+	for _, path := range paths {
+		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments)
+		if err != nil {
+			return nil, err
+		}
+		for _, decl := range file.Decls {
+			if fn, ok := decl.(*ast.FuncDecl); ok {
+				declared, err := declaredNeeds(fn)
+				if err != nil {
+					return nil, fmt.Errorf("%s: %w", path, err)
+				}
+				found[fn.Name.Name] |= declared
+				callees[fn.Name.Name] = append(callees[fn.Name.Name], calledNames(fn)...)
+			}
+		}
+	}
+	for grew := true; grew; {
+		grew = false
+		for caller, names := range callees {
+			for _, name := range names {
+				grew = grew || found[name]&^found[caller] != 0
+				found[caller] |= found[name]
+			}
+		}
+	}
+	return found, nil
+}
+
+func declaredNeeds(fn *ast.FuncDecl) (declared needs, err error) {
+	if fn.Doc == nil {
+		return 0, nil
+	}
+	for _, comment := range fn.Doc.List {
+		if word, ok := strings.CutPrefix(comment.Text, directivePrefix); ok {
+			if directives[word] == 0 {
+				return 0, fmt.Errorf("%s has %q, and the directives are wide, disk and machine", fn.Name.Name, comment.Text)
+			}
+			declared |= directives[word]
+		}
+	}
+	return declared, nil
+}
+
+func calledNames(fn *ast.FuncDecl) (names []string) {
+	ast.Inspect(fn, func(node ast.Node) bool {
+		if call, ok := node.(*ast.CallExpr); ok {
+			switch callee := call.Fun.(type) {
+			case *ast.Ident:
+				names = append(names, callee.Name)
+			case *ast.SelectorExpr:
+				names = append(names, callee.Sel.Name)
+			}
+		}
+		return true
+	})
+	return names
+}
