@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/storage/migrate"
 )
 
 const (
@@ -21,9 +21,7 @@ const (
 	conversionPatience = time.Second
 )
 
-// conversion is the wait of a directory that release 0.1 last used. This program cannot talk to
-// that release, and that release cannot open a directory once this program has. So a node that
-// opened its directory while its cluster still ran 0.1 could serve with neither program.
+// conversion is the wait of a directory that release 0.1 last used, until it can take part.
 type conversion struct {
 	// waiting is set while the directory is held back, and heard once a later release has called.
 	waiting, heard atomic.Bool
@@ -34,27 +32,6 @@ type conversion struct {
 func (c *conversion) called() bool {
 	c.heard.Store(true)
 	return c.waiting.Load()
-}
-
-// conversionObstacle returns why a directory of release 0.1 must be left as it is, or "". newest has the
-// version of each address that answers, and called says whether a later release has called this node.
-//
-// A silent peer counts as stopped, since a dead one must not hold the upgrade up. But if all are
-// silent then this node may only be cut off, and it could not serve alone in any case.
-func conversionObstacle(newest map[string]version.Cluster, called bool) string {
-	var old []string
-	for addr, v := range newest {
-		if v < version.Oldest {
-			old = append(old, addr)
-		}
-	}
-	switch {
-	case len(old) > 0:
-		return fmt.Sprintf("%s still runs release 0.1: stop every node of that release, or run it here again", slices.Min(old))
-	case len(newest) == 0 && !called:
-		return "no other node of this release answers: start the others, and name them in --join if they have moved"
-	}
-	return ""
 }
 
 // awaitConversion returns true once the directory may be opened, or false if ctx ends first.
@@ -75,7 +52,7 @@ func (p *process) awaitConversion(ctx context.Context) bool {
 	peers = slices.DeleteFunc(slices.Compact(peers), func(addr string) bool { return addr == p.advertise })
 
 	for reported := ""; ; {
-		obstacle := conversionObstacle(p.askVersions(ctx, peers), p.conversion.heard.Load())
+		obstacle := migrate.DirectoryObstacle(p.askVersions(ctx, peers), p.conversion.heard.Load())
 		if obstacle == "" {
 			return ctx.Err() == nil
 		}

@@ -14,7 +14,7 @@ func (r *localReplica) proposeEpoch(forked bool, done func(error)) {
 	final := r.outlook().final
 	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision))
 	c := replica.Command{Kind: replica.NewEpoch, Recovery: ranges.NextRecoveryEpoch(r.store.now.Wall.Time(), seen), Forked: forked}
-	r.addProposal(proposal{position: r.group.Propose(c.Encode(), consensus.Announced), done: done})
+	r.addProposal(proposal{position: r.append(&c, consensus.Announced), done: done})
 }
 
 // applyEpoch follows the start of a recovery epoch, which has ended the lease.

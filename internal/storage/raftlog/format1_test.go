@@ -9,6 +9,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/storage/migrate"
 )
 
 func labelOfVersion1(magic string, id segmentID, value uint64) []byte {
@@ -27,18 +28,13 @@ func logOfVersion1(t *testing.T) directory {
 func logOfVersion1With(t *testing.T, entries ...[]byte) directory {
 	d := directory{fs: vfs.NewMem(), path: dir}
 	data := labelOfVersion1(segmentMagic, 1, 0)
-	put := func(h header) {
-		at := len(data)
-		data = append(data, make([]byte, headerSize)...)
-		h.put(data[at:], address{1, uint32(at)})
-	}
 	for i, entry := range entries {
 		index := uint64(i + 1)
 		body := appendEntryHead(appendEntriesHead(nil, one, HardState{Term: 1}, index, 1), 1, shapeOf(Entry{Data: entry}))
 		body = append(body, entry...)
-		put(header{ranges.LogPosition(index), uint32(len(body)), checksum(body)})
+		data = migrate.Header{Position: ranges.LogPosition(index), Length: uint32(len(body)), Sum: checksum(body)}.AppendTo(data, 1)
 		data = append(data, body...)
-		put(receipt(ranges.LogPosition(index)))
+		data = migrate.Receipt(ranges.LogPosition(index)).AppendTo(data, 1)
 	}
 	must(t, errors.Join(disk.MakeDir(d.fs, dir), disk.WriteFile(d.fs, d.segment(1), data), disk.WriteFile(d.fs, d.manifest(), labelOfVersion1(manifestMagic, 1, 1))))
 	return d
@@ -78,7 +74,7 @@ func TestTheLastWriteOfVersion1IsTornOnlyWithoutItsReceipt(t *testing.T) {
 	if _, err := Open(d.fs, dir, nothing, Options{}); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("with its receipt: got %v", err)
 	}
-	edit(t, d.fs, d.segment(1), func(data []byte) []byte { return data[:len(data)-headerSize] })
+	edit(t, d.fs, d.segment(1), func(data []byte) []byte { return data[:len(data)-migrate.HeaderSize] })
 	if l := open(t, d.fs, Options{}); l.Group(one).Last() != 2 || l.Torn() == 0 {
 		t.Fatalf("without it: %d entries, and %d bytes cut", l.Group(one).Last(), l.Torn())
 	}
@@ -92,7 +88,7 @@ func TestNoFlippedByteOfVersion1LosesDataSilently(t *testing.T) {
 		d := small()
 		edit(t, d.fs, d.segment(1), flip(offset))
 		l, err := Open(d.fs, dir, nothing, Options{})
-		if lastReceipt := offset >= len(whole)-headerSize; !lastReceipt && !errors.Is(err, ErrCorrupt) || lastReceipt && (err != nil || l.Group(one).Last() != 2) {
+		if lastReceipt := offset >= len(whole)-migrate.HeaderSize; !lastReceipt && !errors.Is(err, ErrCorrupt) || lastReceipt && (err != nil || l.Group(one).Last() != 2) {
 			t.Fatalf("byte %d of %d: got %v", offset, len(whole), err)
 		}
 	}
@@ -105,12 +101,12 @@ func TestHolesInTheLastWriteOfVersion1(t *testing.T) {
 	before := logOfVersion1With(t, first)
 	kept, err := disk.ReadFile(before.fs, before.segment(1))
 	must(t, err)
-	start := len(kept) - headerSize // The first write's receipt is unsynced too.
+	start := len(kept) - migrate.HeaderSize // The first write's receipt is unsynced too.
 	for lost := 1; lost < 1<<blocks; lost++ {
 		for _, synced := range []bool{false, true} {
 			d := logOfVersion1With(t, first, bytes.Repeat([]byte{2}, (blocks-1)*block))
 			edit(t, d.fs, d.segment(1), func(data []byte) []byte {
-				frame := data[:len(data)-headerSize]
+				frame := data[:len(data)-migrate.HeaderSize]
 				for b := range blocks {
 					if lost>>b&1 != 0 {
 						clear(frame[max(start, b*block):min(len(frame), (b+1)*block)])
@@ -134,7 +130,7 @@ func TestACopyOfASegmentInATornWriteOfVersion1IsNotAFrame(t *testing.T) {
 	value, err := disk.ReadFile(other.fs, other.segment(1))
 	must(t, err)
 	d := logOfVersion1With(t, append(value, "end"...))
-	edit(t, d.fs, d.segment(1), func(data []byte) []byte { return data[:len(data)-headerSize-1] })
+	edit(t, d.fs, d.segment(1), func(data []byte) []byte { return data[:len(data)-migrate.HeaderSize-1] })
 	if last := open(t, d.fs, Options{}).Group(one).Last(); last != 0 {
 		t.Fatalf("kept %d entries", last)
 	}

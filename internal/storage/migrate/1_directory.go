@@ -1,0 +1,32 @@
+package migrate
+
+import (
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/version"
+)
+
+// DirectoryObstacle returns why a directory of release 0.1 must be left as it is, or "". peers has the
+// newest version of each address that answers, and called says whether a later release has called the node.
+//
+// This program cannot talk to release 0.1, and that release cannot open a directory once this program
+// has. So a node that opened its directory while its cluster still ran 0.1 could serve with neither.
+//
+// A silent peer counts as stopped, since a dead one must not hold the upgrade up. But if all are
+// silent then this node may only be cut off, and it could not serve alone in any case.
+func DirectoryObstacle(peers map[string]version.Cluster, called bool) string {
+	var old []string
+	for addr, v := range peers {
+		if v == version.V1 {
+			old = append(old, addr)
+		}
+	}
+	switch {
+	case len(old) > 0:
+		return fmt.Sprintf("%s still runs release 0.1: stop every node of that release, or run it here again", slices.Min(old))
+	case len(peers) == 0 && !called:
+		return "no other node of this release answers: start the others, and name them in --join if they have moved"
+	}
+	return ""
+}
