@@ -93,7 +93,7 @@ func (s *Store) Reconfigure(id ranges.ID, generation uint64, step ranges.Step, d
 		case step.Kind != ranges.EnterJoint:
 		case step.Node != 0 && !ready[step.Node]:
 			return fmt.Errorf("%w: the learner on node %d has not caught up", ErrTargetUnready, step.Node)
-		case !next.Majority(func(member ranges.Replica) bool { return ready[member.Node] }):
+		case !r.doubts().Quorum(next, func(member ranges.Replica) bool { return ready[member.Node] }):
 			return fmt.Errorf("%w: too few of the voters are caught up", ErrTargetUnready)
 		}
 		c := replica.Command{Kind: replica.Reconfigure, Sequence: r.state.Lease.Sequence, Generation: generation, Step: step}

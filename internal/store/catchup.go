@@ -72,7 +72,7 @@ func (r *localReplica) hastenCatchUps() {
 	current := func(member ranges.Replica) bool {
 		return s.node(member.Node).Quiet < redirectQuiet && !f.lacks(member.ID) && !slices.Contains(f.behind, member.ID)
 	}
-	if len(f.lacking) == 0 || !r.state.Desc.System() && r.state.Desc.Majority(current) {
+	if len(f.lacking) == 0 || !r.state.Desc.System() && r.doubts().Quorum(r.state.Desc, current) {
 		return
 	}
 	for _, k := range f.lacking {

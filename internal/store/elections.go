@@ -101,6 +101,7 @@ func (r *localReplica) campaign(rank int) {
 	k.restraint = s.now.Mono.Add(keeper.Backoff(k.campaigns, s.random.Float64()) + s.self.lag.patience())
 	k.campaigns++
 	r.takeover.standsIn = r.group.Standing().Term + 1
+	r.considerOverride()
 	r.unshelve() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
 	// Only the best-placed follower does so, or two that timed out together would split the vote.
 	if rank == 0 && k.campaigns == 1 && r.leaderSuspected() {

@@ -6,6 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
@@ -23,6 +24,9 @@ const (
 	pieceFrame
 )
 
+// hasClaim is set in the first byte of a frame in which a proof.Claim follows the note.
+const hasClaim byte = 0x80
+
 // Deliver takes a frame from another node. One that nobody waits for does not
 // wake the loop, so an idle node wakes for its own beats only.
 func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
@@ -35,7 +39,7 @@ func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
 			s.inbox.post(func() { s.counters.BadFrames++ }, nil)
 		}
 	default:
-		s.inbox.addFrame(arrival{from, frame, s.cfg.Clock.Now().Mono}, frame[0] != routineFrame)
+		s.inbox.addFrame(arrival{from, frame, s.cfg.Clock.Now().Mono}, frame[0]&^hasClaim != routineFrame)
 	}
 }
 
@@ -43,16 +47,23 @@ func (s *Store) receive(a arrival) {
 	r := wire.NewReader(a.frame[1:])
 	var header health.Header
 	var note vouch.Note
-	if header.Decode(&r) != nil || note.Decode(&r) != nil {
+	var claim proof.Claim
+	if header.Decode(&r) == nil && note.Decode(&r) == nil && a.frame[0]&hasClaim != 0 {
+		claim = proof.ReadClaim(&r)
+	}
+	if r.Err() != nil {
 		s.counters.BadFrames++
 		return
 	}
 	l := s.link(a.from)
-	if !s.hear(l, &header, a) || !s.takesPart() {
+	if !s.hear(l, &header, a) {
+		return
+	}
+	if s.hearClaim(l, claim); !s.takesPart() {
 		return
 	}
 	s.hearNote(l, &header, &note)
-	if a.frame[0] == pieceFrame {
+	if a.frame[0]&^hasClaim == pieceFrame {
 		s.receivePiece(l, &r)
 	}
 	s.receiveMessages(l, &r)
@@ -169,6 +180,10 @@ func (s *Store) sendFrame(l *link) {
 	}
 	var scratch [192]byte
 	header := l.heartbeats.AppendNote(h.Encode(append(scratch[:0], kind)), l.Latest.Process, s.now.Mono)
+	if s.claims.sent {
+		header[0] |= hasClaim
+		header = s.claims.own.Append(header)
+	}
 	if kind == pieceFrame {
 		header = s.appendPiece(header, l)
 	}

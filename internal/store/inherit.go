@@ -28,7 +28,7 @@ func (r *localReplica) inherit() (in inheritance, plain bool) {
 			return false
 		}
 		c, err := replica.DecodeCommand(e.Data)
-		if plain = plain && err == nil && c.Epoch == 0 && (c.Kind == replica.Nothing || c.Kind == replica.Renew || c.Kind == replica.Write); plain {
+		if plain = plain && err == nil && c.Epoch == 0 && (c.Kind == replica.Nothing || c.Kind == replica.Renew || c.Kind == replica.Prove || c.Kind == replica.Write); plain {
 			if in.state.Apply(e.Position, &c).Refused == nil && c.Kind == replica.Write {
 				in.effects = append(in.effects, c.Data)
 			}

@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/heartbeat"
@@ -37,6 +38,8 @@ type link struct {
 	streak      *vouch.Streak
 	catchUps    linkCatchUps
 	whereabouts whereabouts
+	// claim is the one in the peer's latest frame.
+	claim proof.Claim
 
 	// shared counts the local replicas whose range has a replica there.
 	shared int

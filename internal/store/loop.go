@@ -143,6 +143,7 @@ func (s *Store) beat() {
 	s.pulse.framesAt = s.now.Mono.Add(beatSyncWait)
 
 	s.examineSelf()
+	s.watchVersion()
 	s.watchLosses()
 	s.pruneLinks()
 	s.publishStatus()

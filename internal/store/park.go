@@ -46,8 +46,11 @@ func (r *localReplica) park(q request) {
 	}
 }
 
-func (r *localReplica) hearsMajority() bool {
-	return r.state.Desc.Majority(func(member ranges.Replica) bool { return r.store.node(member.Node).Condition >= health.Healthy })
+// hearsMajority reports whether the voters that the node hears would make a quorum.
+func (r *localReplica) hearsMajority() bool { return r.doubts().Quorum(r.state.Desc, r.store.hears) }
+
+func (s *Store) hears(member ranges.Replica) bool {
+	return s.node(member.Node).Condition >= health.Healthy
 }
 
 // stillVacant reports whether routing the parked requests afresh would only park

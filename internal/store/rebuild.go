@@ -190,6 +190,7 @@ func (s *Store) pinCopy(ctx context.Context, b *Rebuilding, to ranges.ReplicaID)
 
 // restart returns the state in which the range starts, given that of its source.
 func (b *Rebuilding) restart(st replica.State) replica.State {
+	st.Roll = st.Roll.Carry(st.Desc, b.Desc)
 	st.Desc, st.Applied = b.Desc, replica.Position{Index: st.Applied.Index + 1, Term: b.Term}
 	st.Head, st.Born, st.Revision, st.Format1 = st.Applied, replica.Position{}, b.Revision, false
 	// Only the term is also above an earlier recovery that the source has missed.

@@ -155,13 +155,13 @@ func (s *Store) checkFollowers() {
 	}
 }
 
-// findBehind notes the followers that lack the entry at index, and pings those that
+// findBehind notes the followers that lack the entry at index or are not proved, and pings those that
 // it could help. It reports whether any is on a healthy node.
 func (r *localReplica) findBehind(index uint64) (behind bool) {
 	s, f := r.store, &r.tenure.followers
 	f.behind = f.behind[:0]
 	for _, follower := range r.followerStates() {
-		if follower.Replicating && follower.Match >= index {
+		if follower.Replicating && follower.Match >= index && r.proved(r.member(follower.Replica)) {
 			continue
 		}
 		f.behind = append(f.behind, follower.Replica)
@@ -232,11 +232,11 @@ func (r *localReplica) noteAbsent(id ranges.ReplicaID) {
 	r.watchFollowers()
 }
 
-// caughtUp reports whether f has nearly all of a leader's log, is keeping up, and is not damaged.
+// caughtUp reports whether f has nearly all of a leader's log, is keeping up, is proved, and is not damaged.
 func (r *localReplica) caughtUp(f consensus.Follower) bool {
 	t := r.tenure
 	return f.Replicating && f.Match >= t.acquired && r.group.Last()-f.Match <= maxTakeOverLag &&
-		r.store.now.Mono >= t.followers.damagedUntil[f.Replica] &&
+		r.store.now.Mono >= t.followers.damagedUntil[f.Replica] && r.enrolled(r.member(f.Replica)) &&
 		!slices.Contains(t.followers.behind, f.Replica) && r.store.node(r.member(f.Replica).Node).Condition >= health.Healthy
 }
 

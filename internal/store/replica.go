@@ -57,6 +57,7 @@ type localReplica struct {
 
 	departure departure
 	takeover  takeover
+	proving   proving
 	keeping   keeping
 	upkeep    upkeep
 	gap       gap
@@ -115,9 +116,11 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		return
 	}
 
+	m.Claim = from.claim
+
 	// A holder stops serving before it sends anything from a later term, so any
 	// such message is its word that the lease is free.
-	if held := r.state.Lease; m.From == held.Holder.Replica && m.LeftTermsBelow() > held.Term && !r.yielded {
+	if held := r.state.Lease; m.From == held.Holder.Replica && m.LeftTermsBelow() > held.Term && !r.yielded && r.speaksForHolder(from.Latest.Process) {
 		r.yielded = true
 		r.poke()
 	}
@@ -181,6 +184,7 @@ func (r *localReplica) LeaderChanged(was consensus.Standing) {
 		r.tenure = new(tenure)
 		r.watchFollowers()
 	}
+	r.restartProving()
 	r.poke()
 }
 
@@ -205,6 +209,9 @@ func (r *localReplica) Apply(e consensus.Entry) {
 	if before.Format1 && !r.state.Format1 {
 		r.enqueue(task{}) // Reads report the saved revision, which must not be older than any that was reported.
 	}
+	if command.Kind == replica.Prove {
+		r.applyNames(&e, command.Names)
+	}
 	if outcome.Refused == nil {
 		switch command.Kind {
 		case replica.Write:
@@ -221,7 +228,7 @@ func (r *localReplica) Apply(e consensus.Entry) {
 			r.saveDescriptor()
 		case replica.NewEpoch:
 			r.applyEpoch()
-		case replica.Nothing, replica.Renew, replica.Resize:
+		case replica.Nothing, replica.Renew, replica.Resize, replica.Prove:
 		}
 	}
 	if t := r.tenure; t != nil && e.Term == r.group.Standing().Term {

@@ -32,6 +32,8 @@ type Report struct {
 	Serving, Preferred bool
 	// Damaged means that the replica waits to be refilled.
 	Damaged bool
+	// Unproved means that its node has rebooted, and that the range has not yet named the new incarnation.
+	Unproved bool
 	// Reason explains the keeper's latest decision.
 	Reason keeper.Reason
 	// Load is in requests a second. A follower sees only writes.
@@ -51,7 +53,7 @@ type FollowerReport struct {
 	// Lag is how many of the leader's entries it is not known to have.
 	Lag uint64
 	// Healthy means that its node's heartbeats are heard, and CaughtUp that it is
-	// also keeping up with the log.
+	// also proved, and keeping up with the log.
 	Healthy, CaughtUp bool
 	// NeedsSnapshot includes one that is queued or on its way.
 	NeedsSnapshot bool
@@ -126,6 +128,7 @@ func (r *localReplica) report() Report {
 		Term: r.group.Standing().Term, Applied: r.state.Applied.Index,
 		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
 		Reason: r.keeping.reason, Load: r.keeping.load.rate, Size: r.state.Size, Unmeasured: r.state.Unmeasured, Damaged: r.damaged(),
+		Unproved: !r.proved(r.member(r.self)),
 	}
 	if r.state.Lease.Held() {
 		report.Holder = r.member(r.state.Lease.Holder.Replica).Node

@@ -179,7 +179,7 @@ func (r *localReplica) facts() *keeper.Range {
 	*facts = keeper.Range{
 		Desc: r.state.Desc, Self: r.member(r.self), Preferred: s.placement.Preferred(r.state.Desc), Load: r.keeping.load.rate,
 		Leader: r.leader(), Since: r.since, Heir: held.Target, Restraint: r.keeping.restraint, Damaged: r.damaged(),
-		Pace: r.pace(), HeldBackAt: r.keeping.heldBackAt,
+		Doubts: r.doubts(), Pace: r.pace(), HeldBackAt: r.keeping.heldBackAt,
 	}
 	if r.keeping.reclaiming {
 		facts.Heir = r.self
@@ -201,7 +201,7 @@ func (r *localReplica) facts() *keeper.Range {
 		facts.Free = r.free()
 	case t.phase == keeper.Holding && t.extendedAt < s.self.steppedAt:
 		facts.Unservable = true
-	case t.phase == keeper.Holding && r.uncounted():
+	case t.phase == keeper.Holding && (r.uncounted() || len(r.missingNames()) > 0):
 		facts.RenewAt, facts.Unservable = s.now.Mono, !t.vouchers.majority(r.state.Desc, s.now)
 	}
 	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = max(t.serveUntil.Mono.Add(lease.Stasis), r.carriedUntil()), t.acquiredAt, t.moveDeadline

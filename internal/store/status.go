@@ -122,6 +122,8 @@ type Counters struct {
 	DamageFound, Refills, Mismatches uint64
 	// HeldReads counts the reads that have waited for a peer's clock.
 	HeldReads uint64
+	// Overrides counts the elections that the node has won only because an operator had confirmed a disk.
+	Overrides uint64
 	// Waits counts the requests that have been parked.
 	Waits uint64
 	// These count the times that a lease was due to move and stayed, for its target's sake.
@@ -158,6 +160,7 @@ func (s *Store) publishStatus() {
 	status.Reads, status.Overloads = s.board.readsFinished.Load(), s.admission.Refusals()
 	status.Conflicts = int(s.forks.kept.Load())
 	status.Damaged, status.Stranded = s.countDamage()
+	status.Waiting = s.waitList.refresh(s.index.current, now)
 	status.Leftovers = s.leftovers.count()
 	status.HeldReads = s.witnesses.total.Load()
 	status.Sizes = s.repairs.sizes

@@ -63,10 +63,10 @@ type Config struct {
 	// TrustDisk makes the node's replicas count as proved in every incarnation.
 	TrustDisk bool
 
-	FS      vfs.FS
-	LogDir  string
-	Engine  *state.Engine
-	Clock   clock.Clock
+	FS     vfs.FS
+	LogDir string
+	Engine *state.Engine
+	Clock  clock.Clock
 	// Machine is the one whose clocks Clock reads. Zero means the one that the process runs on.
 	Machine clock.Machine
 	Network Network
@@ -126,6 +126,7 @@ type Store struct {
 	news        news
 	vouching    vouching
 	claims      claims
+	waitList    waitList
 	pulse       pulse
 	schedule    schedule
 	parking     parking
@@ -220,6 +221,7 @@ func New(cfg Config) (*Store, error) {
 	s.adoptLeftovers(notes)
 	s.standDown(holed)
 	s.noteLosses()
+	s.watchVersion()
 	s.index.publish()
 	s.publishStatus()
 	return s, nil
@@ -249,6 +251,7 @@ func (s *Store) open(st replica.State) (*localReplica, error) {
 		return nil, err
 	}
 	s.replicas[st.Desc.ID] = r
+	s.claims.sent = s.claims.sent || st.Roll != proof.Roll{}
 	s.index.add(r)
 	s.share(st.Desc, +1)
 	r.poke()

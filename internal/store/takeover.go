@@ -37,7 +37,14 @@ func (r *localReplica) subject() vouch.Subject {
 
 // holderHasStopped reports whether the applied lease's holder is known to serve no more.
 func (r *localReplica) holderHasStopped() bool {
-	return !r.state.Lease.Held() || r.yielded || r.state.Lease.Holder.Replica == r.self
+	return !r.state.Lease.Held() || r.yielded || r.state.Lease.Holder.Replica == r.self && r.speaksForHolder(r.store.cfg.Process)
+}
+
+// speaksForHolder reports whether a process of the holder's node can say that the holder has stopped.
+// One that is not proved may run on a copy of the disk, while the holder goes on elsewhere.
+func (r *localReplica) speaksForHolder(process ranges.ProcessID) bool {
+	holder := r.state.Lease.Holder
+	return process == holder.Process || r.proved(r.member(holder.Replica))
 }
 
 // question returns what a replica that has stood in the present term wants to know.
@@ -54,7 +61,7 @@ func (r *localReplica) free() clock.Mono {
 	case in.Question != r.question():
 		return clock.Never
 	default:
-		return in.Free(r.state.Desc)
+		return in.Free(r.state.Desc, r.doubts())
 	}
 }
 
@@ -81,7 +88,9 @@ func (r *localReplica) askVoters() {
 	r.inquire()
 	in := &r.takeover.inquiry
 	for _, member := range r.state.Desc.Replicas {
-		if member.Votes() && member.ID != r.self && member.Node != in.About.Node && in.Due(member.ID) == clock.Never {
+		// A holder's node that cannot speak for it answers as any other voter does.
+		asked := member.Node != in.About.Node || !r.proved(member)
+		if member.Votes() && member.ID != r.self && asked && in.Due(member.ID) == clock.Never {
 			r.Send(&consensus.Message{Range: in.Range, Kind: consensus.Question, From: r.self, To: member.ID, Term: in.Term, Haste: consensus.Urgent, About: in.About})
 		}
 	}
@@ -104,7 +113,7 @@ func (r *localReplica) receiveTakeover(m *consensus.Message) {
 // takeQuestion stops vouching for q's subject in this range, and says when that takes effect.
 func (r *localReplica) takeQuestion(q vouch.Question) {
 	s := r.store
-	if q.About.Node == s.cfg.Node {
+	if q.About == (vouch.Subject{Node: s.cfg.Node, Process: s.cfg.Process}) {
 		return // A holder counts itself, so it answers only by leaving its term.
 	}
 	// An earlier process of ours may have promised anything to anyone just before we started.
@@ -143,10 +152,7 @@ func (r *localReplica) hearName(node ranges.NodeID, term uint64) {
 	}
 	superseded := func(n naming) bool { return n.node == node || n.term <= present }
 	r.takeover.names = append(slices.DeleteFunc(r.takeover.names, superseded), naming{node, term})
-	if t := r.tenure; t != nil && t.vouchers != nil {
-		t.vouchers = r.vouchersThrough(t.provenIn)
-		r.publishGrant()
-	}
+	r.recount()
 }
 
 // namedBy reports whether node has excepted the range, in the present term, from its promises.

@@ -118,7 +118,7 @@ func (r *localReplica) stamp(c *replica.Command) {
 }
 
 func (r *localReplica) acquire() {
-	if r.awaitsMatch() || r.holdsAcquisition() {
+	if r.proving.awaitsEpoch || r.awaitsMatch() || r.holdsAcquisition() {
 		return
 	}
 	inherited, _ := r.inherit()
@@ -131,12 +131,19 @@ func (r *localReplica) acquire() {
 	r.cause = r.acquisitionCause()
 	r.setPhase(keeper.Acquiring)
 	r.addProposal(proposal{position: r.append(&c, consensus.Announced)})
+	if names := r.missingNames(); len(names) > 0 {
+		r.proposeNames(new(replica.Command), names, consensus.Urgent)
+	}
 }
 
 func (r *localReplica) renew(haste consensus.Haste) {
 	c := replica.Command{Kind: replica.Renew}
 	r.stamp(&c)
-	r.propose(&c, haste, proposal{})
+	if names := r.missingNames(); len(names) > 0 {
+		r.proposeNames(&c, names, haste)
+	} else {
+		r.propose(&c, haste, proposal{})
+	}
 	r.store.counters.RenewalEntries++
 }
 

@@ -6,6 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
 )
@@ -25,6 +26,7 @@ func (l *link) far() bool { return l.RoundTrip > vouch.Counted(vouch.MaxLength)-
 type vouchers struct {
 	self    ranges.ReplicaID
 	streaks []voucher
+	doubts  proof.Doubts
 }
 
 type voucher struct {
@@ -38,14 +40,14 @@ func (v voucher) counts(now clock.Time, by stamp.Stamp) bool {
 	return (!by.Local || v.where.freezesWithUs(v.streak)) && v.streak.Counts(now, by)
 }
 
-// majority reports whether a majority of desc's voters vouch at now, by this machine's clocks.
+// majority reports whether a quorum of desc's voters vouch at now, by this machine's clocks.
 func (v *vouchers) majority(desc *ranges.Descriptor, now clock.Time) bool {
 	return v.stampedMajority(desc, now, stamp.Stamp{})
 }
 
 // stampedMajority reports whether they also vouch at the instant of the stamp.
 func (v *vouchers) stampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
-	return desc.Majority(func(member ranges.Replica) bool {
+	return v.doubts.Quorum(desc, func(member ranges.Replica) bool {
 		return member.ID == v.self || slices.ContainsFunc(v.streaks, func(s voucher) bool { return s.replica == member.ID && s.counts(now, by) })
 	})
 }
@@ -65,13 +67,21 @@ func (r *localReplica) streakOf(member ranges.Replica) *vouch.Streak {
 
 // vouchersThrough returns the range's present streaks that were learned of by the given epoch.
 func (r *localReplica) vouchersThrough(epoch vouch.Epoch) *vouchers {
-	v := &vouchers{self: r.self}
+	v := &vouchers{self: r.self, doubts: r.doubts()}
 	for _, member := range r.state.Desc.Replicas {
 		if streak := r.streakOf(member); streak != nil && streak.Epoch <= epoch {
 			v.streaks = append(v.streaks, voucher{member.ID, streak, &r.store.links.find(member.Node).whereabouts})
 		}
 	}
 	return v
+}
+
+// recount follows a change in which streaks a leader may count, or in what they are worth.
+func (r *localReplica) recount() {
+	if t := r.tenure; t != nil && t.vouchers != nil {
+		t.vouchers = r.vouchersThrough(t.provenIn)
+		r.publishGrant()
+	}
 }
 
 // uncounted reports whether a holder has a streak that it can count only by

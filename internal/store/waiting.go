@@ -1,7 +1,13 @@
 package store
 
 import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // Waiting is a range that hears a majority of its voters and still has no quorum, because
@@ -14,6 +20,41 @@ type Waiting struct {
 	Unproved, Silent []ranges.NodeID
 }
 
-// Confirm gives the store an operator's word that its disk was not restored before this
-// incarnation began. It needs no range to be serving, and may be called before Run.
-func (s *Store) Confirm() { s.inbox.post(func() { s.claims.own.Confirmed = true }, nil) }
+// waitListEvery is how often a node goes over its replicas for those that wait.
+const waitListEvery = 500 * time.Millisecond
+
+// waitList is the latest such list. Status shares it, so it is replaced and never changed.
+type waitList struct {
+	ranges []Waiting
+	at     clock.Mono
+}
+
+func (w *waitList) refresh(replicas entries, now clock.Mono) []Waiting {
+	if now.Sub(w.at) < waitListEvery {
+		return w.ranges
+	}
+	w.ranges, w.at = nil, now
+	for _, e := range replicas {
+		// The keeper looks again whenever a voter comes or goes, so its reason rules out most replicas cheaply.
+		if r := e.replica; r.keeping.reason == keeper.AwaitingProof {
+			w.ranges = append(w.ranges, r.describeWait())
+		}
+	}
+	w.ranges = slices.Clip(w.ranges)
+	return w.ranges
+}
+
+func (r *localReplica) describeWait() Waiting {
+	desc, doubts := r.state.Desc, r.doubts()
+	w := Waiting{Range: desc.ID, System: desc.System()}
+	for _, member := range desc.Replicas {
+		switch {
+		case !member.Votes():
+		case !r.store.hears(member):
+			w.Silent = append(w.Silent, member.Node)
+		case doubts.Of(member.ID) != proof.Proved:
+			w.Unproved = append(w.Unproved, member.Node)
+		}
+	}
+	return w
+}

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -26,6 +27,7 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 	}
 	w, view := engine.NewWriter(), plan.View()
 	origin := replica.Initial(nil, plan.source.Revision)
+	origin.Roll.Strict = plan.version >= version.IncarnationProofs.Least()
 	keeps := func(desc *ranges.Descriptor) bool {
 		_, on := desc.On(node)
 		return on

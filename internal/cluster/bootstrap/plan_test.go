@@ -64,6 +64,7 @@ func TestEachNodeInstallsItsShareOfOnePlan(t *testing.T) {
 		for _, desc := range planned {
 			if _, on := desc.On(node.ID); on {
 				st := replica.Initial(desc, 0)
+				st.Roll.Strict = true
 				st.Unmeasured = desc.System()
 				want = append(want, st)
 			}

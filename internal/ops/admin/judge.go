@@ -44,7 +44,7 @@ func cutBetween(links []*api.CutLink) map[[2]ranges.NodeID]bool {
 // follower returns what the holder knows of a replica, itself included.
 func (j judge) follower(r *store.Report, member ranges.Replica) store.FollowerReport {
 	if member.Node == j.self {
-		return store.FollowerReport{Healthy: true, CaughtUp: true}
+		return store.FollowerReport{Healthy: true, CaughtUp: !r.Unproved}
 	}
 	if i := slices.IndexFunc(r.Followers, func(f store.FollowerReport) bool { return f.Replica.ID == member.ID }); i >= 0 {
 		return r.Followers[i]

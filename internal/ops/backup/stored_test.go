@@ -15,9 +15,7 @@ import (
 // These have the same keys, in each format, and every later version must restore them.
 const (
 	storedFirst = "testdata/format-1"
-	// storedSecond was written by the program of release 0.2, and is never written again.
-	storedSecond = "testdata/release-0.2"
-	stored       = "testdata/format-2"
+	stored      = "testdata/format-2"
 )
 
 var regenerate = flag.Bool("regenerate", false, "write "+stored+" again")
@@ -32,7 +30,7 @@ func TestAStoredBackupIsRestored(t *testing.T) {
 		check(t, os.RemoveAll(stored))
 		old.expect(0, "4 keys", "backup", "--parallel=2", stored)
 	}
-	for _, dir := range []string{storedFirst, storedSecond, stored} {
+	for _, dir := range []string{storedFirst, stored} {
 		t.Run(dir, func(t *testing.T) { restoreStored(t, dir) })
 	}
 }

@@ -33,6 +33,8 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 
 	// A node that cannot work would win only to be replaced, and one that hears no
 	// majority or lacks entries cannot win.
+	quorum := hearsQuorum(r, nodes, health.Silence)
+	unproved := !quorum && r.Desc.Majority(func(member ranges.Replica) bool { return hears(r, nodes(member.Node), health.Silence) })
 	switch {
 	case r.Outdated:
 		return wait(CatchingUp, onBeat(now.Add(grace)))
@@ -40,12 +42,18 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(DiskStalled, clock.Never)
 	case nodes(r.Self.Node).Stalled:
 		return wait(DiskStalled, onBeat(now+1))
-	case !hearsMajority(r, nodes, health.Silence):
+	case unproved && r.Desc.Joint():
+		// Only a campaign can show that the outgoing voter has gone, and needs no proof.
+		reason = AwaitingProof
+	case !quorum:
+		if reason = NoMajority; unproved {
+			reason = AwaitingProof
+		}
 		if r.Desc.System() {
 			// Its peers may be healthy by patience, so that no event will come.
-			return wait(NoMajority, onBeat(now+1))
+			return wait(reason, onBeat(now+1))
 		}
-		return wait(NoMajority, clock.Never)
+		return wait(reason, clock.Never)
 	}
 	ahead := rank(r, nodes)
 	if turn := max(vacant, r.restraint()).Add(time.Duration(ahead) * stagger); now < turn {

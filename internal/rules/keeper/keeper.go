@@ -13,12 +13,15 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // Range is what a replica knows when the keeper looks at it.
 type Range struct {
 	Desc *ranges.Descriptor
 	Self ranges.Replica
+	// Doubts lists the voters that are not proved.
+	Doubts proof.Doubts
 	// Preferred lists the regions where the lease belongs, best first.
 	Preferred []string
 	// Load is in requests a second.
@@ -165,7 +168,7 @@ func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return r.recheck(follow(r, nodes, now), now)
 	}
 	d := lead(r, nodes, now)
-	if r.Desc.System() && !hearsMajority(r, nodes, health.Silence) {
+	if r.Desc.System() && !hearsQuorum(r, nodes, health.Silence) {
 		// It must resign on time, since a follower that still hears it backs nobody else.
 		d.Next = min(d.Next, onBeat(now+1))
 	}
@@ -177,7 +180,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	switch {
 	case self.Quiet >= resignAfter:
 		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
-	case !hearsMajority(r, nodes, resignAfter), doubted(r, now) && !hearsMajority(r, nodes, health.Silence):
+	case !hearsQuorum(r, nodes, resignAfter), doubted(r, now) && !hearsQuorum(r, nodes, health.Silence):
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
@@ -207,11 +210,11 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}
 	case self.Condition == health.Silent:
 		return wait(DiskStalled, onBeat(now.Add(retryEvery)))
-	case !hearsMajority(r, nodes, health.Silence):
+	case !hearsQuorum(r, nodes, health.Silence):
 		return wait(NoMajority, onBeat(now.Add(retryEvery)))
 	case r.Unservable:
 		return Decision{Action: Revive, Reason: Renewing, Next: onBeat(now.Add(retryEvery))}
-	case now >= r.RenewAt && (self.Stalled || !hearsMajority(r, nodes, deposeAfter)):
+	case now >= r.RenewAt && (self.Stalled || !hearsQuorum(r, nodes, deposeAfter)):
 		// If we are deaf or stalled, an election is about to start. An entry that reached some
 		// followers and not the candidate would cost it their votes.
 		return wait(Renewing, onBeat(now+1))
@@ -230,16 +233,17 @@ func doubted(r *Range, now clock.Mono) bool {
 	return r.DoubtedAt != 0 && now.Sub(r.DoubtedAt) < health.Silence
 }
 
-// hearsMajority gives a system range no patience. It has 3 s to find a holder, and
+func hearsQuorum(r *Range, nodes Nodes, within time.Duration) bool {
+	return r.Doubts.Quorum(r.Desc, func(member ranges.Replica) bool { return hears(r, nodes(member.Node), within) })
+}
+
+// hears gives a system range no patience. It has 3 s to find a holder, and
 // must look for a quicker one than a node that lags.
-func hearsMajority(r *Range, nodes Nodes, within time.Duration) bool {
-	return r.Desc.Majority(func(member ranges.Replica) bool {
-		node := nodes(member.Node)
-		if r.Desc.System() {
-			return node.Quiet < within-node.Patience
-		}
-		return node.Quiet < within
-	})
+func hears(r *Range, node Node, within time.Duration) bool {
+	if r.Desc.System() {
+		return node.Quiet < within-node.Patience
+	}
+	return node.Quiet < within
 }
 
 func wait(reason Reason, until clock.Mono) Decision { return Decision{Reason: reason, Next: until} }

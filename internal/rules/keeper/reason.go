@@ -23,11 +23,12 @@ const (
 	MoveFailed  Reason = "the target did not take over in time"
 
 	// A follower's.
-	Following    Reason = "following the holder"
-	Learning     Reason = "catching up as a learner"
-	CatchingUp   Reason = "catching up on the log"
-	NoLeader     Reason = "no leader is known"
-	LeaderSilent Reason = "the leader's node is silent"
+	Following     Reason = "following the holder"
+	Learning      Reason = "catching up as a learner"
+	CatchingUp    Reason = "catching up on the log"
+	NoLeader      Reason = "no leader is known"
+	LeaderSilent  Reason = "the leader's node is silent"
+	AwaitingProof Reason = "some replicas are silent, and too many of the others have rebooted and may have lost writes: see `leasekeeper status`"
 
 	// Anyone's.
 	DiskStalled Reason = "this node's disk makes no progress"

@@ -48,7 +48,8 @@ type Claim struct {
 
 // Append encodes c at the end of buf.
 func (c Claim) Append(buf []byte) []byte {
-	return wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.Append(buf, c.Incarnation), c.Trusted), c.Confirmed), c.Copy)
+	buf = wire.AppendBool(wire.Append(buf, c.Incarnation), c.Trusted)
+	return wire.AppendBool(wire.AppendBool(buf, c.Confirmed), c.Copy)
 }
 
 // ReadClaim is the inverse of Claim.Append.

@@ -40,6 +40,10 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	if s.Format1 = s.Format1 && (c.Format1 || c.Kind == Nothing); s.Format1 {
 		s.Revision = int64(at.Index)
 	}
+	if c.Kind == Prove {
+		// A name is true whoever holds the lease, so it is never refused.
+		s.Roll = s.Roll.With(c.Names, s.Desc)
+	}
 	switch {
 	case c.Kind == Nothing:
 		return out
@@ -78,7 +82,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Desc.Generation = max(s.Desc.Generation, c.Generation) + 1
 	case Request:
 		s.Importing = s.Importing && imports(c.Data)
-	case Nothing, Acquire, Renew, NewEpoch:
+	case Nothing, Acquire, Renew, Prove, NewEpoch:
 	}
 	return out
 }

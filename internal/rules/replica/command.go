@@ -5,6 +5,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // Kind says what a command does.
@@ -28,6 +29,8 @@ const (
 	Resize
 	// Outbid raises the range's generation above that of another history of its keys.
 	Outbid
+	// Prove names the incarnations in which some replicas count from now on.
+	Prove Kind = 10
 	// NewEpoch starts a recovery epoch. It needs no lease, and ends any that there is.
 	NewEpoch Kind = 11
 )
@@ -73,6 +76,8 @@ type Command struct {
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the rival's generation.
 	Step       ranges.Step
 	Generation uint64
+	// Prove: the names.
+	Names []proof.Name
 	// NewEpoch: the epoch, and whether the range is known to have another history in its present one.
 	Recovery ranges.RecoveryEpoch
 	Forked   bool
@@ -103,6 +108,8 @@ func (c *Command) Encode() []byte {
 		buf = wire.Append(buf, c.Generation)
 	case NewEpoch:
 		buf = wire.AppendBool(wire.Append(buf, c.Recovery), c.Forked)
+	case Prove:
+		buf = wire.AppendBytes(buf, proof.AppendNames(nil, c.Names))
 	case Nothing, Renew, Request:
 	}
 	return append(buf, c.Data...)
@@ -152,6 +159,10 @@ func DecodeCommand(data []byte) (c Command, err error) {
 	case NewEpoch:
 		wire.Read(&r, &c.Recovery)
 		c.Forked = r.Bool()
+	case Prove:
+		if c.Names, err = proof.DecodeNames(r.Bytes()); err != nil {
+			r.Fail()
+		}
 	case Nothing, Renew, Request:
 	default:
 		r.Fail()

@@ -9,6 +9,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 var commands = []Command{
@@ -18,6 +19,7 @@ var commands = []Command{
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
 	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
 	{Kind: Outbid, Sequence: 3, Generation: 9},
+	{Kind: Prove, Sequence: 3, Names: []proof.Name{{Replica: 2, Incarnation: 1 << 63}, {Replica: 4, Incarnation: 6}}},
 	{Kind: NewEpoch, Recovery: 1 << 50, Forked: true},
 	{Kind: Split, Sequence: 3, Data: []byte("c"), Right: 8, Over: Position{20, 5}},
 	{Kind: Reconfigure, Sequence: 3, Generation: 4, Step: ranges.Step{Kind: ranges.EnterJoint, Node: 4, Region: "west", Outgoing: 3}},
@@ -72,7 +74,9 @@ func FuzzProgress(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", want, got, err)
 		}
 	}
-	for _, s := range []State{{Applied: Origin}, present(), {Lease: held.Release(2), Mark: -1, Unmeasured: true}} {
+	named := present()
+	named.Roll = proof.Roll{Strict: true}.With([]proof.Name{{Replica: 2, Incarnation: 6}}, named.Desc)
+	for _, s := range []State{{Applied: Origin}, present(), named, {Lease: held.Release(2), Mark: -1, Unmeasured: true}} {
 		check(f, s)
 		f.Add(s.AppendProgress(nil))
 	}

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // Position names an entry of a range's log. No two entries ever have the same one.
@@ -40,6 +41,8 @@ type State struct {
 	// Born is the split that made the range its right half, or zero if that is not known.
 	Born  Position
 	Lease lease.Lease
+	// Roll says in which incarnation of its node each replica counts. Both halves of a split inherit it.
+	Roll proof.Roll
 	// Revision is at least that of every write to the range's keys, and never falls.
 	Revision int64
 	// Size is the bytes of the range's keys and values. Each write changes it exactly.
@@ -77,10 +80,32 @@ func (s *State) AppendProgress(buf []byte) []byte {
 	buf = wire.Append(appendPosition(buf, s.Head), s.Revision)
 	buf = wire.Append(wire.AppendSigned(buf, s.Size), s.Epoch)
 	buf = appendPosition(wire.AppendBool(wire.AppendBool(buf, s.Importing), s.Format1), s.Born)
-	if s.Unmeasured {
-		buf = wire.AppendBool(buf, true)
+	// With none of the optional parts, the record is just as release 0.2 wrote it.
+	plain := len(buf)
+	buf = wire.AppendBool(buf, s.Unmeasured)
+	if s.Roll != (proof.Roll{}) {
+		buf = s.Roll.Append(wire.Append(wire.Append(buf, rollPart), s.Roll.EncodedLen()))
+	}
+	if len(buf) == plain+1 && !s.Unmeasured {
+		return buf[:plain]
 	}
 	return buf
+}
+
+// part tags an optional part at the end of the progress. Its length and its bytes follow.
+type part uint8
+
+const rollPart part = 1
+
+// decodePart takes one optional part.
+func (s *State) decodePart(tag part, data []byte) (err error) {
+	switch tag {
+	case rollPart:
+		s.Roll, err = proof.DecodeRoll(data)
+	default:
+		err = wire.ErrMalformed
+	}
+	return err
 }
 
 // DecodeProgress is the inverse of AppendProgress, and also reads format 1. It leaves
@@ -103,6 +128,12 @@ func (s *State) DecodeProgress(data []byte) error {
 	s.Importing, s.Format1 = r.Bool(), r.Bool()
 	s.Born = readPosition(&r)
 	s.Unmeasured = r.More() && r.Bool()
+	for r.More() {
+		var tag part
+		if wire.Read(&r, &tag); s.decodePart(tag, r.Bytes()) != nil {
+			r.Fail()
+		}
+	}
 	return r.Err()
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // Subject is a process that held a lease.
@@ -40,8 +41,14 @@ func (in *Inquiry) Hear(q Question, voter ranges.ReplicaID, due clock.Mono) bool
 	if q != in.Question || due >= in.Due(voter) {
 		return false
 	}
-	in.answers = append(slices.DeleteFunc(in.answers, func(a answer) bool { return a.voter == voter }), answer{voter, due})
+	in.Forget(voter)
+	in.answers = append(in.answers, answer{voter, due})
 	return true
+}
+
+// Forget drops the voter's answer, if there is one.
+func (in *Inquiry) Forget(voter ranges.ReplicaID) {
+	in.answers = slices.DeleteFunc(in.answers, func(a answer) bool { return a.voter == voter })
 }
 
 // Due returns when the voter's answer comes due, or clock.Never if there is none.
@@ -54,12 +61,12 @@ func (in *Inquiry) Due(voter ranges.ReplicaID) clock.Mono {
 	return clock.Never
 }
 
-// Free returns when the answers of a majority of desc's voters will have come due, or
+// Free returns when the answers of a quorum of desc's voters will have come due, or
 // clock.Never if too few have answered.
-func (in *Inquiry) Free(desc *ranges.Descriptor) clock.Mono {
+func (in *Inquiry) Free(desc *ranges.Descriptor, doubts proof.Doubts) clock.Mono {
 	free := clock.Never
 	for _, a := range in.answers {
-		if a.due < free && desc.Majority(func(member ranges.Replica) bool { return in.Due(member.ID) <= a.due }) {
+		if a.due < free && doubts.Quorum(desc, func(member ranges.Replica) bool { return in.Due(member.ID) <= a.due }) {
 			free = a.due
 		}
 	}

@@ -30,7 +30,7 @@ func TestFree(t *testing.T) {
 				inquiry.Hear(about(1), id, c.due[i])
 			}
 		}
-		if got := inquiry.Free(desc); got != c.want {
+		if got := inquiry.Free(desc, nil); got != c.want {
 			t.Errorf("%s: got %d, want %d", c.name, got, c.want)
 		}
 	}

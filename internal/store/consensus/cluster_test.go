@@ -8,6 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
@@ -21,6 +22,8 @@ type cluster struct {
 	lose func(*Message) bool
 	// queue is on its way, and sent has every message so far, lost or not.
 	queue, sent []Message
+	// doubts is what every replica thinks of the others' disks.
+	doubts proof.Doubts
 }
 
 // node is an Owner.
@@ -121,6 +124,10 @@ func (n *node) Apply(e Entry) {
 }
 
 func (n *node) LeaderChanged(Standing) {}
+
+func (n *node) Claim() proof.Claim { return proof.Claim{} }
+
+func (n *node) Weigh(id ranges.ReplicaID, _ proof.Claim) proof.Weight { return n.doubts.Of(id) }
 
 func (n *node) Lacks(follower ranges.ReplicaID) { n.lacking = append(n.lacking, follower) }
 

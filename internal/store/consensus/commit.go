@@ -13,6 +13,14 @@ func (g *Group) Committed() replica.Position {
 	return replica.Position{Index: g.storage.hard.Commit, Term: term}
 }
 
+// SaveCommit makes the commit index durable with the log's next write. Otherwise it waits
+// for the group's next entry.
+func (g *Group) SaveCommit() {
+	if s := &g.storage; s.log.HardState() != s.hard {
+		s.log.Append(s.hard, nil)
+	}
+}
+
 // CommitThrough takes word from outside Raft that the entry at the given position has
 // committed. It reports whether the group will apply that entry, or has. It will not if
 // its log lacks the entry, or if it leads and has not found so for itself.

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
@@ -31,6 +32,10 @@ type Owner interface {
 	// Lacks tells a leader that follower will get no more entries until StartLoad
 	// has read some back. It is called again for as long as that is so.
 	Lacks(follower ranges.ReplicaID)
+	// Claim returns what this node says of its own disk.
+	Claim() proof.Claim
+	// Weigh says what a replica's vote or acknowledgement is worth, given its node's claim.
+	Weigh(ranges.ReplicaID, proof.Claim) proof.Weight
 }
 
 // Entry is one entry of a group's log.
@@ -79,6 +84,7 @@ type Group struct {
 	withdrawn bool
 	// committed is the furthest that a leader's ping has said the range has committed, with that leader's term.
 	committed replica.Position
+	tally     tally
 
 	// The rest describe what has been stepped since the group was last processed.
 	queued bool
@@ -191,8 +197,8 @@ func (g *Group) Receive(m *Message) error {
 		return fmt.Errorf("%w: range %d ends at entry %d, and its leader saw entry %d", ErrLostEntries, g.key.Range, g.storage.log.Last(), m.commit)
 	case m.Kind == AppendReply && !m.reject && g.announce <= g.storage.hard.Commit && !g.transferring:
 		// Appends that share its turn are no more urgent for that.
-		g.step(m.toRaft(), min(m.Haste, Soon))
-	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn:
+		g.count(m.toRaft(), m.Claim, min(m.Haste, Soon))
+	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn, g.repeatsVote(m):
 	case m.Kind == PreVote:
 		// Raft will weigh it against entries that have come in this very turn.
 		g.process()
@@ -202,7 +208,7 @@ func (g *Group) Receive(m *Message) error {
 		}
 	case m.Kind <= TakeOver:
 		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
-		g.step(m.toRaft(), m.Haste)
+		g.count(m.toRaft(), m.Claim, m.Haste)
 	}
 	return nil
 }
@@ -239,7 +245,7 @@ func (g *Group) candidateReaches(m *Message, index uint64) bool {
 
 // Campaign starts an election, with a pre-vote.
 func (g *Group) Campaign() {
-	g.withdrawn = false
+	g.withdrawn, g.tally.votes = false, nil
 	g.local(pb.MsgHup)
 }
 
@@ -280,7 +286,7 @@ func (g *Group) observe() {
 	if now == was {
 		return
 	}
-	g.standing, g.transferring = now, false
+	g.standing, g.transferring, g.tally = now, false, tally{}
 	if g.Leading() {
 		g.node.WithProgress(g.noteFirstEntry)
 		if g.storage.desc.Joint() {
@@ -302,6 +308,9 @@ func (g *Group) touch(haste Haste) {
 func (g *Group) process() {
 	for g.node != nil {
 		g.flushProposals()
+		if g.tally.unsettled {
+			g.settleAcks()
+		}
 		if !g.node.HasReady() {
 			break
 		}
@@ -363,7 +372,7 @@ func (g *Group) send(m *pb.Message, haste Haste) {
 func (g *Group) synced(messages []pb.Message, haste Haste) {
 	for i := 0; i < len(messages) && g.node != nil; i++ {
 		if m := &messages[i]; m.To == uint64(g.key.Replica) {
-			g.step(*m, haste)
+			g.count(*m, g.owner.Claim(), haste)
 		} else {
 			g.send(m, haste)
 		}

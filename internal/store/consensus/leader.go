@@ -32,6 +32,9 @@ func (g *Group) propose(e pb.Entry, haste Haste) replica.Position {
 	return replica.Position{Index: g.last, Term: g.standing.Term}
 }
 
+// AnnounceLast has followers told when the latest proposal commits, with no more haste than it had.
+func (g *Group) AnnounceLast() { g.announce = g.last }
+
 // flushProposals runs before anything else is stepped, so Raft is still as
 // propose found it.
 func (g *Group) flushProposals() {

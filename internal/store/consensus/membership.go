@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
@@ -32,6 +33,7 @@ func (g *Group) SetMembership(next *ranges.Descriptor) {
 		panic(fmt.Sprintf("range %d: Raft and the descriptor disagree: %v", g.key.Range, err))
 	}
 	g.storage.desc = next
+	g.Reweigh()
 	// A follower that is sent the next change must be told that this one committed.
 	g.announce = max(g.announce, g.storage.hard.Commit)
 }
@@ -63,8 +65,11 @@ func (g *Group) answerForGone(m *pb.Message) {
 	default:
 		return
 	}
-	g.step(reply, Urgent)
+	g.count(reply, proof.Claim{Trusted: true}, Urgent)
 }
+
+// Gone reports whether the replica is an outgoing voter that the group does without.
+func (g *Group) Gone(id ranges.ReplicaID) bool { return id == g.gone }
 
 // confChange returns the one step from old to next. The transition is explicit
 // because leaving a joint configuration is a step that only a holder may take.

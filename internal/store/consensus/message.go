@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
 )
@@ -90,6 +91,8 @@ type Message struct {
 	// About is set in a Vote, a Question or an Answer, and Wait in an Answer.
 	About vouch.Subject
 	Wait  time.Duration
+	// Claim is that of the sender's node. It is not encoded: the receiver takes it from the frame.
+	Claim proof.Claim
 
 	reject                       bool
 	index, logTerm, commit, hint uint64

@@ -77,7 +77,7 @@ func (c *chaos) crash() *fault {
 	if c.chance(0.5) {
 		return c.crashInJob(pick(c.world, store.LogLane, store.LogLane, store.ApplyLane, store.ChoreLane), c.chance(0.7), c.victims()...)
 	}
-	return pick(c.world, c.kill, c.cutPower, c.shutDown)(c.victims()...)
+	return pick(c.world, c.kill, c.cutPower, c.shutDown, c.reboot)(c.victims()...)
 }
 
 func (c *chaos) hold() *fault {

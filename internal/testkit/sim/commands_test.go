@@ -14,7 +14,7 @@ import (
 // commands is the language of scripts. NODES is as in script.some, and GROUP is a
 // key group such as east/{00}, or the range that has it.
 var commands = map[string]func(s *script, args []string){
-	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] [version=N] starts one, and lets it come to rest.
+	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] [trust-disks=yes] [version=N] starts one, and lets it come to rest.
 	"cluster": (*script).cluster,
 	// name NAME holder GROUP, name NAME replica GROUP REGION or name NAME spare GROUP REGION.
 	"name":    (*script).name,
@@ -26,6 +26,7 @@ var commands = map[string]func(s *script, args []string){
 	// Faults take NODES, and last until lift, which ends the latest, or heal.
 	"kill":           func(s *script, args []string) { s.kill(s.some(args[0])...) },
 	"cut-power":      func(s *script, args []string) { s.cutPower(s.some(args[0])...) },
+	"reboot":         func(s *script, args []string) { s.reboot(s.some(args[0])...) },
 	"pause":          func(s *script, args []string) { s.pause(false, s.some(args[0])...) },
 	"freeze":         func(s *script, args []string) { s.pause(true, s.some(args[0])...) },
 	"freeze-machine": func(s *script, args []string) { s.freezeMachine(s.some(args[0])...) },
@@ -51,6 +52,10 @@ var commands = map[string]func(s *script, args []string){
 	"backup":     func(s *script, args []string) { s.backup = s.one(args[0]).disk.synced() },
 	// restore NODE copy, or restore NODE image.
 	"restore": func(s *script, args []string) { s.one(args[0]).restore(s.backup, args[1] == "copy") },
+	// confirm NODES is the operator's word for their disks. waiting GROUP says whom its range waits for.
+	"confirm": (*script).confirm,
+	"waiting": (*script).waiting,
+	"epoch":   (*script).epoch,
 
 	// These take NODES and a GROUP. damage is noticed at once, and spoil is not.
 	"damage": (*script).damageOn,
@@ -107,7 +112,7 @@ func (s *script) cluster(args []string) {
 	s.found(layout{
 		machines: number(setting(args, "machines", "6")), rangesPerRegion: number(setting(args, "ranges", "2")),
 		systemRanges: 2, delay: 30 * time.Millisecond, logEntries: number(setting(args, "log", "2000")),
-		ballast: setting(args, "ballast", "") == "yes", version: version.Cluster(number(setting(args, "version", "0"))),
+		ballast: setting(args, "ballast", "") == "yes", trustDisks: setting(args, "trust-disks", "") == "yes", version: version.Cluster(number(setting(args, "version", "0"))),
 	})
 	s.advance(15*time.Second + s.between(0, 5*time.Second))
 	s.insist(homeLimit, s.awayFromHome)

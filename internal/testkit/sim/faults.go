@@ -229,5 +229,6 @@ func (m *machine) restore(backup drive, copied bool) {
 	m.kill()
 	m.disk = backup.synced()
 	m.disk.old, m.disk.copied = true, copied
+	m.newMarker(false)
 	m.start()
 }

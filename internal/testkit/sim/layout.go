@@ -31,6 +31,8 @@ type layout struct {
 	// logEntries is about how many a node keeps.
 	logEntries int
 	ballast    bool
+	// trustDisks has every node count in each incarnation, which a restored disk makes unsafe.
+	trustDisks bool
 	// version is the cluster's version at the start, or zero for the latest.
 	version version.Cluster
 }
@@ -115,7 +117,9 @@ func (m *machine) seed(descs []*ranges.Descriptor) {
 			continue
 		}
 		writer.SaveDescriptor(desc)
-		writer.SaveProgress(new(replica.Initial(desc, revision)))
+		first := replica.Initial(desc, revision)
+		first.Roll.Strict = m.gate.Allows(version.IncarnationProofs)
+		writer.SaveProgress(&first)
 		for g := range groupsOf(desc).all() {
 			writer.Put(g.space(), g.key(countKey), []byte("0"), revision)
 			writer.Put(g.space(), g.key(valueKey), []byte("0"), revision)

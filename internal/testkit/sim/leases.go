@@ -111,6 +111,13 @@ func (c *gapWatch) begin(failed machineSet) {
 	}
 }
 
+// excuse starts the groups' time again.
+func (c *gapWatch) excuse(groups groupSet) {
+	for g := range groups.all() {
+		c.servedAt[g] = c.now
+	}
+}
+
 func (c *gapWatch) served() (groups groupSet) {
 	for _, p := range c.running() {
 		if !c.failed.has(p.machine) && c.leases.refresh(p) {

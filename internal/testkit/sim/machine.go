@@ -18,8 +18,9 @@ type machine struct {
 	*world
 	index, region int
 
-	node ranges.NodeID
-	disk drive
+	node   ranges.NodeID
+	disk   drive
+	marker marker
 	// gate is what the machine knows of the cluster's version. A restart keeps it.
 	gate *version.Gate
 	// process is nil while the machine is down.
@@ -48,6 +49,7 @@ func (m *machine) wall() clock.Wall { return epoch.Add(m.now + m.skew - m.behind
 func (m *machine) format() {
 	m.nodes = append(m.nodes, m)
 	m.node, m.disk = ranges.NodeID(len(m.nodes)), newDrive()
+	m.newMarker(true)
 }
 
 // replace destroys the machine's node, and starts a new one.
@@ -67,11 +69,12 @@ func (m *machine) kill() {
 	}
 }
 
-// cutPower kills the process, and loses some or all of what it had not synced.
+// cutPower kills the process, and loses its marker and some or all of what it had not synced.
 func (m *machine) cutPower() {
 	after := m.disk.torn(m.random, pick(m.world, 0, 0.5, 0.9))
 	m.kill()
 	m.disk = after
+	m.newMarker(false)
 }
 
 // stepClock sets the wall clock, which can bring a lease back to life.

@@ -14,6 +14,7 @@ func (w *world) mountLate(machines ...*machine) *fault {
 			}
 			m.kill()
 			m.node, m.disk = node, disk
+			m.newMarker(false)
 			m.start()
 		}
 	})

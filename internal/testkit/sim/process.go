@@ -60,7 +60,7 @@ func (m *machine) start() {
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
 		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
-		Version: m.gate,
+		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks,
 	})
 	if err != nil {
 		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))
@@ -69,6 +69,9 @@ func (m *machine) start() {
 	m.note(0, "%v starts", m)
 	p.store.SetPlacement(m.table)
 	p.store.SetDraining(m.draining)
+	if m.marker.confirmed {
+		p.store.Confirm()
+	}
 	p.turn()
 	p.sampleClock()
 	p.heartbeat()

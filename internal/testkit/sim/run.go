@@ -22,7 +22,7 @@ type Result struct {
 // Tally shows how much a run did, so that one which tests nothing can be noticed.
 type Tally struct {
 	Elapsed                                 time.Duration
-	Turns, Faults, OldDisks                 uint64
+	Turns, Faults, OldDisks, Confirmations  uint64
 	Operations, UnknownOutcomes             uint64
 	Acquisitions, Moves, Splits             uint64
 	MembershipSteps, Snapshots, Checkpoints uint64
@@ -43,6 +43,7 @@ func (t *Tally) Add(other Tally) {
 	t.Turns += other.Turns
 	t.Faults += other.Faults
 	t.OldDisks += other.OldDisks
+	t.Confirmations += other.Confirmations
 	t.Operations += other.Operations
 	t.UnknownOutcomes += other.UnknownOutcomes
 	t.Acquisitions += other.Acquisitions

@@ -27,6 +27,7 @@ func (w *world) ease() {
 	w.heal()
 	w.operator.idle = false
 	w.gaps.begin(0)
+	w.every(operatorEvery, w.operator.endWaits)
 	w.after(confirmWait, func() {
 		for _, m := range w.machines {
 			if m.disk.copied {

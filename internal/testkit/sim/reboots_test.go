@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+func (s *script) confirm(args []string) {
+	for _, m := range s.some(args[0]) {
+		m.confirm()
+	}
+}
+
+// waiting gives the word of the first node that says that the group's range waits for proof.
+func (s *script) waiting(args []string) {
+	list := func(nodes []ranges.NodeID) string {
+		var names []string
+		for _, node := range nodes {
+			names = append(names, s.nameOf(s.nodes[node-1]))
+		}
+		slices.Sort(names)
+		return strings.Join(names, ",")
+	}
+	id := s.operator.rangeOf(groupNamed(args[0])).ID
+	for _, p := range s.running() {
+		for _, wait := range p.store.Status().Waiting {
+			if wait.Range == id {
+				s.say("%s waits: %s silent, %s unproved", args[0], list(wait.Silent), list(wait.Unproved))
+				return
+			}
+		}
+	}
+	s.say("%s does not wait for proof", args[0])
+}
+
+// epoch says whether the group's range has ever started a recovery epoch.
+func (s *script) epoch(args []string) {
+	for _, p := range s.running() {
+		s.askReports(p)
+	}
+	if s.operator.rangeOf(groupNamed(args[0])).RecoveryEpoch() == 0 {
+		s.say("%s is in its first epoch", args[0])
+	} else {
+		s.say("%s is in a new epoch", args[0])
+	}
+}
+
+// A script that loses nothing under the rule shows nothing, unless it goes wrong without the rule. The
+// first sign of a fork is that two processes serve under one lease.
+func TestATrustedDiskThatGoesBackForksItsRanges(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("testdata/proof_rollback_unseen.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &script{world: newWorld(*firstSeed), names: make(map[string]*machine)}
+	defer s.close()
+	v := attempt(func() { s.play(strings.Replace(string(text), "machines=5", "machines=5 trust-disks=yes", 1)) })
+	if v == nil || !strings.Contains(v.what, "did under lease") {
+		t.Errorf("the run ended with %v", v)
+	}
+}
