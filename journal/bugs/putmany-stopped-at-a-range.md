@@ -18,6 +18,6 @@ speaks that and cannot be told from any other caller.
 A repeat under the caller's ID must write no key twice, so each later step's ID is a hash of the one before. My first draft set `first_range_only` on every step. That changes the batch's digest, so a repeat
 through a new node of a write that an old node had taken would have been refused as a reused ID. The first step is now the caller's own request.
 
-**The same kind elsewhere.** `Client.Do` makes a lone range delete atomic, and `Client.DeleteRange` and etcd's `DeleteRange` go on to the end. A lone `delete_range` sent over gRPC still stops with a resume key, as a scan does. That was not changed.
+**The same kind elsewhere.** `Client.Do` makes a lone range delete atomic, and `Client.DeleteRange` and etcd's `DeleteRange` go on to the end. A lone `delete_range` sent over gRPC still stops with a resume key, as a scan does. That was not changed: each such step is promised to be atomic, and a caller could not tell if a node had run several.
 
 **Tests.** `client/putmany_test.go`.

@@ -14,6 +14,6 @@
 **Fix.** The fourth number is a hash of the merchant, the revision at which its head was created, and its range's recoveries. If it differs, the entries are read again, as after a recovery. If its merchant part differs, the call is
 invalid, even where both merchants have the same entries. The usual call takes no more requests than before.
 
-A bookmark of 0.2 is read again once and then goes on. It names no merchant, so it is still accepted for another whose entries up to there are identical, times included. By reading, 0.2 also accepts a new bookmark after reading the entries again.
+A bookmark of 0.2 is read again once and then goes on. It names no merchant, so it is still accepted for another whose entries up to there are identical, times included. A program built on 0.2 and one built on 0.3 passed one bookmark back and forth, against nodes of each release, and got every entry once.
 
 **Tests.** `TestAnotherMerchantsBookmarkIsRefused`, `TestABookmarkFromBeforeAnErasureIsRefused` and `TestABookmarkThat02GaveGoesOn`.
