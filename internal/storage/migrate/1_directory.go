@@ -24,7 +24,7 @@ func DirectoryObstacle(peers map[string]version.Cluster, called bool) string {
 	}
 	switch {
 	case len(old) > 0:
-		return fmt.Sprintf("%s still runs release 0.1: stop every node of that release, or run it here again", slices.Min(old))
+		return fmt.Sprintf("%s still runs release 0.1, and this version, %s, cannot talk to it: stop every node of 0.1, or run 0.1 here again", slices.Min(old), version.Release)
 	case len(peers) == 0 && !called:
 		return "no other node of this release answers: start the others, and name them in --join if they have moved"
 	}
