@@ -12,7 +12,7 @@ func padded(prefix string, length int) string {
 	return prefix + strings.Repeat("x", length-len(prefix))
 }
 
-// 6117f8f wrote this backup, after splits at keys of 4,096 and 5,000 bytes.
+// Release 0.1 wrote this backup, after splits at keys of 4,096 and 5,000 bytes.
 func TestABackupWithOverlongBoundariesIsRestored(t *testing.T) {
 	c := startNodes(t, "east", "")
 	c.expect(0, "3 ranges, 6 keys", "restore", "--mixed-moments", "testdata/format-1-long-boundaries")
