@@ -610,7 +610,10 @@ type StatusResponse struct {
 	// What is wrong with ranges, where the counts do not say enough to act on.
 	Findings []*RangeGroup `protobuf:"bytes,6,rep,name=findings,proto3" json:"findings,omitempty"`
 	// Missing unless some range waits for rebooted nodes to be proved.
-	Waiting       *WaitingRanges `protobuf:"bytes,45,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting *WaitingRanges `protobuf:"bytes,45,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	// The first few spans of users' keys that are lost, in order, and how many there are.
+	Lost          []*LostSpan `protobuf:"bytes,55,rep,name=lost,proto3" json:"lost,omitempty"`
+	LostCount     uint64      `protobuf:"varint,56,opt,name=lost_count,json=lostCount,proto3" json:"lost_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -692,6 +695,20 @@ func (x *StatusResponse) GetWaiting() *WaitingRanges {
 		return x.Waiting
 	}
 	return nil
+}
+
+func (x *StatusResponse) GetLost() []*LostSpan {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *StatusResponse) GetLostCount() uint64 {
+	if x != nil {
+		return x.LostCount
+	}
+	return 0
 }
 
 // WaitingRanges have a majority of their voters running, and too few that are
@@ -1445,6 +1462,8 @@ type ReplicaView struct {
 	// Requests a second.
 	Load    float64 `protobuf:"fixed64,13,opt,name=load,proto3" json:"load,omitempty"`
 	Applied uint64  `protobuf:"varint,14,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The keys that the range has lost.
+	Lost []*LostSpan `protobuf:"bytes,55,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The rest come only from Explain: followers from the leader alone.
 	Followers     []*FollowerView `protobuf:"bytes,15,rep,name=followers,proto3" json:"followers,omitempty"`
 	History       []*LeaseChange  `protobuf:"bytes,16,rep,name=history,proto3" json:"history,omitempty"`
@@ -1586,6 +1605,13 @@ func (x *ReplicaView) GetApplied() uint64 {
 		return x.Applied
 	}
 	return 0
+}
+
+func (x *ReplicaView) GetLost() []*LostSpan {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 func (x *ReplicaView) GetFollowers() []*FollowerView {
@@ -3200,7 +3226,9 @@ type SurveyResponse struct {
 	// The histories that lost a conflict, and whose files the node keeps.
 	Conflicts uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// With SURVEY_QUESTION_STATUS, one for each range that waits as this node sees it.
-	Waiting       []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	Waiting []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`
+	// With SURVEY_QUESTION_STATUS, the keys that the ranges it serves have lost.
+	Lost          []*LostSpan `protobuf:"bytes,55,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3301,6 +3329,13 @@ func (x *SurveyResponse) GetConflicts() uint64 {
 func (x *SurveyResponse) GetWaiting() []*WaitingRanges {
 	if x != nil {
 		return x.Waiting
+	}
+	return nil
+}
+
+func (x *SurveyResponse) GetLost() []*LostSpan {
+	if x != nil {
+		return x.Lost
 	}
 	return nil
 }
@@ -3797,7 +3832,7 @@ var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x17leasekeeper/v1/kv.proto\"\x93\x02\n" +
+	"\x1aleasekeeper/v1/admin.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x93\x02\n" +
 	"\vInitRequest\x12\x1d\n" +
 	"\n" +
 	"split_keys\x18\x01 \x03(\fR\tsplitKeys\x12;\n" +
@@ -3828,7 +3863,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\vuser_ranges\x18\x04 \x01(\x04R\n" +
 	"userRanges\x12\x18\n" +
 	"\awarning\x18\x05 \x01(\tR\awarning\"\x0f\n" +
-	"\rStatusRequest\"\xf6\x02\n" +
+	"\rStatusRequest\"\xc3\x03\n" +
 	"\x0eStatusResponse\x121\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x1b.leasekeeper.v1.NodeSummaryR\x05nodes\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.RangeCountsR\x04user\x123\n" +
@@ -3836,7 +3871,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\amissing\x18\x04 \x03(\v2\x1b.leasekeeper.v1.MissingKeysR\amissing\x12#\n" +
 	"\rmissing_count\x18\x05 \x01(\x04R\fmissingCount\x126\n" +
 	"\bfindings\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\bfindings\x127\n" +
-	"\awaiting\x18- \x01(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\"o\n" +
+	"\awaiting\x18- \x01(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\x12,\n" +
+	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\x12\x1d\n" +
+	"\n" +
+	"lost_count\x188 \x01(\x04R\tlostCount\"o\n" +
 	"\rWaitingRanges\x12\x12\n" +
 	"\x04user\x18\x01 \x03(\x04R\x04user\x12\x16\n" +
 	"\x06system\x18\x02 \x03(\x04R\x06system\x12\x1a\n" +
@@ -3889,7 +3927,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SilentNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\x96\x05\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xc4\x05\n" +
 	"\vReplicaView\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x18\n" +
@@ -3906,7 +3944,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aat_risk\x18\f \x01(\bR\x06atRisk\x12!\n" +
 	"\fregion_bound\x18\x12 \x01(\bR\vregionBound\x12\x12\n" +
 	"\x04load\x18\r \x01(\x01R\x04load\x12\x18\n" +
-	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12:\n" +
+	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12,\n" +
+	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\x12:\n" +
 	"\tfollowers\x18\x0f \x03(\v2\x1c.leasekeeper.v1.FollowerViewR\tfollowers\x125\n" +
 	"\ahistory\x18\x10 \x03(\v2\x1b.leasekeeper.v1.LeaseChangeR\ahistory\x121\n" +
 	"\atraffic\x18\x11 \x01(\v2\x17.leasekeeper.v1.TrafficR\atraffic\"u\n" +
@@ -4012,7 +4051,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xc6\x03\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xf4\x03\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
@@ -4023,7 +4062,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aunheard\x18\a \x03(\rR\aunheard\x12\x16\n" +
 	"\x06unable\x18\b \x01(\bR\x06unable\x12\x1c\n" +
 	"\tconflicts\x18\t \x01(\x04R\tconflicts\x127\n" +
-	"\awaiting\x18- \x03(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\"\x84\x01\n" +
+	"\awaiting\x18- \x03(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\x12,\n" +
+	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +
 	"\x06served\x18\x01 \x03(\x04R\x06served\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\fR\x05flags\x12\x14\n" +
@@ -4173,9 +4213,10 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*OutbidHeldResponse)(nil),        // 56: leasekeeper.v1.OutbidHeldResponse
 	(*SupersedeRequest)(nil),          // 57: leasekeeper.v1.SupersedeRequest
 	(*SupersedeResponse)(nil),         // 58: leasekeeper.v1.SupersedeResponse
-	(Space)(0),                        // 59: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 60: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 61: leasekeeper.v1.Range
+	(*LostSpan)(nil),                  // 59: leasekeeper.v1.LostSpan
+	(Space)(0),                        // 60: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 61: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 62: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -4187,94 +4228,97 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	14, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
 	36, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
 	10, // 8: leasekeeper.v1.StatusResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	59, // 9: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	60, // 10: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
-	0,  // 11: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
-	16, // 12: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	59, // 13: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
-	1,  // 14: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
-	21, // 15: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
-	20, // 16: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	61, // 17: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	25, // 18: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
-	26, // 19: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
-	22, // 20: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
-	23, // 21: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
-	24, // 22: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
-	21, // 23: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	20, // 24: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	27, // 25: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
-	0,  // 26: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 27: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	0,  // 28: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	36, // 29: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	36, // 30: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	36, // 31: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
-	5,  // 32: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
-	5,  // 33: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	36, // 34: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
-	16, // 35: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	2,  // 36: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	48, // 37: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
-	16, // 38: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	50, // 39: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	50, // 40: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	36, // 41: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	36, // 42: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	10, // 43: leasekeeper.v1.SurveyResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	18, // 44: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
-	27, // 45: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
-	21, // 46: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	61, // 47: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
-	61, // 48: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
-	61, // 49: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
-	3,  // 50: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 51: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	18, // 52: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	27, // 53: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	29, // 54: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	31, // 55: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	34, // 56: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	33, // 57: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	33, // 58: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	11, // 59: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
-	39, // 60: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	41, // 61: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	43, // 62: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	45, // 63: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	47, // 64: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	12, // 65: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
-	51, // 66: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	53, // 67: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	54, // 68: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	55, // 69: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
-	57, // 70: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
-	7,  // 71: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 72: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	19, // 73: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	28, // 74: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	30, // 75: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	32, // 76: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	35, // 77: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	37, // 78: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	38, // 79: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	13, // 80: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
-	40, // 81: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	42, // 82: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	44, // 83: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	46, // 84: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	49, // 85: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	13, // 86: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
-	52, // 87: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	30, // 88: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	32, // 89: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	56, // 90: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
-	58, // 91: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
-	71, // [71:92] is the sub-list for method output_type
-	50, // [50:71] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	59, // 9: leasekeeper.v1.StatusResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	60, // 10: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	61, // 11: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	0,  // 12: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
+	16, // 13: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
+	60, // 14: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	1,  // 15: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
+	21, // 16: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
+	20, // 17: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	62, // 18: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	59, // 19: leasekeeper.v1.ReplicaView.lost:type_name -> leasekeeper.v1.LostSpan
+	25, // 20: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
+	26, // 21: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
+	22, // 22: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
+	23, // 23: leasekeeper.v1.Traffic.groups:type_name -> leasekeeper.v1.GroupTraffic
+	24, // 24: leasekeeper.v1.Traffic.stages:type_name -> leasekeeper.v1.StageTraffic
+	21, // 25: leasekeeper.v1.ExplainResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	20, // 26: leasekeeper.v1.ExplainResponse.silent:type_name -> leasekeeper.v1.SilentNode
+	27, // 27: leasekeeper.v1.TransferRequest.range:type_name -> leasekeeper.v1.RangeRef
+	0,  // 28: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 29: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	0,  // 30: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
+	36, // 31: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	36, // 32: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	36, // 33: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	5,  // 34: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
+	5,  // 35: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
+	36, // 36: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	16, // 37: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	2,  // 38: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
+	48, // 39: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
+	16, // 40: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
+	50, // 41: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	50, // 42: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	36, // 43: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	36, // 44: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	10, // 45: leasekeeper.v1.SurveyResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
+	59, // 46: leasekeeper.v1.SurveyResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	18, // 47: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
+	27, // 48: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
+	21, // 49: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
+	62, // 50: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
+	62, // 51: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
+	62, // 52: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
+	3,  // 53: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 54: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	18, // 55: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	27, // 56: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	29, // 57: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	31, // 58: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	34, // 59: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	33, // 60: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	33, // 61: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	11, // 62: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
+	39, // 63: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	41, // 64: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	43, // 65: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	45, // 66: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	47, // 67: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	12, // 68: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
+	51, // 69: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	53, // 70: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	54, // 71: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	55, // 72: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
+	57, // 73: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
+	7,  // 74: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 75: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	19, // 76: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	28, // 77: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	30, // 78: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	32, // 79: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	35, // 80: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	37, // 81: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	38, // 82: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	13, // 83: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
+	40, // 84: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	42, // 85: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	44, // 86: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	46, // 87: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	49, // 88: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	13, // 89: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
+	52, // 90: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	30, // 91: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	32, // 92: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	56, // 93: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
+	58, // 94: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
+	74, // [74:95] is the sub-list for method output_type
+	53, // [53:74] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -4282,6 +4326,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 	if File_leasekeeper_v1_admin_proto != nil {
 		return
 	}
+	file_leasekeeper_v1_batch_proto_init()
 	file_leasekeeper_v1_kv_proto_init()
 	file_leasekeeper_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
 	file_leasekeeper_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}

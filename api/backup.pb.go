@@ -1003,6 +1003,51 @@ func (*LoadResponse) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{18}
 }
 
+type ChangeLossResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many of the keys this call stored.
+	Stored        int64 `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeLossResponse) Reset() {
+	*x = ChangeLossResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeLossResponse) ProtoMessage() {}
+
+func (x *ChangeLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeLossResponse.ProtoReflect.Descriptor instead.
+func (*ChangeLossResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ChangeLossResponse) GetStored() int64 {
+	if x != nil {
+		return x.Stored
+	}
+	return 0
+}
+
 type LastLoadedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1014,7 +1059,7 @@ type LastLoadedRequest struct {
 
 func (x *LastLoadedRequest) Reset() {
 	*x = LastLoadedRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1071,7 @@ func (x *LastLoadedRequest) String() string {
 func (*LastLoadedRequest) ProtoMessage() {}
 
 func (x *LastLoadedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1084,7 @@ func (x *LastLoadedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLoadedRequest.ProtoReflect.Descriptor instead.
 func (*LastLoadedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LastLoadedRequest) GetStart() []byte {
@@ -1066,7 +1111,7 @@ type LastLoadedResponse struct {
 
 func (x *LastLoadedResponse) Reset() {
 	*x = LastLoadedResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1123,7 @@ func (x *LastLoadedResponse) String() string {
 func (*LastLoadedResponse) ProtoMessage() {}
 
 func (x *LastLoadedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1136,7 @@ func (x *LastLoadedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastLoadedResponse.ProtoReflect.Descriptor instead.
 func (*LastLoadedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LastLoadedResponse) GetKey() []byte {
@@ -1109,7 +1154,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1166,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1179,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
 }
 
 type FinishRestoreResponse struct {
@@ -1145,7 +1190,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1157,7 +1202,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1170,7 +1215,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{23}
 }
 
 var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
@@ -1238,14 +1283,16 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\rR\bchecksum\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\"\x0e\n" +
-	"\fLoadResponse\";\n" +
+	"\fLoadResponse\",\n" +
+	"\x12ChangeLossResponse\x12\x16\n" +
+	"\x06stored\x18\x01 \x01(\x03R\x06stored\";\n" +
 	"\x11LastLoadedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"&\n" +
 	"\x12LastLoadedResponse\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\x16\n" +
 	"\x14FinishRestoreRequest\"\x17\n" +
-	"\x15FinishRestoreResponse2\xb3\a\n" +
+	"\x15FinishRestoreResponse2\xfd\a\n" +
 	"\x06Backup\x12M\n" +
 	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12M\n" +
 	"\bIdentify\x12\x1f.leasekeeper.v1.IdentifyRequest\x1a .leasekeeper.v1.IdentifyResponse\x12A\n" +
@@ -1258,7 +1305,9 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\bChecksum\x12\x1d.leasekeeper.v1.ExportRequest\x1a .leasekeeper.v1.ChecksumResponse0\x01\x12<\n" +
 	"\x04Load\x12\x16.leasekeeper.v1.Import\x1a\x1c.leasekeeper.v1.LoadResponse\x12S\n" +
 	"\n" +
-	"LastLoaded\x12!.leasekeeper.v1.LastLoadedRequest\x1a\".leasekeeper.v1.LastLoadedResponse\x12\\\n" +
+	"LastLoaded\x12!.leasekeeper.v1.LastLoadedRequest\x1a\".leasekeeper.v1.LastLoadedResponse\x12H\n" +
+	"\n" +
+	"ChangeLoss\x12\x16.leasekeeper.v1.Import\x1a\".leasekeeper.v1.ChangeLossResponse\x12\\\n" +
 	"\rFinishRestore\x12$.leasekeeper.v1.FinishRestoreRequest\x1a%.leasekeeper.v1.FinishRestoreResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -1273,7 +1322,7 @@ func file_leasekeeper_v1_backup_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_backup_proto_rawDescData
 }
 
-var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*DescribeRequest)(nil),       // 0: leasekeeper.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 1: leasekeeper.v1.DescribeResponse
@@ -1294,22 +1343,23 @@ var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*ExportResponse)(nil),        // 16: leasekeeper.v1.ExportResponse
 	(*ChecksumResponse)(nil),      // 17: leasekeeper.v1.ChecksumResponse
 	(*LoadResponse)(nil),          // 18: leasekeeper.v1.LoadResponse
-	(*LastLoadedRequest)(nil),     // 19: leasekeeper.v1.LastLoadedRequest
-	(*LastLoadedResponse)(nil),    // 20: leasekeeper.v1.LastLoadedResponse
-	(*FinishRestoreRequest)(nil),  // 21: leasekeeper.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil), // 22: leasekeeper.v1.FinishRestoreResponse
-	nil,                           // 23: leasekeeper.v1.DescribeResponse.MembersEntry
-	nil,                           // 24: leasekeeper.v1.IdentifyResponse.MembersEntry
-	(*InitRequest)(nil),           // 25: leasekeeper.v1.InitRequest
-	(*Range)(nil),                 // 26: leasekeeper.v1.Range
-	(*Import)(nil),                // 27: leasekeeper.v1.Import
+	(*ChangeLossResponse)(nil),    // 19: leasekeeper.v1.ChangeLossResponse
+	(*LastLoadedRequest)(nil),     // 20: leasekeeper.v1.LastLoadedRequest
+	(*LastLoadedResponse)(nil),    // 21: leasekeeper.v1.LastLoadedResponse
+	(*FinishRestoreRequest)(nil),  // 22: leasekeeper.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil), // 23: leasekeeper.v1.FinishRestoreResponse
+	nil,                           // 24: leasekeeper.v1.DescribeResponse.MembersEntry
+	nil,                           // 25: leasekeeper.v1.IdentifyResponse.MembersEntry
+	(*InitRequest)(nil),           // 26: leasekeeper.v1.InitRequest
+	(*Range)(nil),                 // 27: leasekeeper.v1.Range
+	(*Import)(nil),                // 28: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
-	25, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
-	23, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
-	24, // 2: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
+	26, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
+	24, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
+	25, // 2: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
 	10, // 3: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
-	26, // 4: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
+	27, // 4: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
 	0,  // 5: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
 	2,  // 6: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
 	4,  // 7: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
@@ -1319,23 +1369,25 @@ var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
 	13, // 11: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
 	15, // 12: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
 	15, // 13: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
-	27, // 14: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
-	19, // 15: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	21, // 16: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	1,  // 17: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 18: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
-	5,  // 19: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
-	7,  // 20: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
-	9,  // 21: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
-	12, // 22: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
-	14, // 23: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
-	16, // 24: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	17, // 25: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
-	18, // 26: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	20, // 27: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	22, // 28: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	17, // [17:29] is the sub-list for method output_type
-	5,  // [5:17] is the sub-list for method input_type
+	28, // 14: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	20, // 15: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
+	28, // 16: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
+	22, // 17: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
+	1,  // 18: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 19: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 20: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 21: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 22: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 23: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 24: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 25: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 26: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 27: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	21, // 28: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	19, // 29: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
+	23, // 30: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	18, // [18:31] is the sub-list for method output_type
+	5,  // [5:18] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
 	5,  // [5:5] is the sub-list for extension extendee
 	0,  // [0:5] is the sub-list for field type_name
@@ -1355,7 +1407,7 @@ func file_leasekeeper_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_backup_proto_rawDesc), len(file_leasekeeper_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -30,6 +30,7 @@ const (
 	Backup_Checksum_FullMethodName      = "/leasekeeper.v1.Backup/Checksum"
 	Backup_Load_FullMethodName          = "/leasekeeper.v1.Backup/Load"
 	Backup_LastLoaded_FullMethodName    = "/leasekeeper.v1.Backup/LastLoaded"
+	Backup_ChangeLoss_FullMethodName    = "/leasekeeper.v1.Backup/ChangeLoss"
 	Backup_FinishRestore_FullMethodName = "/leasekeeper.v1.Backup/FinishRestore"
 )
 
@@ -64,6 +65,8 @@ type BackupClient interface {
 	Load(ctx context.Context, in *Import, opts ...grpc.CallOption) (*LoadResponse, error)
 	// LastLoaded finds where an interrupted restore stopped in a span.
 	LastLoaded(ctx context.Context, in *LastLoadedRequest, opts ...grpc.CallOption) (*LastLoadedResponse, error)
+	// ChangeLoss marks keys as lost during a restore. Afterwards it puts lost keys back, or releases them.
+	ChangeLoss(ctx context.Context, in *Import, opts ...grpc.CallOption) (*ChangeLossResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
 }
@@ -204,6 +207,16 @@ func (c *backupClient) LastLoaded(ctx context.Context, in *LastLoadedRequest, op
 	return out, nil
 }
 
+func (c *backupClient) ChangeLoss(ctx context.Context, in *Import, opts ...grpc.CallOption) (*ChangeLossResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeLossResponse)
+	err := c.cc.Invoke(ctx, Backup_ChangeLoss_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinishRestoreResponse)
@@ -245,6 +258,8 @@ type BackupServer interface {
 	Load(context.Context, *Import) (*LoadResponse, error)
 	// LastLoaded finds where an interrupted restore stopped in a span.
 	LastLoaded(context.Context, *LastLoadedRequest) (*LastLoadedResponse, error)
+	// ChangeLoss marks keys as lost during a restore. Afterwards it puts lost keys back, or releases them.
+	ChangeLoss(context.Context, *Import) (*ChangeLossResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
 	mustEmbedUnimplementedBackupServer()
@@ -289,6 +304,9 @@ func (UnimplementedBackupServer) Load(context.Context, *Import) (*LoadResponse, 
 }
 func (UnimplementedBackupServer) LastLoaded(context.Context, *LastLoadedRequest) (*LastLoadedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LastLoaded not implemented")
+}
+func (UnimplementedBackupServer) ChangeLoss(context.Context, *Import) (*ChangeLossResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeLoss not implemented")
 }
 func (UnimplementedBackupServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
@@ -498,6 +516,24 @@ func _Backup_LastLoaded_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_ChangeLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(Import)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ChangeLoss(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ChangeLoss_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ChangeLoss(ctx, req.(*Import))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_FinishRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishRestoreRequest)
 	if err := dec(in); err != nil {
@@ -558,6 +594,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LastLoaded",
 			Handler:    _Backup_LastLoaded_Handler,
+		},
+		{
+			MethodName: "ChangeLoss",
+			Handler:    _Backup_ChangeLoss_Handler,
 		},
 		{
 			MethodName: "FinishRestore",

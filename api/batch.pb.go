@@ -633,7 +633,9 @@ func (x *Pair) GetValue() []byte {
 type Import struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
-	Kvs           []*KeyValue `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
+	Kvs []*KeyValue `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
+	// If set, kvs may be empty, and the result's resume is where the span leaves the range.
+	Loss          *LossChange `protobuf:"bytes,55,opt,name=loss,proto3" json:"loss,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -675,6 +677,129 @@ func (x *Import) GetKvs() []*KeyValue {
 	return nil
 }
 
+func (x *Import) GetLoss() *LossChange {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+// LossChange changes which keys are lost, from start up to end. An empty end has no limit.
+type LossChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The keys become lost, which only a range that is being restored allows. Otherwise they are
+	// lost no longer: the import stores those of its keys that were, and the rest are absent.
+	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LossChange) Reset() {
+	*x = LossChange{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LossChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LossChange) ProtoMessage() {}
+
+func (x *LossChange) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LossChange.ProtoReflect.Descriptor instead.
+func (*LossChange) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LossChange) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *LossChange) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *LossChange) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+// LostSpan is lost keys, from start up to end. An empty end has no limit.
+type LostSpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostSpan) Reset() {
+	*x = LostSpan{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostSpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostSpan) ProtoMessage() {}
+
+func (x *LostSpan) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostSpan.ProtoReflect.Descriptor instead.
+func (*LostSpan) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LostSpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *LostSpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 type Get struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -685,7 +810,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +822,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +835,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Get) GetKey() []byte {
@@ -750,7 +875,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +887,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +900,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -853,7 +978,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +990,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +1003,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Selection) GetMinModRevision() int64 {
@@ -938,7 +1063,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1075,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1088,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Put) GetKey() []byte {
@@ -1018,7 +1143,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1155,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1168,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -1080,7 +1205,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1217,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1230,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -1159,7 +1284,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1171,7 +1296,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1184,7 +1309,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Add) GetKey() []byte {
@@ -1254,7 +1379,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1391,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1404,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -1317,7 +1442,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1454,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1467,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -1388,7 +1513,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1525,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1538,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -1473,7 +1598,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1610,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1623,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1575,9 +1700,18 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"4\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"d\n" +
 	"\x06Import\x12*\n" +
-	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\"P\n" +
+	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12.\n" +
+	"\x04loss\x187 \x01(\v2\x1a.leasekeeper.v1.LossChangeR\x04loss\"H\n" +
+	"\n" +
+	"LossChange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\"2\n" +
+	"\bLostSpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"P\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x127\n" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
@@ -1677,7 +1811,7 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),         // 0: leasekeeper.v1.Target
 	(Comparison)(0),     // 1: leasekeeper.v1.Comparison
@@ -1687,17 +1821,19 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*PutMany)(nil),     // 5: leasekeeper.v1.PutMany
 	(*Pair)(nil),        // 6: leasekeeper.v1.Pair
 	(*Import)(nil),      // 7: leasekeeper.v1.Import
-	(*Get)(nil),         // 8: leasekeeper.v1.Get
-	(*Scan)(nil),        // 9: leasekeeper.v1.Scan
-	(*Selection)(nil),   // 10: leasekeeper.v1.Selection
-	(*Put)(nil),         // 11: leasekeeper.v1.Put
-	(*Delete)(nil),      // 12: leasekeeper.v1.Delete
-	(*DeleteRange)(nil), // 13: leasekeeper.v1.DeleteRange
-	(*Add)(nil),         // 14: leasekeeper.v1.Add
-	(*Splice)(nil),      // 15: leasekeeper.v1.Splice
-	(*BatchResult)(nil), // 16: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),    // 17: leasekeeper.v1.OpResult
-	(*KeyValue)(nil),    // 18: leasekeeper.v1.KeyValue
+	(*LossChange)(nil),  // 8: leasekeeper.v1.LossChange
+	(*LostSpan)(nil),    // 9: leasekeeper.v1.LostSpan
+	(*Get)(nil),         // 10: leasekeeper.v1.Get
+	(*Scan)(nil),        // 11: leasekeeper.v1.Scan
+	(*Selection)(nil),   // 12: leasekeeper.v1.Selection
+	(*Put)(nil),         // 13: leasekeeper.v1.Put
+	(*Delete)(nil),      // 14: leasekeeper.v1.Delete
+	(*DeleteRange)(nil), // 15: leasekeeper.v1.DeleteRange
+	(*Add)(nil),         // 16: leasekeeper.v1.Add
+	(*Splice)(nil),      // 17: leasekeeper.v1.Splice
+	(*BatchResult)(nil), // 18: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),    // 19: leasekeeper.v1.OpResult
+	(*KeyValue)(nil),    // 20: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	3,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -1705,30 +1841,31 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
 	0,  // 3: leasekeeper.v1.Condition.target:type_name -> leasekeeper.v1.Target
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
-	8,  // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
-	9,  // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	11, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	12, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	13, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	14, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	10, // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
+	11, // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
+	13, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	14, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	15, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	16, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
 	2,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
 	7,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
 	5,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
 	6,  // 14: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	18, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	15, // 16: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	10, // 17: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	0,  // 18: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	15, // 19: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	15, // 20: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	17, // 21: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	18, // 22: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	16, // 23: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	8,  // 16: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
+	17, // 17: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	12, // 18: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	0,  // 19: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	17, // 20: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	17, // 21: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	19, // 22: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	20, // 23: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	18, // 24: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -1747,15 +1884,15 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_Import)(nil),
 		(*Op_PutMany)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[8].OneofWrappers = []any{}
-	file_leasekeeper_v1_batch_proto_msgTypes[12].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[10].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -99,6 +99,9 @@ const (
 	Code_CODE_KEY_NOT_FOUND Code = 11
 	// The disk is nearly full. Reads and deletes still work.
 	Code_CODE_DISK_FULL Code = 12
+	// The request depends on keys that a recovery or a partial restore has lost. It
+	// fails until an operator restores or releases them.
+	Code_CODE_KEYS_LOST Code = 55
 )
 
 // Enum value maps for Code.
@@ -117,6 +120,7 @@ var (
 		10: "CODE_NOT_INTEGER",
 		11: "CODE_KEY_NOT_FOUND",
 		12: "CODE_DISK_FULL",
+		55: "CODE_KEYS_LOST",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":     0,
@@ -132,6 +136,7 @@ var (
 		"CODE_NOT_INTEGER":     10,
 		"CODE_KEY_NOT_FOUND":   11,
 		"CODE_DISK_FULL":       12,
+		"CODE_KEYS_LOST":       55,
 	}
 )
 
@@ -1600,7 +1605,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Space\x12\x0e\n" +
 	"\n" +
 	"SPACE_USER\x10\x00\x12\x10\n" +
-	"\fSPACE_SYSTEM\x10\x01*\xa0\x02\n" +
+	"\fSPACE_SYSTEM\x10\x01*\xb4\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x13\n" +
@@ -1615,7 +1620,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x10CODE_NOT_INTEGER\x10\n" +
 	"\x12\x16\n" +
 	"\x12CODE_KEY_NOT_FOUND\x10\v\x12\x12\n" +
-	"\x0eCODE_DISK_FULL\x10\f*N\n" +
+	"\x0eCODE_DISK_FULL\x10\f\x12\x12\n" +
+	"\x0eCODE_KEYS_LOST\x107*N\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +

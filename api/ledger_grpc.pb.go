@@ -43,6 +43,7 @@ const (
 //	not-found         NOT_FOUND             no entry has the ID yet
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
+//	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
 //	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
@@ -151,6 +152,7 @@ func (c *ledgerClient) Statement(ctx context.Context, in *StatementRequest, opts
 //	not-found         NOT_FOUND             no entry has the ID yet
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
+//	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
 //	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node

@@ -122,8 +122,10 @@ type ListCopiesResponse struct {
 	DiskFull bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// For each peer that this process has heard, how long ago its last frame arrived.
 	HeardMillisAgo map[uint32]int64 `protobuf:"bytes,55,rep,name=heard_millis_ago,json=heardMillisAgo,proto3" json:"heard_millis_ago,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The node knows that the cluster's version lets a range mark keys as lost.
+	MarksLostKeys bool `protobuf:"varint,56,opt,name=marks_lost_keys,json=marksLostKeys,proto3" json:"marks_lost_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListCopiesResponse) Reset() {
@@ -259,6 +261,13 @@ func (x *ListCopiesResponse) GetHeardMillisAgo() map[uint32]int64 {
 		return x.HeardMillisAgo
 	}
 	return nil
+}
+
+func (x *ListCopiesResponse) GetMarksLostKeys() bool {
+	if x != nil {
+		return x.MarksLostKeys
+	}
+	return false
 }
 
 // KeySpan has the keys from start up to end. An empty end has no limit.
@@ -911,8 +920,10 @@ type RebuiltRange struct {
 	// Unset for a range that starts empty.
 	Source *RangeCopy `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Where the range begins: above every term and revision that its keys can have had.
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Revision      int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Revision int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Some node has reported marks_lost_keys, which this one may not have learned yet.
+	MarkLostKeys  bool `protobuf:"varint,55,opt,name=mark_lost_keys,json=markLostKeys,proto3" json:"mark_lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +984,13 @@ func (x *RebuiltRange) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *RebuiltRange) GetMarkLostKeys() bool {
+	if x != nil {
+		return x.MarkLostKeys
+	}
+	return false
 }
 
 type SettleRequest struct {
@@ -1043,7 +1061,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xaf\a\n" +
+	"\x11ListCopiesRequest\"\xd7\a\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1068,7 +1086,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +
 	"applicants\x12\x1b\n" +
 	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x12`\n" +
-	"\x10heard_millis_ago\x187 \x03(\v26.leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntryR\x0eheardMillisAgo\x1a=\n" +
+	"\x10heard_millis_ago\x187 \x03(\v26.leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntryR\x0eheardMillisAgo\x12&\n" +
+	"\x0fmarks_lost_keys\x188 \x01(\bR\rmarksLostKeys\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\x1a<\n" +
@@ -1132,12 +1151,13 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.RebuiltRangeR\x06ranges\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12\"\n" +
 	"\rlast_range_id\x18\x04 \x01(\x04R\vlastRangeId\x12\x18\n" +
-	"\aprepare\x18\x05 \x01(\bR\aprepare\"\x9e\x01\n" +
+	"\aprepare\x18\x05 \x01(\bR\aprepare\"\xc4\x01\n" +
 	"\fRebuiltRange\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x06source\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\"q\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12$\n" +
+	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"q\n" +
 	"\rSettleRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +

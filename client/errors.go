@@ -25,6 +25,9 @@ var (
 	ErrOverloaded = errors.New("overloaded")
 	// ErrDiskFull means that no replica of the range has room, so it takes only reads and deletes.
 	ErrDiskFull = errors.New("disk full")
+	// ErrKeysLost means that the request depends on keys that a recovery or a partial restore has
+	// lost. It fails until an operator restores or releases them.
+	ErrKeysLost = errors.New("keys lost")
 	// ErrOutOfBounds means that an Add broke a Bound.
 	ErrOutOfBounds = errors.New("sum out of bounds")
 	// ErrOverflow means that an Add's sum does not fit 64 bits.
@@ -45,6 +48,7 @@ var kinds = map[api.Code]error{
 	api.Code_CODE_UNAVAILABLE:     ErrUnavailable,
 	api.Code_CODE_OVERLOADED:      ErrOverloaded,
 	api.Code_CODE_DISK_FULL:       ErrDiskFull,
+	api.Code_CODE_KEYS_LOST:       ErrKeysLost,
 	api.Code_CODE_OUT_OF_BOUNDS:   ErrOutOfBounds,
 	api.Code_CODE_OVERFLOW:        ErrOverflow,
 	api.Code_CODE_NOT_INTEGER:     ErrNotInteger,

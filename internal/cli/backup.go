@@ -90,9 +90,20 @@ func printCaveats(cmd *cobra.Command, m *backup.Manifest) {
 	if len(m.Missing) > 0 {
 		fmt.Fprintf(w, "This backup is partial. It is missing these keys, whose ranges were down:\n%s\n", backup.ListGaps(m.Missing))
 	}
+	if lost := lostBefore(m); len(lost) > 0 {
+		fmt.Fprintf(w, "This backup lacks these keys, which the cluster had lost. A restore keeps them unavailable:\n  %s\n", join(lost, "\n  ", spanRow.String))
+	}
 	if m.PlacementCached {
 		fmt.Fprintln(w, "The placement range was down, so this backup has one node's last copy of the placement policies.")
 	}
+}
+
+// lostBefore returns the keys that the cluster had lost when the backup was made.
+func lostBefore(m *backup.Manifest) (lost []spanRow) {
+	for _, p := range m.Pieces {
+		lost = append(lost, newSpanRows(p.Lost...)...)
+	}
+	return lost
 }
 
 // copyFlags are those that backup and restore share.
@@ -147,6 +158,7 @@ type backupResult struct {
 	OneInstant bool         `json:"one_instant"`
 	Instant    time.Time    `json:"instant,omitzero"`
 	Missing    []backup.Gap `json:"missing,omitempty"`
+	Lost       []spanRow    `json:"lost,omitempty"`
 	// Cluster is the one that was backed up, or the one that was restored.
 	Cluster  string  `json:"cluster"`
 	Ranges   int     `json:"ranges"`
@@ -159,7 +171,7 @@ type backupResult struct {
 func newBackupResult(m *backup.Manifest, cluster string, began time.Time) backupResult {
 	keys, bytes := m.Size()
 	return backupResult{
-		Backup: m.ID, Began: m.Began, OneInstant: !m.Instant.IsZero(), Instant: m.Instant, Missing: m.Missing,
+		Backup: m.ID, Began: m.Began, OneInstant: !m.Instant.IsZero(), Instant: m.Instant, Missing: m.Missing, Lost: lostBefore(m),
 		Cluster: cluster, Ranges: len(m.Pieces), Keys: keys, Bytes: bytes, Seconds: time.Since(began).Seconds(),
 	}
 }

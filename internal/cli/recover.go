@@ -37,7 +37,7 @@ serving, and is safe to repeat.`,
 	cluster := addClusterFlags(cmd, certs.Admin)
 	lost := cmd.Flags().UintSlice("lost", nil, "the IDs of the nodes that will never return")
 	confirm := cmd.Flags().Bool("confirm", false, "carry the plan out")
-	createEmpty := cmd.Flags().Bool("create-empty", false, "serve users' keys that have no copy at all as an empty range")
+	createEmpty := cmd.Flags().Bool("create-empty", false, "give users' keys that have no copy at all a new range, in which they are lost")
 	abandon := cmd.Flags().Bool("abandon-old-files", false, "go on without a node that waited for a new ID and no longer answers")
 	maxWait := cmd.Flags().Duration("max-wait", 2*time.Minute, "how long to wait without getting further")
 	explicit(cmd.Flags(), "lost", "confirm", "create-empty", "abandon-old-files")
@@ -90,6 +90,8 @@ type recoveryResult struct {
 	Missing    []spanRow     `json:"missing,omitempty"`
 	Unreadable []nodeFile    `json:"unreadable,omitempty"`
 	Conflicts  []nodeFile    `json:"conflicts,omitempty"`
+	// MarksLostKeys is false if the keys that no copy has would read as absent, since the cluster's version is too old.
+	MarksLostKeys bool `json:"marks_lost_keys"`
 	// Obstacle is what must be put right before any node is given up.
 	Obstacle string `json:"obstacle,omitempty"`
 }
@@ -165,6 +167,7 @@ func (s survivor) String() string {
 
 func newRecoveryResult(p *recovery.Plan) recoveryResult {
 	result := recoveryResult{Cluster: p.View.Cluster, Lost: append([]ranges.NodeID{}, p.Lost...), Running: p.Running, Ranges: []lostRange{}, Missing: newSpanRows(p.Missing...)}
+	result.MarksLostKeys = p.MarksLostKeys()
 	for _, node := range p.Silent {
 		result.Silent = append(result.Silent, silentNode{node.ID, node.Addr, p.WhySilent(node)})
 	}
@@ -195,6 +198,8 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 	}
 	return result
 }
+
+func (r lostRange) dropsKeys() bool { return !r.System && (r.Newest == nil || len(r.Damaged) > 0) }
 
 // loss says what rebuilding the range may cost.
 func (r lostRange) loss() string {
@@ -235,7 +240,13 @@ func (r recoveryResult) write(w io.Writer) {
 		fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\n", name, row.spanRow, newest, join(row.Others, ", ", survivor.String), row.loss())
 	}
 	for _, span := range r.Missing {
-		fmt.Fprintf(w, "The keys in %v have no copy, and stay unavailable. With --create-empty they read as missing.\n", span)
+		fmt.Fprintf(w, "The keys in %v have no copy, and stay unavailable. --create-empty gives them a new range.\n", span)
+	}
+	switch drops := slices.ContainsFunc(r.Ranges, lostRange.dropsKeys); {
+	case drops && r.MarksLostKeys:
+		fmt.Fprintln(w, "Keys that no copy has are marked as lost, and are unavailable until 'leasekeeper lost restore' or 'leasekeeper lost release'.")
+	case drops:
+		fmt.Fprintln(w, "Keys that no copy has read as absent after the recovery, so a balance there reads as 0. Only a cluster whose upgrade from 0.2 is final can mark them as lost.")
 	}
 	for _, f := range r.Unreadable {
 		fmt.Fprintf(w, "The node at %s cannot read some old files: %s\n", safeLines(f.Addr), safeLines(f.File))

@@ -30,7 +30,7 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
-	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will read as absent")
+	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
 	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
 	explicit(cmd.Flags(), "check", "no-placement", "partial", "mixed-moments")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -50,7 +50,7 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 		if *check {
 			result := newBackupResult(source.Manifest, source.Cluster, began)
 			return printResult(cmd, result, func(w io.Writer) {
-				if len(result.Missing) > 0 {
+				if source.Lost() != nil {
 					fmt.Fprintf(w, "%v is undamaged\n", result)
 				} else {
 					fmt.Fprintf(w, "%v is whole\n", result)
@@ -61,7 +61,7 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 			return errors.New("nothing was changed. The cluster would be in a state that never existed: add --mixed-moments to restore it all the same")
 		}
 		if len(source.Missing) > 0 && !*partial {
-			return errors.New("nothing was changed. The missing keys would read as absent, so a ledger there would show a balance of 0 and take old posts again: add --partial to restore it all the same")
+			return errors.New("nothing was changed. The missing keys would be unavailable until they are restored from another backup or released: add --partial to restore it all the same")
 		}
 
 		layout := source.Layout()
@@ -87,6 +87,9 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 				fmt.Fprintf(w, "cluster %s was restored from this backup already, and was not changed\n", result.Cluster)
 			} else {
 				fmt.Fprintf(w, "restored %v, as cluster %s\n", result, result.Cluster)
+				if source.Lost() != nil {
+					fmt.Fprintln(w, "The keys that the backup lacks are unavailable until 'leasekeeper lost restore' or 'leasekeeper lost release'.")
+				}
 			}
 		})
 	}

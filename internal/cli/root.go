@@ -76,6 +76,7 @@ func newRoot() *cobra.Command {
 		newScrubCommand(),
 		newRecoverCommand(),
 		newUpgradeCommand(),
+		newLostCommand(),
 		newLabCommand(),
 		newDemoCommand(),
 		newWorkloadCommand(),
@@ -88,7 +89,7 @@ A flag that is not given is read from the environment: --addr from
 LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not. Nor
 are those that decide one run: --escaped, start's --moved and --lab, workload's
 --addr, --dir and --save, verify's --dir, lab heal's --kind, and the flags of
-backup, restore and recover that check, confirm or leave something out.`
+backup, restore, recover and lost that check, confirm or leave something out.`
 	root.Example = `  leasekeeper demo
   leasekeeper put --addr 127.0.0.1:7001 greeting hello`
 	root.SilenceErrors, root.SilenceUsage = true, true

@@ -28,6 +28,8 @@ type clusterStatus struct {
 	Missing []missingKeys `json:"missing_keys,omitempty"`
 	// Waiting is set while some range waits for rebooted nodes to be proved.
 	Waiting *waitingRanges `json:"waiting,omitempty"`
+	// Lost has the first spans of keys that a recovery or a partial restore has lost.
+	Lost []spanRow `json:"lost_keys,omitempty"`
 }
 
 type missingKeys struct {
@@ -74,9 +76,9 @@ func newStatusCommand() *cobra.Command {
 it answers while the system ranges are down. AT RISK counts ranges that one more
 failure would leave with no caught-up majority, and those that have none now.
 
-With --check it succeeds only if all is well: every node is up, every key is in a
-range with five sound replicas and a lease at home, and a cluster in three regions
-or more could lose any one.`,
+With --check it succeeds only if all is well: every node is up, no key is lost,
+every key is in a range with five sound replicas and a lease at home, and a cluster
+in three regions or more could lose any one.`,
 		Example: `  leasekeeper status --addr 127.0.0.1:7001
   leasekeeper status --check --json`,
 		Args: arguments(0, 0),
@@ -139,6 +141,7 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	}
 	s.addWaiting(resp.GetWaiting())
 	s.addMissingKeys(resp)
+	s.addLostKeys(resp)
 	s.addRangeProblems(resp.GetSystem(), "system range", " --system")
 	s.addRangeProblems(resp.GetUser(), "user range", "")
 	for _, finding := range resp.GetFindings() {
@@ -163,6 +166,17 @@ func (s *clusterStatus) addMissingKeys(resp *api.StatusResponse) {
 	}
 	if more := resp.GetMissingCount() - uint64(len(s.Missing)); more > 0 {
 		s.problemf("the same is true of %s of keys", count(more, "more span"))
+	}
+}
+
+func (s *clusterStatus) addLostKeys(resp *api.StatusResponse) {
+	for _, l := range resp.GetLost() {
+		span := spanRow{l.GetStart(), l.GetEnd()}
+		s.Lost = append(s.Lost, span)
+		s.problemf("the keys in %v are lost, and unavailable until 'leasekeeper lost restore' or 'leasekeeper lost release'", span)
+	}
+	if more := resp.GetLostCount() - uint64(len(s.Lost)); more > 0 {
+		s.problemf("the same is true of %s of keys: see 'leasekeeper lost list'", count(more, "more span"))
 	}
 }
 

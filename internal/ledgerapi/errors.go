@@ -38,6 +38,7 @@ var kinds = []struct {
 	{client.ErrUnavailable, kind{"unavailable", codes.Unavailable}},
 	{client.ErrOverloaded, kind{"overloaded", codes.ResourceExhausted}},
 	{client.ErrDiskFull, kind{"disk-full", codes.ResourceExhausted}},
+	{client.ErrKeysLost, kind{"keys-lost", codes.DataLoss}},
 }
 
 // kindOf gives any error that it does not know an unknown outcome, which promises nothing.

@@ -71,7 +71,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers) }
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
-		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
+		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
 	}))
 	api.RegisterScrubServer(s.Clients, m.scrubber)
 	api.RegisterScrubServer(s.Nodes, m.scrubber)

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -28,6 +29,8 @@ type grant struct {
 	sequence lease.Sequence
 	until    clock.Time
 	vouchers *vouchers
+	// lost is the range's lost keys, as of a write that the engine has.
+	lost *keys.Set
 }
 
 // valid judges the grant by this machine's clocks alone. That is enough to take a write,
@@ -102,7 +105,7 @@ func (s *Store) read(q *request) bool {
 		s.board.readsFinished.Add(1)
 		return false
 	}
-	resp, err := s.cfg.Engine.ReadPaced(q.Request, before.desc, q.ticket)
+	resp, err := s.cfg.Engine.ReadPaced(q.Request, before.desc, before.lost, q.ticket)
 	s.board.readsFinished.Add(1)
 	if s.interrupted(q, err) {
 		return true

@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
@@ -21,6 +22,8 @@ type Inventory struct {
 	LogStarts map[uint64]uint64
 	// Unproved means that the directory is a copy, which takes no part yet.
 	Unproved bool
+	// MarksLostKeys means that a range which is rebuilt now would refuse the keys that it lacks.
+	MarksLostKeys bool
 	// HeardMillisAgo has the age of the last frame from each peer that has sent one.
 	HeardMillisAgo map[uint32]int64
 }
@@ -62,7 +65,7 @@ func (s *Store) Inventory(ctx context.Context) (Inventory, error) {
 		}
 		all.Tombstones, all.LogStarts = maps.Clone(s.tombstones), map[uint64]uint64{}
 		all.Unproved = s.cfg.Copied && !s.self.vetted
-		all.HeardMillisAgo = s.links.heardMillisAgo(s.now.Mono)
+		all.HeardMillisAgo, all.MarksLostKeys = s.links.heardMillisAgo(s.now.Mono), s.cfg.Version.Allows(version.LostKeys)
 		for key := range s.leftovers.logs {
 			all.LogStarts[uint64(key.Range)] = max(all.LogStarts[uint64(key.Range)], s.logStart(key))
 		}

@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -58,6 +59,8 @@ type Rebuilding struct {
 	// Spares are in key order, and stand in for keys that the copy has lost. What Seed writes
 	// there is left out with the damage.
 	Spares []*api.KeyValue
+	// MarkLost means that the cluster's version allows version.LostKeys, even if this node has yet to hear so.
+	MarkLost bool
 }
 
 // copyOf returns the state of the local keys that a range would be rebuilt from.
@@ -165,12 +168,20 @@ func (s *Store) Rebuild(ctx context.Context, source *Store, b Rebuilding) error 
 	for _, damaged := range b.Source.GetDamaged() {
 		listed = append(listed, keys.Span{Start: damaged.GetStart(), End: damaged.GetEnd()})
 	}
-	if err := staged.Rescue(snap, listed, b.Spares, s.Now(), ctx.Err); err != nil {
+	leftOut, err := staged.Rescue(snap, listed, b.Spares, s.Now(), ctx.Err)
+	if err != nil {
 		staged.Discard()
 		if errors.Is(err, state.ErrCorrupt) {
 			source.ReportDamage(b.Desc.Space, b.Desc.Span, err) // So that the next plan knows.
 		}
 		return err
+	}
+	if b.Source == nil {
+		leftOut = []keys.Span{b.Desc.Span}
+	}
+	// The cluster's own records are made again from the nodes' caches.
+	if !b.Desc.System() && (b.MarkLost || s.cfg.Version.Allows(version.LostKeys)) {
+		staged.MarkLost(leftOut)
 	}
 	return s.onLoop(ctx, func(done func(error)) { s.track(&incoming{Incoming: staged, done: done}).install() })
 }
@@ -195,6 +206,7 @@ func (b *Rebuilding) restart(st replica.State) replica.State {
 	st.Head, st.Born, st.Revision, st.Format1 = st.Applied, replica.Position{}, b.Revision, false
 	// Only the term is also above an earlier recovery that the source has missed.
 	st.Lease = lease.Lease{Sequence: max(st.Lease.Sequence+sequenceLeap, lease.Sequence(b.Term)), Released: true}
+	st.Lost = st.Lost.Within(b.Desc.Span)
 	st.Unmeasured = true // It may have only a part of its source's keys.
 	return st
 }

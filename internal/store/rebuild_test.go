@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
@@ -271,6 +272,8 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 			}
 			c.halt(c.around(survivor)...)
 			c.advance(15 * time.Second)
+			// Only system ranges have spares. Like them, a user range at this version marks no key as lost.
+			survivor.cfg.Version = version.NewGate(version.V2)
 			c.call(func(ctx context.Context) error {
 				err := survivor.cfg.Engine.NoteLost(api.Space_SPACE_USER, tc.lost)
 				found, listErr := survivor.Inventory(ctx)

@@ -216,6 +216,9 @@ func (r *localReplica) Apply(e consensus.Entry) {
 		switch command.Kind {
 		case replica.Write:
 			r.applyWrite(command.Data, &mine, &before)
+			if command.Loss != nil {
+				r.lossChanged()
+			}
 		case replica.Request:
 			r.enqueue(task{request: command.Data})
 		case replica.Acquire, replica.Release:

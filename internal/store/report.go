@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
@@ -41,6 +42,8 @@ type Report struct {
 	// Size is the bytes of its keys and values, and only a guess while Unmeasured is set.
 	Size       int64
 	Unmeasured bool
+	// Lost has the keys that the range has lost.
+	Lost *keys.Set
 	// Followers is set on a leader.
 	Followers []FollowerReport
 	// History is set by Store.Report alone.
@@ -129,6 +132,7 @@ func (r *localReplica) report() Report {
 		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
 		Reason: r.keeping.reason, Load: r.keeping.load.rate, Size: r.state.Size, Unmeasured: r.state.Unmeasured, Damaged: r.damaged(),
 		Unproved: !r.proved(r.member(r.self)),
+		Lost:     r.state.Lost,
 	}
 	if r.state.Lease.Held() {
 		report.Holder = r.member(r.state.Lease.Holder.Replica).Node

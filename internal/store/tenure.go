@@ -89,7 +89,7 @@ func (r *localReplica) publishGrant() {
 		r.door.grant.Store(nil)
 		return
 	}
-	g := &grant{desc: r.state.Desc, sequence: r.state.Lease.Sequence, until: t.serveUntil, vouchers: t.vouchers}
+	g := &grant{desc: r.state.Desc, sequence: r.state.Lease.Sequence, until: t.serveUntil, vouchers: t.vouchers, lost: r.state.Lost}
 	if t.kept != nil {
 		g.desc = t.kept
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"os"
@@ -228,9 +229,15 @@ func TestWithRangesDownABackupNamesThemOrSavesTheRest(t *testing.T) {
 		t.Fatalf("restoring a partial backup by default gave %v:\n%s", err, out)
 	}
 	c.begin(t, "restore", dir, "--partial", fmt.Sprint("--nodes=", nodes)).finish(t)
+	kv := c.connect(t)
 	written = slices.DeleteFunc(written, func(key string) bool {
-		return slices.ContainsFunc(down, func(r *api.Range) bool { return keys.Span{Start: r.Start, End: r.End}.Contains([]byte(key)) })
+		lost := slices.ContainsFunc(down, func(r *api.Range) bool { return keys.Span{Start: r.Start, End: r.End}.Contains([]byte(key)) })
+		if _, err := kv.Get(c.ctx, key); errors.Is(err, client.ErrKeysLost) != lost {
+			t.Errorf("%s is in a gap: %v, and reading it gave %v", key, lost, err)
+		}
+		return lost
 	})
+	must(c.runCLI("lost", "release", "--confirm"))(t)
 	var restored []string
 	for found, err := range c.connect(t).All(c.ctx, client.Span{}, client.ScanOptions{}) {
 		restored = append(restored, string(must(found, err)(t).Key))

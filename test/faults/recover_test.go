@@ -228,12 +228,32 @@ func TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest(t *testing.T) {
 	c.confirmRecovery(t, "--lost", c.lostIDs(t, lost...))
 	expect("'leasekeeper status' shows what is down")
 	c.confirmRecovery(t, "--lost", c.lostIDs(t, lost...), "--create-empty")
-	expect("not found")
+	expect("are lost")
 	for _, id := range lost {
 		check(t, c.Wipe(c.ctx, id))
 	}
 	c.startAll(t, lost...)
+	c.awaitOnlyLostKeys(t)
+	expect("are lost")
+	must(c.runCLI("lost", "release", "--confirm"))(t)
+	expect("not found")
 	c.awaitCheck(t)
+}
+
+// awaitOnlyLostKeys waits until lost keys are the one reason why the check fails.
+func (c estate) awaitOnlyLostKeys(t *testing.T) {
+	t.Helper()
+	c.within(t, settleTimeout, func(context.Context) error {
+		var status struct{ Problems []string }
+		out, err := c.runCLI("status", "--json")
+		if err == nil {
+			err = json.Unmarshal([]byte(out), &status)
+		}
+		if err != nil || len(status.Problems) == 0 || slices.ContainsFunc(status.Problems, func(p string) bool { return !strings.Contains(p, "are lost") }) {
+			return fmt.Errorf("the status is %s: %w", out, err)
+		}
+		return nil
+	})
 }
 
 // editFiles changes each file of a dead node that has the given bytes, from their last occurrence.
@@ -340,6 +360,8 @@ func TestARangeThatIsDamagedOnEveryReplicaLosesOnlyThoseKeys(t *testing.T) {
 		rand.Read(values[key])
 		check(t, kv.Put(c.ctx, key, values[key]))
 	}
+	saved := t.TempDir()
+	must(c.runCLI("backup", saved))(t)
 	// Followers apply a write only once a later entry tells them of its commit.
 	must(c.runCLI("put", "east/{00000070}/later", ""))(t)
 	c.letFollowersHear(t)
@@ -374,8 +396,16 @@ func TestARangeThatIsDamagedOnEveryReplicaLosesOnlyThoseKeys(t *testing.T) {
 			t.Errorf("%s has changed", key)
 		}
 	}
-	if _, err := kv.Get(c.ctx, doomed); !errors.Is(err, client.ErrNotFound) {
+	c.awaitOnlyLostKeys(t)
+	c.killAll(t, c.IDs()...)
+	c.startAll(t, c.IDs()...)
+	c.awaitOnlyLostKeys(t)
+	if _, err := kv.Get(c.ctx, doomed); !errors.Is(err, client.ErrKeysLost) {
 		t.Errorf("reading the damaged key gave %v", err)
+	}
+	must(c.runCLI("lost", "restore", saved, "--mixed-moments", "--confirm"))(t)
+	if !bytes.Equal(must(kv.Get(c.ctx, doomed))(t).Value, values[doomed]) {
+		t.Errorf("%s was not restored", doomed)
 	}
 	c.awaitCheck(t)
 }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/ledger"
@@ -60,6 +61,10 @@ func TestAMerchantThatIsRestoredWithoutItsArchiveTakesNoPostTwice(t *testing.T) 
 	c.loseEverything(t)
 	c.begin(t, "restore", "--partial", "--nodes=9", dir).finish(t)
 
+	if r, err := ledger.New(c.connect(t)).Post(c.ctx, shop, posts[0]); !errors.Is(err, client.ErrKeysLost) {
+		t.Errorf("while the archive was lost, the repeat got %+v and %v", r, err)
+	}
+	must(c.runCLI("lost", "release", "--confirm"))(t)
 	if r, err := ledger.New(c.connect(t)).Post(c.ctx, shop, posts[0]); !errors.As(err, new(*ledger.DamageError)) {
 		t.Errorf("the repeat got %+v and %v", r, err)
 	}

@@ -50,6 +50,8 @@ func failure(e *api.Error) error {
 		return rpctypes.ErrGRPCKeyNotFound
 	case api.Code_CODE_DISK_FULL:
 		return rpctypes.ErrGRPCNoSpace
+	case api.Code_CODE_KEYS_LOST:
+		return status.Error(codes.FailedPrecondition, prefix+e.Message)
 	case api.Code_CODE_OVERLOADED:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case api.Code_CODE_INVALID:

@@ -34,7 +34,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		// These are recorded under the ID, so they are every attempt's answer.
 		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op})
 		return
-	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_OVERLOADED,
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_OVERLOADED,
 		api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
 	default:
 		// A code from a newer version promises nothing either.
@@ -90,7 +90,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 			return
 		}
 		r.retry(c, now)
-	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL:
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST:
 		if r.replaceID(c, refusal) {
 			r.retry(c, now)
 			return

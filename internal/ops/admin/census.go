@@ -146,6 +146,8 @@ type census struct {
 	answers      []answer[api.SurveyResponse]
 	user, system tally
 	findings     groups
+	// lost is from every look, since a lease may be on the move at one of them.
+	lost []keys.Span
 }
 
 func (s *Service) census(ctx context.Context, req *api.SurveyRequest) *census {
@@ -186,6 +188,9 @@ func (c *census) add(answers []answer[api.SurveyResponse]) {
 		c.user.addServed(a.node.ID, a.report.GetUser())
 		c.system.addServed(a.node.ID, a.report.GetSystem())
 		findings.merge(a.report.GetFindings())
+		for _, s := range a.report.GetLost() {
+			c.lost = append(c.lost, keys.Span{Start: s.GetStart(), End: s.GetEnd()})
+		}
 	}
 	c.user.recount()
 	c.system.recount()

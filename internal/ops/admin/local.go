@@ -127,6 +127,9 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 			}
 			continue
 		}
+		if summing {
+			resp.Lost = append(resp.Lost, encodeLost(r.Lost.Spans())...)
+		}
 		flags := judge.flags(r)
 		if chosen {
 			flags |= selected

@@ -37,6 +37,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		return nil, err
 	}
 	resp.Missing, resp.MissingCount = missing[:min(len(missing), maxMissingSpans)], uint64(len(missing))
+	c.noteLost(resp)
 	for _, a := range c.answers {
 		id, mark := uint32(a.node.ID), markOf(a.node)
 		switch {

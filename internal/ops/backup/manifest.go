@@ -105,14 +105,6 @@ func (g Gap) String() string {
 	return fmt.Sprintf("%v, ranges %s", g.span(), strings.Trim(fmt.Sprint(g.Ranges), "[]"))
 }
 
-// Gaps returns the keys that are missing.
-func (m *Manifest) Gaps() (spans []keys.Span) {
-	for _, gap := range m.Missing {
-		spans = append(spans, gap.span())
-	}
-	return spans
-}
-
 func dataPath(dir string, file int) string { return filepath.Join(dir, fmt.Sprintf("data-%02d", file)) }
 
 // Size returns how many keys the backup has, and the size of its data files.

@@ -48,7 +48,7 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 		return Outcome{}, fmt.Errorf("cluster %s exists already, and was not changed. A restore makes a new cluster: start nodes on empty directories, and do not run init", r.id)
 	}
 	if about.Restoring {
-		if err := r.fill(ctx, v.Pieces, v.seals); err != nil {
+		if err := r.fill(ctx, v.Manifest, v.seals); err != nil {
 			return Outcome{}, fmt.Errorf("%w\nThe cluster refuses clients until the restore is finished: repeat the command to go on from here", err)
 		}
 	}
@@ -61,7 +61,8 @@ type restorer struct {
 	meter meter
 }
 
-func (r restorer) fill(ctx context.Context, pieces []Piece, seals []seal) error {
+func (r restorer) fill(ctx context.Context, m *Manifest, seals []seal) error {
+	pieces := m.Pieces
 	places, err := r.places(ctx)
 	if err != nil {
 		return err
@@ -82,6 +83,9 @@ func (r restorer) fill(ctx context.Context, pieces []Piece, seals []seal) error 
 	if err != nil {
 		return err
 	}
+	if err := r.markLost(ctx, m); err != nil {
+		return err
+	}
 	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{}); err != nil {
 		return fmt.Errorf("opening the cluster to clients: %w", err)
 	}
@@ -99,32 +103,53 @@ func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(in
 	if err != nil {
 		return err
 	}
-	var kvs []*api.KeyValue
-	size := 0
+	var next loadBatch
 	send := func() error {
-		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: kvs})
-		kvs, size = kvs[:0], 0
+		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: next.take()})
 		return err
 	}
 	err = p.read(ctx, r.dir, checked.match, r.meter, func(kv *api.KeyValue) error {
 		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
 			return nil
 		}
-		if size+kv.SizeVT() > loadBytes || len(kvs) == batch.MaxImportKeys {
+		if !next.fits(kv, 0) {
 			if err := send(); err != nil {
 				return err
 			}
 		}
-		kvs = append(kvs, &api.KeyValue{
-			Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version,
-		})
-		size += kv.SizeVT()
+		next.add(kv)
 		return nil
 	})
-	if err != nil || len(kvs) == 0 {
+	if err != nil || len(next.kvs) == 0 {
 		return err
 	}
 	return send()
+}
+
+// loadBatch gathers the keys of one import.
+type loadBatch struct {
+	kvs  []*api.KeyValue
+	size int
+}
+
+// fits reports whether there is room for kv, in a request that has the given number of other bytes.
+func (b *loadBatch) fits(kv *api.KeyValue, other int) bool {
+	return b.size+kv.SizeVT()+other <= loadBytes && len(b.kvs) < batch.MaxImportKeys
+}
+
+// add copies kv.
+func (b *loadBatch) add(kv *api.KeyValue) {
+	b.kvs = append(b.kvs, &api.KeyValue{
+		Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version,
+	})
+	b.size += kv.SizeVT()
+}
+
+// take empties the batch. Its result lasts until the next add.
+func (b *loadBatch) take() []*api.KeyValue {
+	kvs := b.kvs
+	b.kvs, b.size = kvs[:0], 0
+	return kvs
 }
 
 // announce spares the nodes the second that they take to notice the end by themselves.

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -31,6 +32,7 @@ type Node struct {
 	Members *membership.Tracker
 	Store   *store.Store
 	Do      system.Do
+	Version *version.Gate
 	// Dir is the data directory, whose free space limits how long pins are kept.
 	FS     vfs.FS
 	Dir    string
@@ -120,6 +122,9 @@ func (s *Service) LastLoaded(ctx context.Context, req *api.LastLoadedRequest) (*
 	for end := req.End; ; {
 		found, err := s.run(ctx, &api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: req.Start, End: end, Reverse: true, MaxKeys: 1, KeysOnly: true}}})
 		switch {
+		case status.Code(err) == codes.DataLoss:
+			// An earlier run has marked keys here as lost. Loading the span again does no harm.
+			return &api.LastLoadedResponse{}, nil
 		case err != nil:
 			return nil, err
 		case len(found.Kvs) > 0:
@@ -154,8 +159,13 @@ func coded(err error) error {
 	if err == nil {
 		return nil
 	}
-	if failure, ok := errors.AsType[*router.Error](err); ok && (failure.Code == api.Code_CODE_INVALID || failure.Code == api.Code_CODE_DISK_FULL) {
-		return status.Error(codes.FailedPrecondition, err.Error())
+	if failure, ok := errors.AsType[*router.Error](err); ok {
+		switch failure.Code {
+		case api.Code_CODE_INVALID, api.Code_CODE_DISK_FULL:
+			return status.Error(codes.FailedPrecondition, err.Error())
+		case api.Code_CODE_KEYS_LOST:
+			return status.Error(codes.DataLoss, err.Error())
+		}
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }

@@ -242,7 +242,7 @@ func (r *round) rebuild(ctx context.Context) error {
 		case next.CatchingUp:
 			postponed = fmt.Sprintf(", and waiting for node %d to catch up with a split of range %d", next.Source.Host.Node(), next.Source.GetApplied().GetId())
 		default:
-			rebuilt := &api.RebuiltRange{Range: next.Desc.Proto(), Term: r.outset.term, Revision: r.outset.revision}
+			rebuilt := &api.RebuiltRange{Range: next.Desc.Proto(), Term: r.outset.term, Revision: r.outset.revision, MarkLostKeys: r.MarksLostKeys()}
 			if next.Source != nil {
 				rebuilt.Source = next.Source.RangeCopy
 			}

@@ -135,7 +135,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
 	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Status().DiskFull
-	resp.HeardMillisAgo = found.HeardMillisAgo
+	resp.HeardMillisAgo, resp.MarksLostKeys = found.HeardMillisAgo, found.MarksLostKeys
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
@@ -289,7 +289,7 @@ func checkPlanned(desc *ranges.Descriptor) error {
 
 func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (store.Rebuilding, error) {
 	desc := ranges.FromProto(r.GetRange())
-	b := store.Rebuilding{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision()}
+	b := store.Rebuilding{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), MarkLost: r.GetMarkLostKeys()}
 	if err := checkPlanned(desc); err != nil || !desc.System() {
 		return b, err
 	}

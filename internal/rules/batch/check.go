@@ -51,7 +51,9 @@ func (r Rules) Check(req *api.Request) (Shape, error) {
 	}
 	c := checker{rules: r, shape: Shape{Spans: lone(b)}}
 	var err error
-	if imported := Imported(b); imported != nil {
+	if imported := Imported(b); imported.GetLoss() != nil && r != Format1 {
+		err = c.lossChange(imported)
+	} else if imported != nil {
 		err = c.imported(imported.Kvs)
 	} else if many := lonePutMany(b); many != nil && r != Format1 {
 		err = c.putMany(many.Pairs)

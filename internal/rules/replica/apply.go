@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -74,7 +75,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		out.Refused = s.reconfigure(c.Generation, c.Step)
 	case Write:
 		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
-		s.Importing = s.Importing && c.Import
+		s.Importing, s.Lost = s.Importing && c.Import, c.Loss.Apply(s.Lost)
 	case Resize:
 		out.Refused = s.resize(c.Data, c.Growth)
 	case Outbid:
@@ -123,6 +124,7 @@ func (s *State) split(key []byte, id ranges.ID) (*State, error) {
 	half := *s
 	half.Desc, half.Lease = right, s.Lease.Release(s.Lease.Holder.Replica)
 	half.Born = s.Head
+	s.Lost, half.Lost = s.Lost.Within(left.Span), s.Lost.Within(right.Span)
 	return &half, nil
 }
 
@@ -159,4 +161,15 @@ func (s *State) Plan(generation uint64, step ranges.Step) (*ranges.Descriptor, e
 		return nil, fmt.Errorf("%w: the holder of range %d must move its lease before it leaves", ranges.ErrBadChange, s.Desc.ID)
 	}
 	return next, nil
+}
+
+// Apply returns what lost becomes. A nil change leaves it as it is.
+func (l *LossChange) Apply(lost *keys.Set) *keys.Set {
+	switch {
+	case l == nil:
+		return lost
+	case l.Lost:
+		return lost.With(l.Span)
+	}
+	return lost.Without(l.Span)
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -34,6 +35,15 @@ const (
 	// NewEpoch starts a recovery epoch. It needs no lease, and ends any that there is.
 	NewEpoch Kind = 11
 )
+
+// lossWrite is how a Write that has a Loss is logged, so that a program which would overlook the Loss cannot apply it.
+const lossWrite Kind = 12
+
+// LossChange marks the keys in Span as lost, or as lost no longer.
+type LossChange struct {
+	Span keys.Span
+	Lost bool
+}
 
 // format2 is set in the kind of every entry that this version logs.
 const format2 Kind = 0x40
@@ -71,6 +81,8 @@ type Command struct {
 	// range may go on importing. A Resize has only the change.
 	Revision, Growth int64
 	Import           bool
+	// Write: the change to State.Lost, or nil.
+	Loss *LossChange
 	// Split: the right half's ID.
 	Right ranges.ID
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the rival's generation.
@@ -86,7 +98,11 @@ type Command struct {
 // Encode returns c as it is logged.
 func (c *Command) Encode() []byte {
 	buf := make([]byte, 0, 48+len(c.Data))
-	buf = appendPeriod(wire.Append(wire.Append(buf, c.Kind|format2), c.Sequence), c.Period)
+	logged := c.Kind
+	if c.Loss != nil {
+		logged = lossWrite
+	}
+	buf = appendPeriod(wire.Append(wire.Append(buf, logged|format2), c.Sequence), c.Period)
 	buf = wire.Append(wire.Append(buf, c.Epoch), c.Signature)
 	switch c.Kind {
 	case Acquire:
@@ -98,6 +114,9 @@ func (c *Command) Encode() []byte {
 	case Write:
 		buf = wire.Append(appendPosition(buf, c.Over), c.Revision)
 		buf = wire.AppendBool(wire.AppendSigned(buf, c.Growth), c.Import)
+		if l := c.Loss; l != nil {
+			buf = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(buf, l.Span.Start), l.Span.End), l.Lost)
+		}
 	case Reconfigure:
 		buf = wire.Append(wire.Append(buf, c.Generation), c.Step.Kind)
 		buf = wire.Append(wire.Append(buf, c.Step.Node), c.Step.Outgoing)
@@ -131,6 +150,9 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		wire.Read(&r, &c.Epoch)
 		wire.Read(&r, &c.Signature)
 	}
+	if c.Kind == lossWrite {
+		c.Kind, c.Loss = Write, new(LossChange)
+	}
 	switch c.Kind {
 	case Acquire:
 		c.Seen = readLease(&r)
@@ -146,6 +168,9 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		c.Over = readPosition(&r)
 		wire.Read(&r, &c.Revision)
 		c.Growth, c.Import = r.Signed(), r.Bool()
+		if c.Loss != nil {
+			*c.Loss = LossChange{Span: keys.Span{Start: r.Bytes(), End: r.Bytes()}, Lost: r.Bool()}
+		}
 	case Reconfigure:
 		wire.Read(&r, &c.Generation)
 		wire.Read(&r, &c.Step.Kind)

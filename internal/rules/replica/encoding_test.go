@@ -7,6 +7,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
 
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
@@ -17,6 +18,7 @@ var commands = []Command{
 	{Kind: Renew, Sequence: 3, Period: later, Epoch: 1 << 63},
 	{Kind: Release, Sequence: 3, Target: 2},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
+	{Kind: Write, Sequence: 3, Data: []byte("effects"), Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}, Lost: true}},
 	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
 	{Kind: Outbid, Sequence: 3, Generation: 9},
 	{Kind: Prove, Sequence: 3, Names: []proof.Name{{Replica: 2, Incarnation: 1 << 63}, {Replica: 4, Incarnation: 6}}},
@@ -70,13 +72,13 @@ func FuzzCommand(f *testing.F) {
 func FuzzProgress(f *testing.F) {
 	check := func(t testing.TB, want State) {
 		got := State{Desc: want.Desc}
-		if err := got.DecodeProgress(want.AppendProgress(nil)); err != nil || got != want {
+		if err := got.DecodeProgress(want.AppendProgress(nil)); err != nil || !cmp.Equal(got, want) {
 			t.Fatalf("%+v came back as %+v, %v", want, got, err)
 		}
 	}
 	named := present()
 	named.Roll = proof.Roll{Strict: true}.With([]proof.Name{{Replica: 2, Incarnation: 6}}, named.Desc)
-	for _, s := range []State{{Applied: Origin}, present(), named, {Lease: held.Release(2), Mark: -1, Unmeasured: true}} {
+	for _, s := range []State{{Applied: Origin}, present(), named, {Lease: held.Release(2), Mark: -1, Unmeasured: true}, {Lost: keys.NewSet(named.Desc.Span)}} {
 		check(f, s)
 		f.Add(s.AppendProgress(nil))
 	}

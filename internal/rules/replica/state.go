@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -54,6 +55,9 @@ type State struct {
 	// Importing is set on a restored range until its first other write. An import
 	// that was held up must not undo that write, whichever node proposes it.
 	Importing bool
+	// Lost has the keys that a recovery or a partial restore could not bring back. Nothing shows
+	// whether they existed, so a request that depends on one fails. They are all in Desc.Span.
+	Lost *keys.Set
 
 	// Format1 is set until the range applies its first command of a later format. In
 	// format 1 the revision was the log index, and replicas saved theirs at different
@@ -86,6 +90,9 @@ func (s *State) AppendProgress(buf []byte) []byte {
 	if s.Roll != (proof.Roll{}) {
 		buf = s.Roll.Append(wire.Append(wire.Append(buf, rollPart), s.Roll.EncodedLen()))
 	}
+	if s.Lost != nil {
+		buf = wire.AppendBytes(wire.Append(buf, lostPart), s.Lost.Append(nil))
+	}
 	if len(buf) == plain+1 && !s.Unmeasured {
 		return buf[:plain]
 	}
@@ -95,13 +102,20 @@ func (s *State) AppendProgress(buf []byte) []byte {
 // part tags an optional part at the end of the progress. Its length and its bytes follow.
 type part uint8
 
-const rollPart part = 1
+const (
+	rollPart part = 1
+	lostPart part = 3
+)
 
 // decodePart takes one optional part.
 func (s *State) decodePart(tag part, data []byte) (err error) {
 	switch tag {
 	case rollPart:
 		s.Roll, err = proof.DecodeRoll(data)
+	case lostPart:
+		r := wire.NewReader(data)
+		s.Lost = keys.ReadSet(&r)
+		err = r.Err()
 	default:
 		err = wire.ErrMalformed
 	}

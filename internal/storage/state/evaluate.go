@@ -30,9 +30,10 @@ type Evaluator struct {
 	engine *Engine
 	desc   *ranges.Descriptor
 	mark   clock.Wall
-	// revision and importing are the range's once every evaluated write has applied.
+	// revision, importing and lost are the range's once every evaluated write has applied.
 	revision  int64
 	importing bool
+	lost      *keys.Set
 	// evaluated counts the writes, and so numbers the latest.
 	evaluated uint64
 	pending   pending
@@ -52,7 +53,7 @@ type Evaluation struct {
 // NewEvaluator starts from st. The store must have every write up to st, but for those
 // that are then given to Inherit, and there must be no later one in the range's log.
 func (e *Engine) NewEvaluator(st *replica.State) *Evaluator {
-	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, pending: newPending()}
+	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, lost: st.Lost, pending: newPending()}
 }
 
 // Inherit takes the effects of the last writes before the first evaluation, which the store may
@@ -86,7 +87,11 @@ func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall
 	var err error
 	if imported := batch.Imported(req.Batch); imported != nil {
 		out.Command.Import = true
-		e.importKeys(r, imported.Kvs, &out)
+		if imported.Loss != nil {
+			err = e.changeLoss(r, imported, &out)
+		} else {
+			e.importKeys(r, imported.Kvs, &out)
+		}
 	} else {
 		err = e.evaluate(r, req, shape, now, &out)
 	}
@@ -99,6 +104,7 @@ func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall
 	}
 	out.Command.Data = effects
 	e.evaluated, e.revision, e.importing = out.Number, out.Command.Revision, e.importing && out.Command.Import
+	e.lost = out.Command.Loss.Apply(e.lost)
 	return out, effects.each(func(kind effectKind, key, value []byte) {
 		if kind != clearEffect {
 			e.pending.add(pendingChange{key, value, out.Number})
@@ -120,7 +126,7 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 		}
 	}
 	defer r.evaluator.Keep()
-	if err := r.evaluator.Run(req.Batch, pendingView{&r.view, &e.pending}, e.desc.Span, e.revision+1, resp); err != nil {
+	if err := r.evaluator.Run(req.Batch, batch.Guard(pendingView{&r.view, &e.pending}, e.lost), e.desc.Span, e.revision+1, resp); err != nil {
 		return err
 	}
 	switch r.addWrites(req.Space, shape); {
@@ -132,7 +138,8 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 		out.Command.Growth = r.evaluator.Growth()
 	}
 	resp.Revision = out.Command.Revision
-	if req.Id == nil {
+	// A refusal for lost keys is not the request's answer for good, since they may be restored.
+	if req.Id == nil || resp.Error.GetCode() == api.Code_CODE_KEYS_LOST {
 		return nil
 	}
 	// A batch that wrote nothing is remembered too. Otherwise a delayed copy of a declined

@@ -15,6 +15,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -25,7 +26,10 @@ import (
 // exportFormat names a stream of chunks whose header is this version, a span and a
 // revision, and whose records are users' keys with what appendExported writes.
 // Backups keep these streams, so later versions must go on reading it.
-const exportFormat = 1
+//
+// A range that has lost keys adds them to the header, and names lossyExportFormat. A program that
+// would restore those keys as absent then refuses the export.
+const exportFormat, lossyExportFormat = 1, 2
 
 // ErrReleased means that an export was closed before it had been written out.
 var ErrReleased = errors.New("the pinned copy of the range has been released")
@@ -42,6 +46,7 @@ type Export struct {
 	revision int64
 	lease    lease.Period
 	mark     clock.Wall
+	lost     *keys.Set
 	// losses tells of any bad block that is taken out from under the view.
 	losses *lossList
 }
@@ -55,7 +60,7 @@ type exports struct {
 // Export pins the range's keys, which the engine must have exactly as of at. It does not
 // touch the disk.
 func (e *Engine) Export(at *replica.State) *Export {
-	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, losses: e.watchLosses()}
+	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, lost: at.Lost, losses: e.watchLosses()}
 	e.exports.mu.Lock()
 	defer e.exports.mu.Unlock()
 	if e.exports.views == nil {
@@ -128,9 +133,12 @@ func (x *Export) IDsBefore() (clock.Wall, error) {
 
 // WriteTo writes what ReadExport reads. Like a pin, it has no iterator open while it waits.
 func (x *Export) WriteTo(to io.Writer) (written int64, err error) {
-	span := x.desc.Span
-	header := wire.AppendBytes(wire.AppendBytes(wire.Append(nil, exportFormat), span.Start), span.End)
-	w := newChunkWriter(wire.Append(header, x.revision))
+	span, format, lost := x.desc.Span, exportFormat, []byte(nil)
+	if x.lost != nil {
+		format, lost = lossyExportFormat, x.lost.Append(nil)
+	}
+	header := wire.AppendBytes(wire.AppendBytes(wire.Append(nil, format), span.Start), span.End)
+	w := newChunkWriter(append(wire.Append(header, x.revision), lost...))
 	for rest := dataExtent(extent{}, x.desc.Space, span); rest.lo != nil; {
 		if rest.lo, err = x.spool(w, rest); err != nil {
 			return written, fmt.Errorf("exporting range %d: %w", x.desc.ID, err)
@@ -198,6 +206,8 @@ type Exported struct {
 	Keys     int64 `json:"keys"`
 	// Checksum is the CRC-32C of all the chunks' bodies.
 	Checksum uint32 `json:"checksum"`
+	// Lost has the keys that the range had lost, in order.
+	Lost []keys.Span `json:"lost,omitempty"`
 }
 
 // ExportChecksum returns Exported.Checksum, given the last bytes of an export.
@@ -213,11 +223,14 @@ func ReadExport(from io.Reader, visit func(*api.KeyValue) error) (x Exported, er
 	}
 	header, format := wire.NewReader(body), 0
 	wire.Read(&header, &format)
-	if format != exportFormat {
-		return x, fmt.Errorf("%w: the export has format %d, and this version reads %d", ErrFormat, format, exportFormat)
+	if format != exportFormat && format != lossyExportFormat {
+		return x, fmt.Errorf("%w: the export has format %d, and this version reads up to %d", ErrFormat, format, lossyExportFormat)
 	}
 	x.Start, x.End = bytes.Clone(header.Bytes()), bytes.Clone(header.Bytes())
 	wire.Read(&header, &x.Revision)
+	if format == lossyExportFormat {
+		x.Lost = keys.ReadSet(&header).Spans()
+	}
 	if header.Err() != nil {
 		return x, errors.Join(ErrCorrupt, header.Err())
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -26,13 +27,13 @@ type reader struct {
 var readers = sync.Pool{New: func() any { return new(reader) }}
 
 // Read runs a request that does not write, at one instant and within desc's span.
-// The error is for disk failures only.
+// The error is for disk failures only. It knows of no lost keys, so it must not answer a client.
 func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
-	return e.ReadPaced(req, desc, nil)
+	return e.ReadPaced(req, desc, nil, nil)
 }
 
-// ReadPaced is Read under a pacer, whose error it may also return.
-func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, pacer Pacer) (*api.Response, error) {
+// ReadPaced is Read for a range that has lost the given keys, under a pacer whose error it may also return.
+func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys.Set, pacer Pacer) (*api.Response, error) {
 	shape, refusal := shapeFor(req, desc)
 	if refusal != nil {
 		return &api.Response{Error: refusal}, nil
@@ -52,14 +53,14 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, pacer Pace
 	if done {
 		// One lookup is one instant by itself.
 		r.view.cursor, r.view.latest, r.view.rows = cursor{}, e.db, &e.rows
-		err = r.read(req, desc, resp)
+		err = r.read(req, desc, lost, resp)
 		done = err != nil || !req.WantRevision || unchanged(resp)
 	}
 	if !done {
 		resp.Reset()
 		err = r.view.spent.withCursor(e.db, func(c *cursor) error {
 			r.view.cursor, r.view.latest, r.view.rows = *c, nil, nil
-			return r.read(req, desc, resp)
+			return r.read(req, desc, lost, resp)
 		})
 	}
 	if err = cmp.Or(e.noteBadRecord(desc.Space, err), e.intactRange(desc, &r.view.buf)); err != nil {
@@ -89,7 +90,7 @@ func unchanged(resp *api.Response) bool {
 	return len(found) == 1 && found[0].ModRevision <= resp.Revision
 }
 
-func (r *reader) read(req *api.Request, desc *ranges.Descriptor, resp *api.Response) error {
+func (r *reader) read(req *api.Request, desc *ranges.Descriptor, lost *keys.Set, resp *api.Response) error {
 	r.view.space = desc.Space
 	if req.WantRevision {
 		data, found, err := r.view.read(rangeKey(nil, desc.ID, progressSuffix))
@@ -107,7 +108,7 @@ func (r *reader) read(req *api.Request, desc *ranges.Descriptor, resp *api.Respo
 		resp.Revision = st.Revision
 	}
 	defer r.evaluator.Keep()
-	run := func(b *api.Batch) error { return r.evaluator.Run(b, &r.view, desc.Span, 0, resp) }
+	run := func(b *api.Batch) error { return r.evaluator.Run(b, batch.Guard(&r.view, lost), desc.Span, 0, resp) }
 	if scan := loneCount(req.Batch); scan != nil && req.WantRevision {
 		return r.counts.scan(scan, rangeVersion{desc.ID, desc.Generation, resp.Revision, r.era}, resp, run)
 	}

@@ -19,15 +19,18 @@ import (
 // Each of spares, which are in key order, stands in for its key if that is left out.
 //
 // If request IDs are lost, it raises the copy's mark past them, so that their retries are
-// refused and do not apply twice. now is the cluster's time.
-func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*api.KeyValue, now clock.Wall, stop func() error) error {
+// refused and do not apply twice. now is the cluster's time. It returns the keys that it left out.
+func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*api.KeyValue, now clock.Wall, stop func() error) (leftOut []keys.Span, err error) {
+	data := dataExtent(extent{}, snap.State.Desc.Space, snap.State.Desc.Span)
 	for p := (Piece{}); !p.last; {
 		from := p.Next
-		var err error
 		if p, err = snap.Piece(from); err == nil && p.Empty() {
 			p.From = from
 			err = in.skipDamage(snap, &p, dispensable, now)
 			p.fill(snap.State.Desc.Space, spares)
+			if skipped, hasKeys := (extent{p.From, p.Next}).within(data); hasKeys {
+				leftOut = append(leftOut, skipped.span().Clone())
+			}
 		}
 		if err == nil {
 			err = stop()
@@ -36,10 +39,10 @@ func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*ap
 			err = in.Add(p)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return leftOut, nil
 }
 
 // fill gives a piece that has no records those of kvs that belong in it.

@@ -21,7 +21,9 @@ func (c copyOf) rescued() copyOf {
 	n := newNode(c.t)
 	in := n.Assemble(*c.st, 7)
 	defer in.Discard()
-	must(c.t, in.Rescue(snap, []keys.Span{c.st.Desc.Span}, nil, now, func() error { return nil }))
+	leftOut, err := in.Rescue(snap, []keys.Span{c.st.Desc.Span}, nil, now, func() error { return nil })
+	must(c.t, err)
+	in.MarkLost(leftOut)
 	must(c.t, in.Install())
 	return copyOf{n, &in.State}
 }
@@ -47,10 +49,32 @@ func TestRescueDropsOnlyTheKeysThatAreLost(t *testing.T) {
 			source := newCopy(t, small)
 			want := source.dump(dataPrefix)
 			maps.DeleteFunc(want, func(key, _ string) bool { return c.dropped(key[dataPrefixLen:]) })
-			if got := c.harm(source).rescued().dump(dataPrefix); !maps.Equal(got, want) {
+			all := source.dump(dataPrefix)
+			rescued := c.harm(source).rescued()
+			if got := rescued.dump(dataPrefix); !maps.Equal(got, want) {
 				t.Errorf("it has %d keys, want %d", len(got), len(want))
 			}
+			for stored := range all {
+				key := stored[dataPrefixLen:]
+				if _, lost := rescued.st.Lost.Find([]byte(key)); lost != c.dropped(key) {
+					t.Errorf("%s is marked as lost: %v", key, lost)
+				}
+			}
 		})
+	}
+}
+
+func TestTooManyLostSpansBecomeOne(t *testing.T) {
+	var spans []keys.Span
+	for i := range 5000 {
+		spans = append(spans, keys.GroupSpan([]byte(merchant(i))))
+	}
+	for count, want := range map[int]int{1000: 1000, 5000: 1} {
+		in := new(Incoming)
+		in.MarkLost(spans[:count])
+		if got := in.State.Lost.Spans(); len(got) != want || !in.State.Lost.Within(spans[count-1]).Equal(keys.NewSet(spans[count-1])) {
+			t.Errorf("%d spans became %d", count, len(got))
+		}
 	}
 }
 

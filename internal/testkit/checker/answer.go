@@ -84,7 +84,7 @@ func outcomeOf(code api.Code) Outcome {
 		return Undone
 	case api.Code_CODE_OUTCOME_UNKNOWN, api.Code_CODE_ID_TOO_OLD:
 		return Unknown
-	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL:
+	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST:
 		return Refused
 	}
 	return Nonsense

@@ -21,6 +21,7 @@ func Write(engine *state.Engine, st *replica.State, req *api.Request, now clock.
 		return nil, err
 	}
 	st.Revision, st.Importing = out.Command.Revision, st.Importing && out.Command.Import
+	st.Lost = out.Command.Loss.Apply(st.Lost)
 	w := engine.NewWriter()
 	w.Store(out.Command.Data)
 	w.SaveProgress(st)

@@ -1,0 +1,245 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
+)
+
+func newLostCommand() *cobra.Command {
+	return group("lost", "List, restore or release keys that a recovery or a partial restore has lost",
+		newLostListCommand(), newLostRestoreCommand(), newLostReleaseCommand())
+}
+
+// lostSpan is some lost keys of one range.
+type lostSpan struct {
+	Range uint64 `json:"range"`
+	spanRow
+}
+
+func (l lostSpan) span() keys.Span { return keys.Span{Start: l.Start, End: l.End} }
+
+func printLost(w io.Writer, lost []lostSpan) {
+	if len(lost) == 0 {
+		fmt.Fprintln(w, "No such keys are lost.")
+		return
+	}
+	fmt.Fprintln(w, "RANGE\tLOST KEYS")
+	for _, l := range lost {
+		fmt.Fprintf(w, "%d\t%v\n", l.Range, l.spanRow)
+	}
+}
+
+// findLost returns the lost keys that the command's span flags choose, in order.
+func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
+	span, err := parseSpan(cmd)
+	if err != nil {
+		return nil, err
+	}
+	lost, req, silent := []lostSpan{}, &api.RangesRequest{Start: span.Start, End: span.End}, false
+	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) error {
+		for {
+			page, err := node.Ranges(cmd.Context(), req)
+			if err != nil {
+				return err
+			}
+			for _, view := range page.GetRanges() {
+				for _, s := range view.GetLost() {
+					if own := (keys.Span{Start: s.GetStart(), End: s.GetEnd()}); own.Overlaps(span) {
+						inside, _ := own.Cut(span)
+						lost = append(lost, lostSpan{view.GetRange().GetId(), newSpanRows(inside)[0]})
+					}
+				}
+			}
+			silent = silent || len(page.GetSilent()) > 0
+			if req.Resume = page.GetResume(); len(req.Resume) == 0 {
+				return nil
+			}
+		}
+	})
+	if silent {
+		cmd.PrintErrln("Some nodes did not answer, so a range that is only on those is left out: see 'leasekeeper status'.")
+	}
+	return lost, err
+}
+
+func spansOf(lost []lostSpan) (spans []keys.Span) {
+	for _, l := range lost {
+		spans = append(spans, l.span())
+	}
+	return spans
+}
+
+func newLostListCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "list",
+		Short: "List the spans of keys that are lost",
+		Long: `List the spans of keys that 'recover' found in no copy, or that a restored backup
+lacked. A request that depends on one of them fails, until it is restored or released.`,
+		Example: `  leasekeeper lost list --addr 127.0.0.1:7001
+  leasekeeper lost list --prefix east/ --json`,
+		Args: arguments(0, 0),
+	}
+	cluster := addClusterFlags(cmd, certs.Admin)
+	addSpanFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		lost, err := findLost(cmd, cluster)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, struct {
+			Lost []lostSpan `json:"lost"`
+		}{lost}, func(w io.Writer) { printLost(w, lost) })
+	}
+	return cmd
+}
+
+// addLossFlags gives cmd the flags that 'lost restore' and 'lost release' share.
+func addLossFlags(cmd *cobra.Command) (flags *copyFlags, confirm *bool) {
+	flags = addCopyFlags(cmd, restoreParallel, "how many ranges to work on at once")
+	addSpanFlags(cmd)
+	confirm = cmd.Flags().Bool("confirm", false, "make the change, which is otherwise only shown")
+	explicit(cmd.Flags(), "confirm")
+	return flags, confirm
+}
+
+func newLostReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release",
+		Short: "Give lost keys up, so that they read as absent and can be written",
+		Long: `Give lost keys up: all of them, or those that the flags choose. They then read as
+absent, so a ledger there shows a balance of 0 and takes old posts again. That
+cannot be undone, and 'lost restore' no longer fills them. No other key changes.
+
+Without --confirm it only shows what it would release.`,
+		Example: `  leasekeeper lost release --addr 127.0.0.1:7001 --prefix 'east/{00000042}'
+  leasekeeper lost release --prefix 'east/{00000042}' --confirm`,
+		Args: arguments(0, 0),
+	}
+	flags, confirm := addLossFlags(cmd)
+	cmd.Flag("rate").Hidden = true // It copies nothing.
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		opts, err := flags.options(cmd)
+		if err != nil {
+			return err
+		}
+		lost, err := findLost(cmd, flags.cluster)
+		if err != nil {
+			return err
+		}
+		if *confirm && len(lost) > 0 {
+			_, err := showCopying(cmd, "released", func(p *backup.Progress) (struct{}, error) {
+				return struct{}{}, backup.Release(cmd.Context(), spansOf(lost), opts, p)
+			})
+			if err != nil {
+				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command", err)
+			}
+		}
+		return printResult(cmd, struct {
+			Released bool       `json:"released"`
+			Lost     []lostSpan `json:"lost"`
+		}{*confirm && len(lost) > 0, lost}, func(w io.Writer) {
+			switch printLost(w, lost); {
+			case len(lost) == 0:
+			case *confirm:
+				fmt.Fprintf(w, "Released %s. Those keys now read as absent.\n", count(len(lost), "span"))
+			default:
+				fmt.Fprintln(w, "Nothing was changed. To let those keys read as absent, so that a ledger there shows a balance of 0, add: --confirm")
+			}
+		})
+	}
+	return cmd
+}
+
+type refillResult struct {
+	// Restored is false for a plan.
+	Restored bool   `json:"restored"`
+	Backup   string `json:"backup"`
+	// Spans are the lost keys that the backup can give back, and Left those that it lacks too.
+	Spans []spanRow `json:"spans"`
+	Left  []spanRow `json:"left,omitempty"`
+	Keys  int64     `json:"keys"`
+}
+
+func newLostRestoreCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "restore DIR",
+		Short: "Put lost keys back from a backup, into the running cluster",
+		Long: `Put lost keys back as the backup in DIR has them: all of them, or those that the
+flags choose. They never read as absent meanwhile, and no other key changes.
+Writes that they had after the backup are gone. It is safe to repeat.
+
+Without --confirm it only checks the backup, and shows what it would restore.`,
+		Example: `  leasekeeper lost restore --addr 127.0.0.1:7001 /backups/sunday
+  leasekeeper lost restore /backups/sunday --prefix east/ --confirm`,
+		Args: arguments(1, 1),
+	}
+	flags, confirm := addLossFlags(cmd)
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment")
+	explicit(cmd.Flags(), "mixed-moments")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		opts, err := flags.options(cmd)
+		if err != nil {
+			return err
+		}
+		lost, err := findLost(cmd, flags.cluster)
+		if err != nil {
+			return err
+		}
+		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
+			return backup.Verify(cmd.Context(), args[0], opts.Parallel, p)
+		})
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was changed", err)
+		}
+		left := keys.NewSet(spansOf(lost)...)
+		known := source.Knows(left)
+		for _, span := range known.Spans() {
+			left = left.Without(span)
+		}
+		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
+		if result.Restored {
+			if i := slices.IndexFunc(known.Spans(), cutsAGroup); i >= 0 && !*mixed {
+				return fmt.Errorf("nothing was changed. %v has only part of a key group, whose other keys may be from a later moment than the backup's: "+
+					"add --mixed-moments to restore it all the same, and then reconcile that group", known.Spans()[i])
+			}
+			result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) { return source.Refill(cmd.Context(), known, opts, p) })
+			if err != nil {
+				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"))
+			}
+		}
+		return printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
+	}
+	return cmd
+}
+
+// cutsAGroup reports whether the span has some keys of a key group and not all.
+func cutsAGroup(s keys.Span) bool {
+	return !bytes.Equal(keys.Group(s.Start), s.Start) || !bytes.Equal(keys.Group(s.End), s.End)
+}
+
+func (r refillResult) print(w io.Writer, m *backup.Manifest) {
+	for _, span := range r.Spans {
+		fmt.Fprintf(w, "The backup has the lost keys in %v.\n", span)
+	}
+	for _, span := range r.Left {
+		fmt.Fprintf(w, "The backup lacks the keys in %v too, so they stay lost.\n", span)
+	}
+	switch source := fmt.Sprintf("%v, of cluster %s", newBackupResult(m, m.Cluster, m.Began), safeLines(m.Cluster)); {
+	case r.Restored:
+		fmt.Fprintf(w, "Restored %s from %s. Repeat any writes that they had after that.\n", count(r.Keys, "key"), source)
+	case len(r.Spans) > 0:
+		fmt.Fprintf(w, "Nothing was changed. To restore them from %s, add: --confirm\n", source)
+	case len(r.Left) == 0:
+		printLost(w, nil)
+	}
+}

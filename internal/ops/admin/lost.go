@@ -1,0 +1,19 @@
+package admin
+
+import (
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+func encodeLost(spans []keys.Span) (encoded []*api.LostSpan) {
+	for _, s := range spans {
+		encoded = append(encoded, &api.LostSpan{Start: s.Start, End: s.End})
+	}
+	return encoded
+}
+
+// noteLost adds the keys that the holders have reported as lost to a status.
+func (c *census) noteLost(resp *api.StatusResponse) {
+	all := keys.NewSet(c.lost...).Spans()
+	resp.Lost, resp.LostCount = encodeLost(all[:min(len(all), maxMissingSpans)]), uint64(len(all))
+}

@@ -1,0 +1,83 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+// This file is about the keys that a whole range has lost: replica.State.Lost. Those that
+// only this node cannot read, and that its peers can give back, are in losses.go.
+
+// maxLostBytes bounds the spans that a recovery lists one by one, since they are saved with the
+// range's progress after every write. It holds about a thousand spans of a ledger's keys.
+const maxLostBytes = 64 << 10
+
+// changeLoss evaluates an import that marks keys as lost, or as lost no longer, as far as the
+// range goes. Repeating it changes nothing, so the request's ID is not kept.
+func (e *Evaluator) changeLoss(r *reader, in *api.Import, out *Evaluation) error {
+	span, beyond := batch.LossSpan(in.Loss).Cut(e.desc.Span)
+	result := new(api.OpResult)
+	if len(beyond) > 0 {
+		result.Resume = bytes.Clone(span.End)
+	}
+	switch {
+	case !in.Loss.Lost:
+		if err := e.refill(r, span, in.Kvs, result, &out.Command); err != nil {
+			return err
+		}
+	case e.importing:
+		out.Command.Loss = &replica.LossChange{Span: span, Lost: true}
+	default:
+		// An attempt that was held up must not hide keys that have been written or restored since.
+		out.Response.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("range %d has been written since its restore, so no key of it can be marked as lost", e.desc.ID)}
+		return nil
+	}
+	out.Response.Result = &api.BatchResult{Succeeded: true, Results: []*api.OpResult{result}}
+	return nil
+}
+
+// refill stores those of kvs that are lost, and ends the loss of span in the same entry, so that
+// no read finds a key absent in between. It overwrites nothing.
+func (e *Evaluator) refill(r *reader, span keys.Span, kvs []*api.KeyValue, result *api.OpResult, c *replica.Command) error {
+	lost := e.lost.Within(span)
+	if lost == nil {
+		return nil
+	}
+	c.Loss, c.Import = &replica.LossChange{Span: span}, false
+	for _, kv := range kvs {
+		if _, wanted := lost.Find(kv.Key); !wanted {
+			continue
+		}
+		// A span that stands for many small ones has sound keys between them.
+		kept, err := pendingView{&r.view, &e.pending}.Get(kv.Key)
+		if err != nil {
+			return err
+		}
+		if !kept.Exists() {
+			r.addWrite(e.desc.Space, kv.Key, importedRecord(kv))
+			c.Growth, c.Revision = c.Growth+int64(len(kv.Key)+len(kv.Value)), max(c.Revision, kv.ModRevision)
+			result.Number++
+		}
+	}
+	c.Revision++
+	return nil
+}
+
+// MarkLost makes the staged range refuse the keys in the given spans.
+func (in *Incoming) MarkLost(spans []keys.Span) {
+	lost := keys.NewSet(append(in.State.Lost.Spans(), spans...)...)
+	if all := lost.Spans(); len(lost.Append(nil)) > maxLostBytes {
+		lost = keys.NewSet(keys.Span{Start: all[0].Start, End: all[len(all)-1].End})
+	}
+	in.State.Lost = lost
+}
+
+// span is the inverse of dataExtent.
+func (x extent) span() keys.Span {
+	return keys.Span{Start: x.lo[dataPrefixLen:], End: x.hi[dataPrefixLen:]}
+}

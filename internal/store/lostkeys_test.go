@@ -1,0 +1,150 @@
+package store
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+var lostFromBToY = keys.Span{Start: []byte("b"), End: []byte("y")}
+
+// outcome returns a key's value, "absent", or the code of the refusal.
+func (c *cluster) outcome(answer **api.Response) string {
+	c.t.Helper()
+	c.await("an answer", func() bool { return *answer != nil })
+	switch resp := *answer; {
+	case resp.Error != nil:
+		return resp.Error.Code.String()
+	case len(resp.Result.Results[0].Kvs) == 0:
+		return "absent"
+	default:
+		return string(resp.Result.Results[0].Kvs[0].Value)
+	}
+}
+
+func (n *node) expectReads(want map[string]string) {
+	n.cluster.t.Helper()
+	for key, value := range want {
+		if got := n.cluster.outcome(n.get(key)); got != value {
+			n.cluster.t.Errorf("%s reads as %s, want %s", key, got, value)
+		}
+	}
+}
+
+func (n *node) changeLoss(start, end string, lost bool, restored ...string) **api.Response {
+	in := &api.Import{Loss: &api.LossChange{Start: []byte(start), End: []byte(end), Lost: lost}}
+	for _, key := range restored {
+		in.Kvs = append(in.Kvs, &api.KeyValue{Key: []byte(key), Value: []byte("restored"), CreateRevision: 1, ModRevision: 1, Version: 1})
+	}
+	id := &api.RequestID{UnixMilli: n.cluster.now.Wall.UnixMilli(), Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), 1)}
+	return n.submit(id, &api.Op{Op: &api.Op_Import{Import: in}})
+}
+
+// rebuildAlone makes the node the only voter of a range that is rebuilt from its first copy.
+func (c *site) rebuildAlone(n *node, markLost bool) {
+	const self = 100
+	c.call(func(ctx context.Context) error {
+		found, err := n.Inventory(ctx)
+		if err != nil {
+			return err
+		}
+		held := found.Copies[0]
+		b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32, MarkLost: markLost}
+		b.Desc.Generation, b.Desc.NextReplica = self, self+1
+		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.cfg.Node, Role: api.Role_ROLE_VOTER}}
+		return errors.Join(n.Prepare(ctx, []Rebuilding{b}), n.Rebuild(ctx, n.Store, b))
+	})
+	n.cluster.await("the lease", n.serving)
+}
+
+const keysLost = "CODE_KEYS_LOST"
+
+func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
+	for name, tc := range map[string]struct {
+		gate version.Cluster
+		told bool
+		want string
+	}{
+		"at version 3":                         {gate: version.V3, want: keysLost},
+		"when only other nodes know of that":   {gate: version.V2, told: true, want: keysLost},
+		"before the upgrade from 0.2 is final": {gate: version.V2, want: "absent"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, survivor := newSite(t, voters(3)...)
+			for _, key := range []string{"a", "c", "z"} {
+				c.result(survivor.write(key, "kept"))
+			}
+			c.halt(c.around(survivor)...)
+			c.advance(15 * time.Second)
+			c.must(survivor.cfg.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
+			survivor.cfg.Version = version.NewGate(tc.gate)
+			c.rebuildAlone(survivor, tc.told)
+			want := map[string]string{"a": "kept", "aa": "absent", "c": tc.want, "x": tc.want, "z": "kept"}
+			survivor.expectReads(want)
+
+			c.boot(survivor, c.image(survivor))
+			c.await("the lease after a crash", survivor.serving)
+			survivor.expectReads(want)
+		})
+	}
+}
+
+func TestLostKeysOutlastAFailoverAndASplit(t *testing.T) {
+	c, first := newClusterFrom(t, replica.State{Applied: replica.Origin, Importing: true}, func(*node) {}, voters(3)...)
+	c.result(first.changeLoss("b", "y", true))
+	c.result(first.changeLoss("c", "d", false, "c"))
+	if got := c.outcome(first.changeLoss("b", "y", true)); got != "CODE_INVALID" {
+		t.Errorf("a late repeat of the marking got %s", got)
+	}
+	first.muted, first.deaf = true, true
+	holder := first
+	c.await("another holder", func() bool {
+		holder = c.other(holder)
+		return holder != first && holder.serving()
+	})
+	want := map[string]string{"a": "absent", "b": keysLost, "c": "restored", "cc": "absent", "d": keysLost, "m": keysLost, "y": "absent"}
+	holder.expectReads(want)
+
+	holder.Split(theRange, []byte("m"), theRange+1, func(err error) { c.must(err) })
+	c.await("both leases", func() bool { return len(holder.Leases()) == 2 })
+	holder.expectReads(want)
+	if resume := c.result(holder.changeLoss("", "", false)).Resume; string(resume) != "m" {
+		t.Errorf("the release stopped at %q", resume)
+	}
+	holder.expectReads(map[string]string{"b": "absent", "c": "restored", "d": "absent", "m": keysLost})
+}
+
+func TestAKeyThatIsBeingRestoredNeverReadsAsAbsent(t *testing.T) {
+	c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Lost: keys.NewSet(lostFromBToY)}, func(*node) {}, voters(3)...)
+	holder.stalled[ApplyLane] = true
+	restore := holder.changeLoss("b", "y", false, "c")
+	c.await("the entry to apply", func() bool { return holder.replicas[theRange].state.Lost == nil })
+	holder.replicas[theRange].publishGrant() // As any renewal would.
+	read := holder.get("c")
+	c.advance(5 * step)
+	holder.stalled[ApplyLane] = false
+	if c.result(restore); c.outcome(read) != "restored" {
+		t.Errorf("the key read as %s", c.outcome(read))
+	}
+}
+
+func TestAWriteThatWasRefusedForLostKeysCanBeRepeatedOnceTheyAreBack(t *testing.T) {
+	c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Lost: keys.NewSet(lostFromBToY)}, func(*node) {}, voters(3)...)
+	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
+	add := &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("d"), Delta: 1}}}
+	if got := c.outcome(holder.submit(id, add)); got != keysLost {
+		t.Errorf("the write got %s", got)
+	}
+	c.result(holder.changeLoss("", "", false))
+	c.result(holder.submit(id, add))
+	c.result(holder.changeLoss("", "", false, "d")) // A late restore overwrites nothing.
+	holder.expectReads(map[string]string{"d": "1"})
+}
