@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/meter"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -43,7 +44,10 @@ func newConnector(security rpc.Security, opts Options) *connector {
 
 func (c *connector) locate(ctx context.Context, addr, cluster string, req *api.LocateRequest) (*api.LocateResponse, error) {
 	if c.frames != nil {
-		if page, err := c.frames.Locate(ctx, addr, cluster, req); !errors.Is(err, kvframes.ErrTurnedAway) {
+		page, err := dial.Race(ctx, addr, func(ctx context.Context) (*api.LocateResponse, error) {
+			return c.frames.Locate(ctx, addr, cluster, req)
+		})
+		if !errors.Is(err, kvframes.ErrTurnedAway) {
 			return page, err
 		}
 	}

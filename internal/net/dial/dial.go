@@ -11,6 +11,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 )
@@ -78,7 +79,8 @@ func (b *book) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return first(ctx, addrs, port)
+	start := choiceOf(ctx) % len(addrs)
+	return first(ctx, slices.Concat(addrs[start:], addrs[:start]), port)
 }
 
 func (b *book) resolve(ctx context.Context, host string) ([]netip.Addr, error) {

@@ -24,18 +24,35 @@ type Connector func(ctx context.Context, addr string) (net.Conn, error)
 // Dial returns a connection to addr, a host and port. It connects on first use, and
 // insists if it is turned away.
 func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
-	insisting := resolver.Address{Addr: addr, Attributes: attributes.New(insistKey{}, true)}
-	return newClient(target{{Addr: addr}, insisting}, security, new(insister).connect, extra)
+	return newClient(target{addr: addr, forClient: true}, security, connectClient, extra)
 }
 
 // DialPeer is Dial for a connection between nodes, which connect opens.
 func DialPeer(addr string, security Security, connect Connector, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return newClient(target{{Addr: addr}}, security, connect, extra)
+	return newClient(target{addr: addr}, security, connect, extra)
 }
 
-// target lists the ways to reach one host, which gRPC tries in order. Each names the host, so
-// that every attempt resolves it: gRPC's own resolver would take up to 30 s to see a new address.
-type target []resolver.Address
+// target is the host that a connection is for.
+type target struct {
+	addr      string
+	forClient bool
+}
+
+// ways lists the ways to reach it. gRPC tries them in order, and starts the next if one has not
+// answered in 250 ms. Each names the host, so that every attempt resolves it: gRPC's own resolver
+// would take up to 30 s to see a new address.
+func (t target) ways() (list []resolver.Address) {
+	if !t.forClient {
+		return []resolver.Address{{Addr: t.addr}}
+	}
+	for choice := range dial.Choices(t.addr) {
+		shared := &insister{choice: choice}
+		for _, insist := range []bool{false, true} {
+			list = append(list, resolver.Address{Addr: t.addr, Attributes: attributes.New(wayKey{}, way{shared, insist})})
+		}
+	}
+	return list
+}
 
 func (target) Scheme() string { return "leasekeeper" }
 
@@ -44,8 +61,8 @@ func (target) Scheme() string { return "leasekeeper" }
 func (t target) Build(_ resolver.Target, conn resolver.ClientConn, _ resolver.BuildOptions) (resolver.Resolver, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	go func() {
-		dial.Prepare(ctx, t[0].Addr)
-		_ = conn.UpdateState(resolver.State{Addresses: t}) // It fails only on an empty list.
+		dial.Prepare(ctx, t.addr)
+		_ = conn.UpdateState(resolver.State{Addresses: t.ways()}) // It fails only on an empty list.
 	}()
 	return lookup(cancel), nil
 }
@@ -55,11 +72,25 @@ type lookup context.CancelFunc
 func (lookup) ResolveNow(resolver.ResolveNowOptions) {}
 func (l lookup) Close()                              { l() }
 
-type insistKey struct{}
+type wayKey struct{}
+
+// way is how a client makes one attempt to connect.
+type way struct {
+	*insister
+	insist bool
+}
+
+func connectClient(ctx context.Context, addr string) (net.Conn, error) {
+	w := credentials.ClientHandshakeInfoFromContext(ctx).Attributes.Value(wayKey{}).(way)
+	return w.connect(dial.WithChoice(ctx, w.choice), addr, w.insist)
+}
 
 // insister greets only after a plain connection has been closed. So it also works through a
 // proxy that understands nothing but HTTP/2, and a slow node gets no second connection.
 type insister struct {
+	// choice says which of the name's addresses it is for.
+	choice int
+
 	mu sync.Mutex
 	// plain and err are the outcome of the last plain dial, and are both nil during one.
 	plain net.Conn
@@ -72,8 +103,8 @@ func (i *insister) note(plain net.Conn, err error) {
 	i.plain, i.err = plain, err
 }
 
-func (i *insister) connect(ctx context.Context, addr string) (net.Conn, error) {
-	if credentials.ClientHandshakeInfoFromContext(ctx).Attributes.Value(insistKey{}) == nil {
+func (i *insister) connect(ctx context.Context, addr string, insist bool) (net.Conn, error) {
+	if !insist {
 		i.note(nil, nil)
 		conn, err := dial.TCP(ctx, addr)
 		i.note(conn, err)

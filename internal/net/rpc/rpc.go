@@ -36,7 +36,7 @@ var reconnect = grpc.ConnectParams{
 }
 
 func newClient(to target, security Security, connect Connector, extra []grpc.DialOption) (*grpc.ClientConn, error) {
-	return grpc.NewClient(to.Scheme()+":///"+to[0].Addr, append([]grpc.DialOption{
+	return grpc.NewClient(to.Scheme()+":///"+to.addr, append([]grpc.DialOption{
 		grpc.WithResolvers(to), grpc.WithContextDialer(connect), grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(security.Credentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
