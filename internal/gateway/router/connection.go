@@ -14,7 +14,8 @@ const (
 	redialAfter = 1800 * time.Millisecond
 	// A long frame on a slow link is just as silent, and would never arrive if it were always
 	// cut short. So the wait doubles with each redial of a connection that had worked, up to
-	// maxDoublings times, until there has been none for redialsForgotten.
+	// maxDoublings times, until there has been none for redialsForgotten. A redial that promptly
+	// brings the answers shows that the connection was at fault, and does not count.
 	maxDoublings     = 5
 	redialsForgotten = time.Minute
 	// A client closes a connection that it has not used for between idleAfter and twice that.
@@ -38,6 +39,9 @@ type connection struct {
 
 	redials    int
 	lastRedial clock.Mono
+	// interrupted has the calls that the last redial cut short, while redialled says that its outcome is open.
+	interrupted []*call
+	redialled   bool
 }
 
 func (c *connection) begin(hangUp context.CancelCauseFunc, now clock.Mono) {
@@ -51,8 +55,26 @@ func (c *connection) hear(now clock.Mono) (first bool) {
 	return first
 }
 
-// checkSilence is told since when the node has owed a frame.
-func (c *connection) checkSilence(owed, now clock.Mono) {
+// reviewRedial follows each frame's answers.
+func (c *connection) reviewRedial(now clock.Mono) {
+	if !c.redialled {
+		return
+	}
+	for len(c.interrupted) > 0 && c.interrupted[0].resp != nil {
+		c.interrupted = c.interrupted[1:]
+	}
+	switch {
+	case now.Sub(c.lastRedial) > redialAfter/2:
+	case len(c.interrupted) > 0:
+		return
+	default:
+		c.redials = 0
+	}
+	c.interrupted, c.redialled = nil, false
+}
+
+// checkSilence is told since when the node has owed a frame, and the attempts that it has yet to answer.
+func (c *connection) checkSilence(owed, now clock.Mono, pending map[uint64]*attempt) {
 	silent := now.Sub(max(owed, c.active))
 	if silent <= c.patience {
 		return
@@ -65,6 +87,10 @@ func (c *connection) checkSilence(owed, now clock.Mono) {
 			return
 		}
 		c.redials, c.lastRedial = min(c.redials+1, maxDoublings), now
+		c.interrupted, c.redialled = nil, true
+		for _, a := range pending {
+			c.interrupted = append(c.interrupted, a.call)
+		}
 	}
 	c.active = now
 	c.hangUp(errSilent)

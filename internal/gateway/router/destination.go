@@ -87,7 +87,7 @@ func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
 	}
 	dest.checkSilence(dest.transit.moved, now, paused)
 	if dest.open && dest.owed != 0 && !r.onNode() {
-		dest.connection.checkSilence(max(dest.owed, dest.transit.moved), now)
+		dest.connection.checkSilence(max(dest.owed, dest.transit.moved), now, dest.pending)
 	}
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it

@@ -259,6 +259,7 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 			r.answered(a, resp, now)
 		}
 	}
+	dest.connection.reviewRedial(now)
 	if dest.gathering {
 		r.rouse(dest)
 	}
