@@ -206,7 +206,7 @@ groups:
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is slower than the rest of its region, and holds no leases."
+          summary: "{{ $labels.instance }} is slower than the rest of its region or has a clogged link, and holds no leases."
 
       - alert: LeasekeeperDiskFull
         expr: leasekeeper_disk_full == 1

@@ -324,7 +324,7 @@ tests:
         alertname: LeasekeeperDegraded
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "a is slower than the rest of its region, and holds no leases."}
+            exp_annotations: {summary: "a is slower than the rest of its region or has a clogged link, and holds no leases."}
 
   - name: a full disk pages at once
     interval: 1m

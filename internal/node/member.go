@@ -91,7 +91,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		return nil, errors.Join(err, m.transport.Close(), m.engine.Close())
 	}
 	m.router = router.New(router.Config{
-		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(),
+		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(), InTransit: m.store.NoteTransit,
 	})
 	m.directory = directory.New(directory.Config{
 		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Routes: m.router, Clock: p.cfg.Clock, Logger: p.log,

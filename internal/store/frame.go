@@ -172,6 +172,9 @@ func (s *Store) sendFrame(l *link) {
 	if l.outlier {
 		h.Flags |= health.Lagging
 	}
+	if l.Clogged {
+		h.Flags |= health.Clogged
+	}
 	kind := routineFrame
 	if l.out.pieceDue(s.now.Mono) <= s.now.Mono {
 		kind = pieceFrame

@@ -32,6 +32,7 @@ type link struct {
 	outlier    bool
 	loss       health.Loss
 	out        outbox
+	delivery   delivery
 	gathering  gathering
 	heartbeats *heartbeat.Link
 	// streak is the peer's latest for this process, or nil.

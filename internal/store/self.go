@@ -36,6 +36,7 @@ type self struct {
 
 	disk        health.Disk
 	degradation health.Degradation
+	clogging    clogging
 	time        health.Agreement
 	// everKnewTime means that time has been Known since the process started.
 	everKnewTime bool
@@ -116,7 +117,8 @@ func (s *Store) examineSelf() {
 	}
 
 	s.compareLateness()
-	unfit := me.draining || me.diskFull || me.time.Astray || me.degradation.Degraded(now)
+	s.judgeDelivery()
+	unfit := me.draining || me.diskFull || me.time.Astray || me.degradation.Degraded(now) || me.clogging.Degraded(now)
 	leaving, ailing := unfit || me.disk.Ailing(), !unfit && me.disk.Ailing()
 	if leaving != me.leaving || ailing != me.ailing {
 		me.leaving, me.ailing = leaving, ailing

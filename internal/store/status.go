@@ -46,6 +46,9 @@ type board struct {
 // NoMajority is the NotReady of a node that is sound itself, and hears too few of its peers.
 const NoMajority = "too few peers are heard: none of its ranges has a majority"
 
+// CloggedLinks is the NotReady of a node that has given its leases away, because its peers' work does not get through.
+const CloggedLinks = "its links to other nodes are too slow, or lose large packets"
+
 // Status is a node's view of itself, at most a beat old.
 type Status struct {
 	// NotReady says why the node cannot serve, and is empty if it can.
@@ -62,8 +65,8 @@ type Status struct {
 	Draining, DiskFull bool
 	// WriteFailure is why the engine cannot write tables, or nil.
 	WriteFailure error
-	// DiskSlow, ClockAstray and Degraded each make the node give its leases away.
-	DiskSlow, ClockAstray, Degraded bool
+	// DiskSlow, ClockAstray, Degraded and Clogged each make the node give its leases away.
+	DiskSlow, ClockAstray, Degraded, Clogged bool
 	// ClockOffset is its wall clock less the cluster's time.
 	ClockOffset time.Duration
 
@@ -152,7 +155,7 @@ func (s *Store) publishStatus() {
 		Vetted: me.vetted, CaughtUp: me.vetted && s.applier.bytes < admission.BusyBacklog,
 		WriteFailure: s.cfg.Engine.WriteFailure(),
 		Draining:     me.draining, DiskFull: me.diskFull, DiskSlow: me.disk.Ailing(), Degraded: me.degradation.Degraded(now),
-		ClockAstray: me.time.Astray, ClockOffset: s.now.Wall.Sub(cluster),
+		Clogged: me.clogging.Degraded(now), ClockAstray: me.time.Astray, ClockOffset: s.now.Wall.Sub(cluster),
 		Replicas: len(s.replicas), Leases: me.leases, Load: me.load.rate, Parked: s.parking.parked,
 		SnapshotsQueued: len(s.snapshots.wanted), ApplyBacklog: s.applier.bytes,
 		Peers: make([]PeerStatus, 0, len(s.links)), Counters: s.counters, Gaps: s.sumGaps(),
@@ -197,6 +200,8 @@ func (s *Store) publishStatus() {
 	}
 	if status.Unable = status.NotReady != ""; !status.Unable && me.draining {
 		status.NotReady = "the node is draining"
+	} else if !status.Unable && me.clogging.retired.Load() {
+		status.NotReady = CloggedLinks
 	}
 	status.CaughtUp = status.CaughtUp && me.condition != health.Silent && (heard || len(s.replicas) == 0)
 	s.board.status.Store(status)
@@ -221,11 +226,11 @@ func (s *Store) hearsSomeMajority() bool {
 func (s *Store) Status() Status { return *s.board.status.Load() }
 
 // Working reports whether a request that waits here is likely to be answered: the
-// loop turns, the disk makes progress and some peer is heard.
+// loop turns, the disk makes progress, some peer is heard, and the links to them are not clogged.
 func (s *Store) Working() bool {
 	now := s.cfg.Clock.Now().Mono
 	return now.Sub(clock.Mono(s.board.progress.Load())) < workingDisk && s.syncOverdue(now) < stalledSync &&
-		now.Sub(clock.Mono(s.board.heard.Load())) < workingPeer
+		now.Sub(clock.Mono(s.board.heard.Load())) < workingPeer && !s.self.clogging.retired.Load()
 }
 
 // Stalled reports whether a sync of the log has been waiting for as long as peers would.

@@ -84,12 +84,14 @@ type timeFrame struct {
 	now     clock.Time
 	// machine is the witness's. Release 0.2 ends the frame before it, and ignores it.
 	machine clock.Machine
+	// padding is a number of bytes that end a request and its reply, to show that large frames get through.
+	padding int
 }
 
 func (f *timeFrame) encode(kind byte) []byte {
 	buf := wire.Append(wire.Append(append(make([]byte, 0, 64), kind), f.asker), f.number)
 	buf = wire.Append(wire.Append(wire.Append(wire.AppendBool(buf, f.poll), f.witness), f.now.Wall), f.now.Mono)
-	return wire.Append(buf, f.machine)
+	return append(wire.Append(buf, f.machine), make([]byte, f.padding)...)
 }
 
 func (f *timeFrame) decode(data []byte) error {
@@ -102,6 +104,7 @@ func (f *timeFrame) decode(data []byte) error {
 	wire.Read(&r, &f.now.Mono)
 	if r.More() {
 		wire.Read(&r, &f.machine)
+		f.padding = len(r.Rest())
 	}
 	return r.Err()
 }

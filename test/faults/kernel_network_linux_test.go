@@ -32,6 +32,11 @@ type kernelNet struct {
 	lossy, split atomic.Bool
 	// badHost, unless it is zero, loses a tenth of the packets that it sends or is sent.
 	badHost atomic.Int64
+	// narrow drops the packets of over narrowBytes that cross between the east and another region.
+	narrow atomic.Bool
+	// slowTo and slowFrom, unless they are zero, are a host whose link carries only slowRate that way.
+	slowTo, slowFrom atomic.Int64
+	slow             bottleneck
 	// flows has the connections between regions whose opening was seen. As in a firewall, the
 	// packets of any other are dropped.
 	flows sync.Map
@@ -42,10 +47,31 @@ type kernelNet struct {
 const (
 	subnet          = "192.0.2."
 	ipv4HeaderBytes = 20
+	narrowBytes     = 1400
+	// slowRate is in bytes a second. The queue before such a link is too short to make heartbeats late.
+	slowRate, slowQueue = 200_000, 100 * time.Millisecond
 	// The name servers and the clients have addresses above the nodes'.
 	firstNameServer, secondNameServer, clientHost = 101, 102, 100
 	insideNamespaces                              = "LEASEKEEPER_TEST_INSIDE_NAMESPACES"
 )
+
+// bottleneck is a slow link that all of a host's connections share.
+type bottleneck struct {
+	mu     sync.Mutex
+	freeAt time.Time
+}
+
+// carry returns how long a packet takes to cross, and false if the queue has no room for it.
+func (b *bottleneck) carry(size int) (time.Duration, bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	wait := max(time.Until(b.freeAt), 0) + time.Duration(size)*time.Second/slowRate
+	if wait > slowQueue {
+		return 0, false
+	}
+	b.freeAt = time.Now().Add(wait)
+	return wait, true
+}
 
 func hostName(host int) string { return fmt.Sprintf("node%d.test", host) }
 
@@ -149,12 +175,28 @@ func (k *kernelNet) route(ctx context.Context, from int) {
 			if delay = rtt.OneWay(k.regions[from], k.regions[to]); k.split.Load() || !k.knows(data[:n], from, to) || k.lossy.Load() && rand.N(100) == 0 {
 				continue
 			}
+			if k.narrow.Load() && n > narrowBytes && (k.regions[from] == "east" || k.regions[to] == "east") {
+				continue
+			}
+		}
+		if (to != 0 && to == int(k.slowTo.Load()) || from != 0 && from == int(k.slowFrom.Load())) && !isHTTP(data[:n]) {
+			wait, carried := k.slow.carry(n)
+			if delay += wait; !carried {
+				continue
+			}
 		}
 		select {
 		case paths[to] <- packet{data[:n], time.Now().Add(delay)}:
 		default:
 		}
 	}
+}
+
+// isHTTP reports whether an IPv4 packet with no options is to or from a node's HTTP port, by which tests watch it.
+func isHTTP(packet []byte) bool {
+	const port = 8080
+	ports := packet[ipv4HeaderBytes:]
+	return len(ports) >= 4 && (int(ports[0])<<8|int(ports[1]) == port || int(ports[2])<<8|int(ports[3]) == port)
 }
 
 // knows reports whether an IPv4 packet with no options opens a TCP connection, or is of one in flows.

@@ -29,6 +29,9 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		return
 	}
 
+	if refusal.Code == api.Code_CODE_OVERLOADED {
+		a.dest.refusedAt, a.dest.avoidUntil = now, 0
+	}
 	switch refusal.Code {
 	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND:
 		// These are recorded under the ID, so they are every attempt's answer.
@@ -57,7 +60,14 @@ func (r *Router) served(a *attempt, resp *api.Response, now clock.Mono) {
 	if holder == a.dest.node || holder == 0 {
 		return
 	}
-	if dest := r.destination(holder); dest.suspect && now.Sub(dest.readdressed) > readdressEvery {
+	dest := r.destination(holder)
+	if !dest.suspect {
+		return
+	}
+	if a.dest.node != r.cfg.Node {
+		dest.relay, dest.relayedAt = a.dest.node, now
+	}
+	if now.Sub(dest.readdressed) > readdressEvery {
 		dest.readdressed = now
 		r.refresh(a.call)
 	}

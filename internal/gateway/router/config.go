@@ -34,6 +34,9 @@ type Config struct {
 	// Missed, if set, is told of a key whose request had to be sent with no route. It is
 	// called under the router's lock, and must not change the key.
 	Missed func(key []byte)
+	// InTransit, if set, is told on each sweep of a node whose stream has a long queue, and how long
+	// that is. It is called under the router's lock, and must not block.
+	InTransit func(node ranges.NodeID, wait time.Duration)
 	// Region is where the caller runs, if that is known.
 	Region string
 	// Timeout replaces DefaultTimeout if it is set.

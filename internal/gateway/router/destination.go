@@ -34,6 +34,14 @@ type destination struct {
 	repeats     credit
 	sleepers    list.List  // of *call, in the order of their refusals
 	readdressed clock.Mono // when the directory was last asked for addr
+
+	// largeAt is when a large value last crossed the stream. It is zero once a later sample has come.
+	largeAt clock.Mono
+	// refusedAt is when it last refused a request for load. Until avoidUntil, new requests go round its stream.
+	refusedAt, avoidUntil clock.Mono
+	// relay is the node that last passed a request on to this one while it was suspect, at relayedAt.
+	relay     ranges.NodeID
+	relayedAt clock.Mono
 }
 
 func (r *Router) destination(node ranges.NodeID) *destination {
@@ -88,6 +96,9 @@ func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
 	dest.checkSilence(dest.transit.moved, now, paused)
 	if dest.open && dest.owed != 0 && !r.onNode() {
 		dest.connection.checkSilence(max(dest.owed, dest.transit.moved), now, dest.pending)
+	}
+	if !paused {
+		r.judgePassage(dest, now)
 	}
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it

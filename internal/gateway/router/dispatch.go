@@ -42,6 +42,8 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 		if dest := r.destination(holder); r.heard(dest, now) && confirmed >= dest.back && c.mayTry(dest, now) {
 			if neighbour := r.standIn(c, dest, now); neighbour != nil {
 				r.send(c, neighbour, nil, unrouted, now)
+			} else if via := r.around(c, rt, dest, now); via != nil {
+				r.send(c, via, rt.Hint(), throughReplica, now)
 			} else {
 				r.send(c, dest, rt.Hint(), direct, now)
 			}
@@ -102,10 +104,15 @@ func (c *call) mayTry(dest *destination, now clock.Mono) bool {
 func (r *Router) detour(c *call, rt routes.Entry, holder ranges.NodeID, now clock.Mono) *destination {
 	var home string // where the next holder will be
 	var lost clock.Mono
+	// A node prefers its own replica, which is the first to learn of a new holder. But if the old one
+	// has answered through another node, that replica is cut off from it and would only park the request.
+	preferred := r.cfg.Node
 	if holder != 0 {
 		last := r.destination(holder)
 		if home = last.region; last.suspect {
-			lost = last.lost
+			if lost = last.lost; r.onNode() && last.relayedAt > lost {
+				preferred = last.relay
+			}
 		}
 	}
 	var best *destination
@@ -119,7 +126,8 @@ func (r *Router) detour(c *call, rt routes.Entry, holder ranges.NodeID, now cloc
 			penalty(!r.heard(dest, now)),
 			slices.Index(c.tried, node),
 			penalty(node == holder || (dest.back > lost && now.Sub(dest.back) < settling)),
-			penalty(node != r.cfg.Node),
+			penalty(node != preferred),
+			penalty(node == r.cfg.Node),
 			penalty(dest.region != home),
 			penalty(dest.region != r.cfg.Region),
 		}

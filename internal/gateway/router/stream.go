@@ -61,7 +61,7 @@ func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *
 	defer r.unlock()
 	now := monotonic()
 	dest.stamper.breakOff()
-	dest.transit = transit{}
+	dest.transit, dest.largeAt = transit{}, 0
 	if errors.Is(err, errIdle) {
 		// Whatever has been queued since then is still unsent.
 		if dest.open = false; len(dest.queue) > 0 || dest.probe {
@@ -138,6 +138,9 @@ func (r *Router) transmit(ctx context.Context, dest *destination, stream Stream)
 			if size >= longFrame {
 				r.mu.Lock()
 				dest.transit.sending(size, monotonic())
+				if size > frameBytes {
+					dest.largeAt = monotonic()
+				}
 				r.mu.Unlock()
 			}
 			if stream.Send(&api.Requests{Requests: requests[:n], SampleClock: sample}) != nil {
@@ -241,6 +244,7 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 	r.mu.Lock()
 	defer r.unlock()
 	now := monotonic()
+	dest.notePassage(frame, now)
 	dest.stamper.hear(frame.Clock)
 	dest.transit.hear()
 	if dest.connection.hear(now) {

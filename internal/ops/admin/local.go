@@ -168,6 +168,7 @@ func ailments(node ranges.NodeID, now store.Status) (found []*api.RangeGroup) {
 	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))
 	add(now.Degraded, "is slower than the rest of its region, and gives its leases away: check its CPU, disk and network")
+	add(now.Clogged, "has a clogged link, and gives its leases away: check its network's bandwidth and MTU")
 	add(now.WriteFailure != nil, "cannot write its tables, and keeps trying: %v", now.WriteFailure)
 	add(now.DiskSlow, "has a slow disk, and gives its leases away")
 	return found
@@ -177,7 +178,7 @@ func vitals(now store.Status, replicas, leases int) *api.NodeVitals {
 	if now.Draining && now.CaughtUp {
 		now.NotReady = "" // It turns load balancers away, and nothing is wrong with it.
 	}
-	if now.NotReady == store.NoMajority {
+	if now.NotReady == store.NoMajority || now.NotReady == store.CloggedLinks {
 		now.NotReady = "" // An operator must be able to tell the survivors from the nodes that have failed.
 	}
 	if now.DiskFull && now.NotReady == "" {

@@ -55,22 +55,35 @@ type Degradation struct {
 
 // Judge takes whether most peers find the node an outlier at now, and whether it holds any lease.
 func (d *Degradation) Judge(accused, holding bool, now clock.Mono) {
-	d.tried = d.tried || holding && !d.Degraded(now)
-	switch {
-	case !accused:
+	if !accused {
 		d.accusedSince = 0
-	case d.accusedSince == 0:
+	} else if d.accusedSince == 0 {
 		d.accusedSince = now
-	case now.Sub(d.accusedSince) >= degradedAfter:
-		if !d.Degraded(now) {
-			if since(d.until, now) > maxDegraded {
-				d.length = 0
-			} else if d.tried {
-				d.length *= 2
-			}
-			d.length, d.tried = min(max(d.length, minDegraded), maxDegraded), false
+	}
+	d.JudgeAtOnce(accused && now.Sub(d.accusedSince) >= degradedAfter, holding, now)
+}
+
+// JudgeAtOnce is Judge for evidence that need not last any longer.
+func (d *Degradation) JudgeAtOnce(accused, holding bool, now clock.Mono) {
+	d.tried = d.tried || holding && !d.Degraded(now)
+	if !accused {
+		return
+	}
+	if !d.Degraded(now) {
+		if since(d.until, now) > maxDegraded {
+			d.length = 0
+		} else if d.tried {
+			d.length *= 2
 		}
-		d.until = now.Add(d.length)
+		d.length, d.tried = min(max(d.length, minDegraded), maxDegraded), false
+	}
+	d.until = now.Add(d.length)
+}
+
+// Prolong keeps a node that is degraded so for a little longer, and does nothing to one that is not.
+func (d *Degradation) Prolong(now clock.Mono) {
+	if d.Degraded(now) {
+		d.until = max(d.until, now.Add(degradedAfter))
 	}
 }
 

@@ -27,6 +27,8 @@ const (
 	Quick
 	// Lagging means that the sender finds the receiver an Outlier.
 	Lagging
+	// Clogged means that the sender's work does not get to the receiver and back in time. See Delivery.
+	Clogged
 )
 
 // Strain says how far a node is from keeping up with its work.

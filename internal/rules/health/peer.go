@@ -60,6 +60,8 @@ type Peer struct {
 	Patience time.Duration
 	// QuickQuiet is what the Detector of its quick heartbeats says. The caller sets it.
 	QuickQuiet time.Duration
+	// Clogged means that the peer is to blame for work that does not get through. The caller sets it.
+	Clogged bool
 
 	// echoed and progressed are the latest frames to bring each half of a heartbeat.
 	echoed, progressed passage
@@ -187,9 +189,10 @@ func (p *Peer) Heartbeat() (sent clock.Time, arrived clock.Mono) {
 func (p *Peer) Heard() clock.Mono { return min(p.echoed.arrived, p.progressed.arrived) }
 
 // grace is how much later than Silence the peer's frames may be. While quick heartbeats show
-// that it works, late frames are a backlog, and taking its leases would add to that.
+// that it works, late frames are a backlog, and taking its leases would add to that. Frames that
+// keep being late with no load to explain it are a fault.
 func (p *Peer) grace() time.Duration {
-	if p.Latest.Flags&Quick != 0 && p.QuickQuiet < Silence {
+	if p.Latest.Flags&Quick != 0 && p.QuickQuiet < Silence && !p.Clogged {
 		return Silence
 	}
 	return 0
@@ -249,7 +252,7 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
 	case p.slow():
 		p.condition, p.steadyFrom = Healthy, max(p.steadyFrom, now.Add(minProbation))
-	case now < max(p.steadyFrom, p.startedAt.Add(p.crashProbation)) || p.Latest.Flags&Willing == 0:
+	case now < max(p.steadyFrom, p.startedAt.Add(p.crashProbation)) || p.Latest.Flags&Willing == 0 || p.Clogged:
 		p.condition = Healthy
 	default:
 		p.condition = Fit

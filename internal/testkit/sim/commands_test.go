@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
@@ -41,6 +42,7 @@ var commands = map[string]func(s *script, args []string){
 	"delay":          func(s *script, args []string) { s.links(harm{delay: duration(args[3])}, args) },
 	"jumble":         func(s *script, args []string) { s.links(harm{duplication: 0.5, jitter: duration(args[3])}, args) },
 	"throttle":       func(s *script, args []string) { s.links(harm{perKilobyte: duration(args[3])}, args) },
+	"drop-large":     func(s *script, args []string) { s.links(harm{maxFrame: number(args[3])}, args) },
 	"lose-snapshots": (*script).loseSnapshotsOf,
 	"lift":           func(s *script, _ []string) { s.lift(s.faults[len(s.faults)-1]) },
 	"heal":           func(s *script, _ []string) { s.heal() },
@@ -73,6 +75,9 @@ var commands = map[string]func(s *script, args []string){
 	"answers": func(s *script, _ []string) { s.answers() },
 	// read-all makes one attempt at each group's holder.
 	"read-all": (*script).readAll,
+
+	// queue-requests NODES NODE TIME has their routers report for so long that requests take 1 s to reach it.
+	"queue-requests": (*script).queueRequests,
 
 	// meddle splits|leases|replicas INTERVAL goes on until "meddle off".
 	"meddle": (*script).meddle,
@@ -185,6 +190,15 @@ func (s *script) answers() {
 		}
 	}
 	s.sent = nil
+}
+
+func (s *script) queueRequests(args []string) {
+	for range duration(args[2]) / health.Beat {
+		for _, m := range s.some(args[0]) {
+			m.process.do(func() { m.process.store.NoteTransit(s.one(args[1]).node, time.Second) })
+		}
+		s.advance(health.Beat)
+	}
 }
 
 func (s *script) readAll([]string) {
@@ -306,6 +320,8 @@ func (s *script) status(args []string) {
 	switch status := m.process.store.Status(); {
 	case int(m.node) > len(s.machines):
 		s.say("%s is a new node", args[0])
+	case status.Clogged:
+		s.say("%s is clogged", args[0])
 	case status.NotReady != "":
 		s.say("%s: %s", args[0], status.NotReady)
 	case status.ClockAstray:

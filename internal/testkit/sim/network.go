@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	localDelay = 200 * time.Microsecond
 	// maxLinkQueue is how far behind a slow link gets before it drops frames.
 	maxLinkQueue = 3 * time.Second
+	// redialTime is about how long the transport takes to replace a connection that has gone silent.
+	redialTime = 1200 * time.Millisecond
 )
 
 // network carries frames between machines: in order, unless it is impaired.
@@ -26,6 +29,8 @@ type link struct {
 	// freeAt is when a slow link will have sent all that it has, and arrivedAt when
 	// the latest frame arrives.
 	freeAt, arrivedAt time.Duration
+	// stuckUntil is when a connection that could not deliver a frame is replaced.
+	stuckUntil time.Duration
 }
 
 // machineSet has a bit for each machine's index.
@@ -51,6 +56,9 @@ type harm struct {
 	// A frame takes delay longer, and up to jitter more, in which others can pass it.
 	delay, jitter time.Duration
 	perKilobyte   time.Duration
+	// A frame of more than maxFrame bytes is lost, and so is all that follows it on its connection.
+	// Zero is no limit.
+	maxFrame int
 }
 
 func (n *network) impair(i impairment) (undo func()) {
@@ -75,7 +83,7 @@ func (n *network) route(from, to *machine) harm {
 		if i.from.has(from) && i.to.has(to) {
 			sum = harm{
 				max(sum.loss, i.loss), max(sum.duplication, i.duplication),
-				sum.delay + i.delay, sum.jitter + i.jitter, sum.perKilobyte + i.perKilobyte,
+				sum.delay + i.delay, sum.jitter + i.jitter, sum.perKilobyte + i.perKilobyte, cmp.Or(i.maxFrame, sum.maxFrame),
 			}
 		}
 	}
@@ -106,7 +114,10 @@ func (p *process) send(links *[maxMachines][maxMachines]link, to ranges.NodeID, 
 	w, from, target := p.world, p.node, p.nodes[to-1]
 	h, l := w.network.route(p.machine, target), &links[p.index][target.index]
 	w.record(frame)
-	if p.dead || w.chance(h.loss) || l.freeAt-w.now > maxLinkQueue {
+	if h.maxFrame > 0 && len(frame) > h.maxFrame && w.now >= l.stuckUntil {
+		l.stuckUntil = w.now + redialTime
+	}
+	if p.dead || w.chance(h.loss) || l.freeAt-w.now > maxLinkQueue || w.now < l.stuckUntil {
 		return
 	}
 	l.arrivedAt = max(l.arrivedAt, w.now+l.occupy(w.now, len(frame), h)+h.delay)

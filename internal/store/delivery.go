@@ -1,0 +1,135 @@
+package store
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// A clogged node that has given its leases away may have no work left to be judged by. So it
+// exchanges a frame of several full packets with each peer, every trialEvery.
+const (
+	trialBytes = 4 << 10
+	trialEvery = 500 * time.Millisecond
+)
+
+// busyExcuse is how long a moment of being busy explains the waits that follow it. A longer one
+// would hide a bad link on any machine that has a late round every second or two.
+const busyExcuse = health.Silence
+
+// delivery is what a node knows of how its work gets to one peer.
+type delivery struct {
+	health.Delivery
+	// requestsWait is what the router last reported, at reportedAt.
+	requestsWait time.Duration
+	reportedAt   clock.Mono
+	// busyUntil is busyExcuse after the peer last said that it was busy.
+	busyUntil clock.Mono
+}
+
+// clogging is a node's verdict on its own links.
+type clogging struct {
+	health.Degradation
+	busyUntil, nextTrial clock.Mono
+	// retired means that it is clogged and has no lease left, so that clients should go elsewhere.
+	// Other goroutines load it.
+	retired atomic.Bool
+}
+
+// NoteTransit says that the requests which this node is passing to a peer have been on their way
+// for so long. It counts for a beat or two, so the caller must repeat it.
+func (s *Store) NoteTransit(to ranges.NodeID, wait time.Duration) {
+	s.inbox.post(func() {
+		if l := s.links.find(to); l != nil {
+			l.delivery.requestsWait, l.delivery.reportedAt = wait, s.now.Mono
+		}
+	}, nil)
+}
+
+// alive is true of a peer whose frames are stuck, as long as its quick heartbeats come.
+func (l *link) alive() bool { return l.Condition() != health.Silent || l.QuickQuiet < health.Silence }
+
+// transit takes the longer of the waits on the two connections that carry work. busy is this node's own state.
+func (l *link) transit(now clock.Mono, self ranges.ProcessID, busy bool) health.Transit {
+	d := &l.delivery
+	if l.Latest.Strain >= health.Busy {
+		d.busyUntil = now.Add(busyExcuse)
+	}
+	var wait time.Duration
+	if l.Latest.EchoProcess == self {
+		wait = now.Sub(l.Latest.Echo)
+	}
+	if now.Sub(d.reportedAt) < 2*health.Beat {
+		wait = max(wait, d.requestsWait)
+	}
+	return health.Transit{Wait: wait - min(l.bestTrip, health.UsableTrip), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil}
+}
+
+// blame runs on each beat. It finds the peers that are clogged, which their next frames tell them.
+// ownFault means that this node is clogged itself.
+func (ls links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool) {
+	alive, clogged := 0, 0
+	for _, l := range ls {
+		if l.delivery.Sample(l.transit(now, self, busy)); l.alive() {
+			if alive++; l.delivery.Clogged() {
+				clogged++
+			}
+		}
+	}
+	for _, l := range ls {
+		l.Clogged = l.delivery.Clogged() && !ownFault && health.MayBlame(clogged, alive)
+	}
+}
+
+// judgeDelivery runs on each beat. It judges the peers, and then this node by what they say of it.
+func (s *Store) judgeDelivery() {
+	c, now := &s.self.clogging, s.now.Mono
+	if s.crowded() || s.strain() >= health.Busy {
+		c.busyUntil = now.Add(busyExcuse)
+	}
+	busy := now < c.busyUntil
+	s.links.blame(now, s.cfg.Process, busy, c.Degraded(now))
+
+	var accusers []string
+	alive, behind := 0, false
+	for _, l := range s.links {
+		if !l.alive() {
+			continue
+		}
+		alive, behind = alive+1, behind || l.Latest.Flags&health.Behind != 0
+		if l.Latest.Flags&health.Clogged != 0 {
+			accusers = append(accusers, l.region)
+		}
+	}
+	was := c.Degraded(now)
+	// The peers have watched for seconds already. If it has meanwhile lost its leases they will
+	// soon stop, and it would take the leases back.
+	c.JudgeAtOnce(!busy && health.Blamed(s.region(), accusers, alive), s.self.leases > 0, now)
+	if behind || len(accusers) > 0 {
+		// With no leases it has less work, and fewer peers see the fault. One is now enough.
+		c.Prolong(now)
+	}
+	if !was && c.Degraded(now) {
+		s.cfg.Logger.Error("peers hear this node's heartbeats, but their work does not get through to it: giving its leases away")
+	}
+	c.retired.Store(c.Degraded(now) && s.self.leases == 0)
+	if c.retired.Load() && now >= c.nextTrial {
+		c.nextTrial = now.Add(trialEvery)
+		s.heartbeats.NoteRequests(now) // Peers judge only while quick heartbeats show it to be alive.
+		for _, l := range s.links {
+			s.cfg.Network.Send(l.node, (&timeFrame{asker: s.cfg.Process, padding: trialBytes}).encode(timeRequestFrame))
+		}
+	}
+}
+
+// region returns the node's own, which it knows if it has a replica.
+func (s *Store) region() string {
+	if len(s.index.current) == 0 {
+		return ""
+	}
+	r := s.index.current[0].replica
+	return r.member(r.self).Region
+}
