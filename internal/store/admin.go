@@ -98,7 +98,7 @@ func (s *Store) Reconfigure(id ranges.ID, generation uint64, step ranges.Step, d
 		}
 		c := replica.Command{Kind: replica.Reconfigure, Sequence: r.state.Lease.Sequence, Generation: generation, Step: step}
 		r.tenure.changingRange = true
-		r.addProposal(proposal{position: r.group.ProposeMembership(c.Encode(), next), done: done})
+		r.addProposal(proposal{position: r.group.ProposeMembership(r.encode(&c), next), done: done})
 		return nil
 	})
 }

@@ -51,13 +51,20 @@ func (p *proposal) finish(r *localReplica, err error) {
 	p.respond, p.done = nil, nil
 }
 
-// append is the only way into a range's log. It stops on a command that is too new for the cluster, which
-// the caller must have asked the gate about. Once logged, that would end every earlier program that applied it.
+// append adds c to the range's log.
 func (r *localReplica) append(c *replica.Command, haste consensus.Haste) replica.Position {
-	if active := r.store.cfg.Version.Active(); active < c.Kind.Least() {
-		panic(fmt.Sprintf("range %d: a command of kind %d needs cluster version %d, and the cluster is at %d", r.state.Desc.ID, c.Kind, c.Kind.Least(), active))
+	return r.group.Propose(r.encode(c), haste)
+}
+
+// encode is the one check on what enters a log. It stops on a command that an earlier program may
+// have to apply, since every node of that release would then stop at every start. Some gate must
+// have been asked first. That may be another node's, so this goes by the floor, which every
+// member has raised before any gate opens.
+func (r *localReplica) encode(c *replica.Command) []byte {
+	if floor := r.store.cfg.Version.Stage().Floor; floor < c.Least() {
+		panic(fmt.Sprintf("range %d: a command of kind %d needs cluster version %d, and the node still speaks %d", r.state.Desc.ID, c.Kind, c.Least(), floor))
 	}
-	return r.group.Propose(c.Encode(), haste)
+	return c.Encode()
 }
 
 func (r *localReplica) addProposal(p proposal) {
