@@ -24,12 +24,14 @@ func (m *member) keepGate(ctx context.Context) {
 		switch {
 		case !m.store.Status().Unable:
 			served, failingSince, pause = true, time.Time{}, gateEvery
+			m.etcdWrites.Resume()
 			m.endpoint.TurnNewAway(false)
 		case !served:
 		case failingSince.IsZero():
 			failingSince = time.Now()
 		case time.Since(failingSince) >= gatePatience:
-			m.endpoint.TurnAway()
+			m.endpoint.TurnNewAway(true)
+			m.etcdWrites.Interrupt(m.endpoint.TurnAway)
 		}
 		running = system.Pause(ctx, pause)
 	}

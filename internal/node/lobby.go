@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
+	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
@@ -50,7 +51,7 @@ func (p *process) openLobby() *lobby {
 	})...)
 	probe := health.NewServer()
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, l, probe)
+	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, new(etcdkv.Interrupter), l, probe)
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})
 	api.RegisterUpgradeServer(l.servers.Clients, api.UnimplementedUpgradeServer{})
 	api.RegisterUpgradeLocalServer(l.servers.Nodes, api.UnimplementedUpgradeLocalServer{})

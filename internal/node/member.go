@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
@@ -45,6 +46,9 @@ type member struct {
 	sampler   allocator.Sampler
 	scrubber  *scrub.Scrubber
 	probe     *health.Server
+
+	// etcdWrites is interrupted before etcd's clients lose their connections.
+	etcdWrites etcdkv.Interrupter
 
 	// fail ends run with its first non-nil argument.
 	fail context.CancelCauseFunc
@@ -156,7 +160,9 @@ func (m *member) run(stop context.Context) error {
 	}
 	defer m.limitClosing(context.Cause(ctx))()
 	m.enter("stopping")
+	lastCall := time.AfterFunc(callGrace-etcdkv.FlushTime, func() { m.etcdWrites.Interrupt(func() {}) })
 	servers.Stop(callGrace)
+	lastCall.Stop()
 	fail(nil)
 	m.router.Close()
 	closeErr := m.transport.Close()

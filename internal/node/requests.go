@@ -23,7 +23,7 @@ func requestMemory() int64 {
 }
 
 // registerKV adds the APIs that read and write keys. A node that has no store yet has no memory to count.
-func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer) {
+func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter) {
 	var controller *admission.Controller
 	counting := func(server.Overloaded) grpc.ServiceRegistrar { return s }
 	if serving, ok := kv.(*server.Server); ok {
@@ -31,7 +31,7 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer) {
 		counting = func(overloaded server.Overloaded) grpc.ServiceRegistrar { return serving.Counting(s, overloaded) }
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
-	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, id.Cluster, id.Node)
+	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, etcdWrites, id.Cluster, id.Node)
 	ledgerapi.Register(counting(ledgerapi.Overloaded), ledgerapi.New(id.Cluster, kv.Do))
 }
 

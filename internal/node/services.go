@@ -36,8 +36,8 @@ import (
 const healthEvery = 500 * time.Millisecond
 
 // registerPublic adds all that clients and operators may call.
-func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, admin api.AdminServer, probe *health.Server) {
-	registerKV(s, id, kv)
+func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server) {
+	registerKV(s, id, kv, etcdWrites)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(s, namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
@@ -68,7 +68,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
-	registerPublic(s.Clients, m.id, forUsers, operators, m.probe)
+	registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers) }
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,

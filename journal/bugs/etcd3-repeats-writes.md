@@ -20,3 +20,12 @@ example used `Policy.noop`, which the version of `cockatiel` that `etcd3` instal
 
 Against a mock server that always answers `DeadlineExceeded`, `etcd3` 1.1.2 sent one put three times by default, and once with the documented setting.
 That check is not in the repository.
+
+## The repeats that a node provoked
+
+A node that cannot serve closes its clients' connections, just when their writes are stuck and may yet commit. So the product itself caused the repeat, with no crash.
+
+It now ends those writes first, and they get `DataLoss`, which `etcd3` does not retry, or `Unavailable` if they were never sent. It waits 50 ms for gRPC to write the answers, and then closes. A write that arrives meanwhile is held and never run, so its repeat is harmless.
+Refusing those at once was rejected, since a caller in a loop would fail many writes on a connection that still looks good. A node that is stopping does the same before its grace ends.
+
+An answer that cannot cross the network in time is still lost with its connection, as in a crash. `TestWritesAreAnsweredBeforeTheirConnectionsClose` covers the order.

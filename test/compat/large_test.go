@@ -28,7 +28,7 @@ func TestLargeAnswersAreEtcds(t *testing.T) {
 	}
 	for _, end := range []string{"d", "\x00"} {
 		for _, r := range []*pb.RangeRequest{
-			{}, {Limit: 20}, {Limit: 45}, {CountOnly: true}, {MinModRevision: -1, Limit: 16},
+			{}, {Limit: 20}, {Limit: 45}, {CountOnly: true},
 			{SortOrder: pb.RangeRequest_DESCEND}, {SortOrder: pb.RangeRequest_DESCEND, Limit: 20},
 			{SortTarget: pb.RangeRequest_VALUE, SortOrder: pb.RangeRequest_ASCEND, Limit: 3, KeysOnly: true},
 		} {
@@ -38,6 +38,9 @@ func TestLargeAnswersAreEtcds(t *testing.T) {
 			}
 		}
 	}
+
+	filtered := &pb.RangeRequest{Key: []byte(groups[0]), RangeEnd: []byte(clientv3.GetPrefixRangeEnd(groups[0])), MinModRevision: -1, Limit: 16}
+	must(d.send(ctx, groups[0], &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: filtered}}))(t)
 
 	everything := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Limit: 50}
 	stream, merged := must(d.ours.RangeStream(ctx, everything))(t), new(pb.RangeResponse)

@@ -25,6 +25,11 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	if err := checkSize(&pb.InternalRaftRequest{DeleteRange: r}); err != nil {
 		return nil, err
 	}
+	ctx, end, err := s.writes.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	if len(r.RangeEnd) == 0 {
 		got, err := s.runOne(ctx, deleteOp(r))
 		if err != nil {
@@ -35,7 +40,7 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	d, span := deletion{service: s, previous: r.PrevKv}, spanOf(r.Key, r.RangeEnd)
 	if r.PrevKv {
 		// Values that are too large to return must be refused before they are gone.
-		doomed, err := s.latest(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd})
+		doomed, _, err := s.latest(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd})
 		if err != nil {
 			return nil, err
 		}

@@ -21,6 +21,10 @@ var (
 	errCompaction  = unsupported("compaction is not supported: no old revisions are kept, so there is nothing to compact")
 	errAlarm       = unsupported("alarms are not supported, and none can be raised or cleared")
 
+	errRevisionsOfGroups = status.Error(codes.InvalidArgument,
+		prefix+"revisions of different key groups have no order in time: filter or sort by revision within one group")
+	errNoSnapshot = status.Error(codes.Aborted,
+		prefix+"several ranges of the span kept changing, so it could not be read at one instant: narrow the span, or use 'leasekeeper scan'")
 	errUnbounded = status.Error(codes.InvalidArgument,
 		prefix+"a transaction must stay in one key group, and a compare with no upper bound leaves it")
 	errTooManyOps = status.Errorf(codes.InvalidArgument,

@@ -58,6 +58,8 @@ type gatherer struct {
 	chosen *selection
 	// revision is the highest of any range read.
 	revision int64
+	// readings has one for each range whose keys have been taken.
+	readings []reading
 	// memory is charged for the glances that are in hand, and with reserved for what is chosen.
 	memory   *admission.Client
 	reserved int
@@ -173,25 +175,26 @@ func (g *gatherer) readInTurn(ctx context.Context, rest []keys.Span) (err error)
 // take adds one range's keys as they were at one instant. It prefers pages, since one
 // long answer holds up all the others on its way from the holder.
 func (g *gatherer) take(ctx context.Context, first page) error {
-	before := *g.chosen
+	before, readings := *g.chosen, g.readings
 	if !first.whole() {
 		before.kept = slices.Clone(before.kept)
 	}
 	if err := g.takePages(ctx, first); !errors.Is(err, errChanged) {
 		return err
 	}
-	*g.chosen = before
+	*g.chosen, g.readings = before, readings
 	return g.takeAtOnce(ctx, first.counted())
 }
 
 // takeAtOnce reads span with one scan for each range, of which a split may have made several.
 func (g *gatherer) takeAtOnce(ctx context.Context, span keys.Span) error {
 	for rest := []keys.Span{span}; len(rest) > 0; {
-		got, err := g.runOne(ctx, scanOp(g.chosen.scanAtOnce(rest[0])))
+		scan := g.chosen.scanAtOnce(rest[0])
+		got, err := g.runOne(ctx, scanOp(scan))
 		if err != nil {
 			return err
 		}
-		if err := g.count(got); err != nil {
+		if err := g.count(page{scan, got}); err != nil {
 			return err
 		}
 		rest = g.chosen.rest(rest[0], got.CountResume)
@@ -200,7 +203,8 @@ func (g *gatherer) takeAtOnce(ctx context.Context, span keys.Span) error {
 }
 
 // count adds the first answer of a range.
-func (g *gatherer) count(first answer) error {
+func (g *gatherer) count(first page) error {
+	g.readings = append(g.readings, reading{first.counted(), first.rangeRevision})
 	g.chosen.count += first.Number
 	g.revision = max(g.revision, first.revision)
 	return g.keep(first.Kvs)
@@ -210,7 +214,7 @@ func (g *gatherer) count(first answer) error {
 // old values, but a key whose revision is no later is the same as it was then, and
 // finding as many keys of that time as were counted proves that none is missing.
 func (g *gatherer) takePages(ctx context.Context, first page) error {
-	if err := g.count(first.answer); err != nil || first.whole() || g.chosen.needs() == 0 {
+	if err := g.count(first); err != nil || first.whole() || g.chosen.needs() == 0 {
 		return err
 	}
 	span := first.counted()
@@ -222,8 +226,8 @@ func (g *gatherer) takePages(ctx context.Context, first page) error {
 		if err != nil {
 			return err
 		}
-		// Under another lease the range may have been recovered, and a key that went back looks unchanged.
-		if got.lease != first.lease {
+		// A key that a recovery has taken back looks unchanged.
+		if !got.sameHistory(first.answer) {
 			return errChanged
 		}
 		existed := slices.DeleteFunc(got.Kvs, func(kv *api.KeyValue) bool { return kv.CreateRevision > first.revision })

@@ -26,7 +26,7 @@ func TestALargeRangeIsAnsweredWhileItsKeysAreRewritten(t *testing.T) {
 			c.edges, c.listed = edges, edges
 			c.before = func(int) api.Code { c.rewrite("f"); return 0 }
 			r.Key, r.RangeEnd = first, noEnd
-			if resp, err := s.Range(t.Context(), r); names(resp) != want || resp.More != (r.Limit > 0) {
+			if resp, err := s.snapshot(t.Context(), r); names(resp) != want || resp.More != (r.Limit > 0) {
 				t.Errorf("with edges %q, got %s and %v, want %s", edges, names(resp), err, want)
 			}
 		}
@@ -37,11 +37,11 @@ func TestABusyRangeIsBoundedByWhatItReturns(t *testing.T) {
 	c, s := newFake(make([]byte, batch.MaxValueBytes), numbered("%02d", 90)...)
 	c.before = func(int) api.Code { c.rewrite("05"); return 0 }
 	r := &pb.RangeRequest{Key: first, RangeEnd: noEnd, SortTarget: pb.RangeRequest_MOD, SortOrder: pb.RangeRequest_DESCEND, Limit: 2}
-	if resp, err := s.Range(t.Context(), r); names(resp) != "0589 of 90" {
+	if resp, err := s.snapshot(t.Context(), r); names(resp) != "0589 of 90" {
 		t.Errorf("got %s and %v", names(resp), err)
 	}
 	for _, r.Limit = range []int64{0, 61} {
-		if _, err := s.Range(t.Context(), r); status.Code(err) != codes.InvalidArgument {
+		if _, err := s.snapshot(t.Context(), r); status.Code(err) != codes.InvalidArgument {
 			t.Errorf("with a limit of %d, got %v", r.Limit, err)
 		}
 	}

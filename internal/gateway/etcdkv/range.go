@@ -19,10 +19,15 @@ func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 	if err := checkRange(r); err != nil {
 		return nil, err
 	}
-	if r.Revision > 0 && len(r.RangeEnd) > 0 && !keys.GroupSpan(r.Key).Covers(spanOf(r.Key, r.RangeEnd)) {
-		return nil, errOldRevision // several groups have no revision in common
+	if crossesGroups(r) { // Several groups have no revision in common, and theirs have no order in time.
+		if r.Revision > 0 {
+			return nil, errOldRevision
+		}
+		if newSelection(r).filters() || r.SortTarget == pb.RangeRequest_CREATE || r.SortTarget == pb.RangeRequest_MOD {
+			return nil, errRevisionsOfGroups
+		}
 	}
-	resp, err := s.latest(ctx, r)
+	resp, err := s.snapshot(ctx, r)
 	switch {
 	case err != nil:
 		return nil, err
@@ -34,23 +39,29 @@ func (s *service) Range(ctx context.Context, r *pb.RangeRequest) (*pb.RangeRespo
 	return resp, nil
 }
 
-// latest answers r from the present data, whatever revision it names.
-func (s *service) latest(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
+func crossesGroups(r *pb.RangeRequest) bool {
+	span := spanOf(r.Key, r.RangeEnd)
+	return len(r.RangeEnd) > 0 && span.Contains(span.Start) && !keys.GroupSpan(r.Key).Covers(span)
+}
+
+// latest answers r from the present data, whatever revision it names. It reads each range at its
+// own instant, and lists the readings unless one answer was enough.
+func (s *service) latest(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResponse, []reading, error) {
 	op := rangeOp(r)
 	got, err := s.runOne(ctx, op)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	first := page{op.GetScan(), got}
 	if first.scan == nil || first.whole() && len(got.CountResume) == 0 {
-		return rangeResponse(r, got.OpResult, s.header(got.revision), false), nil
+		return rangeResponse(r, got.OpResult, s.header(got.revision), false), nil, nil
 	}
 	g := gatherer{service: s, chosen: newSelection(r), memory: s.controller.NewClient(nil)}
 	defer g.memory.Close()
 	if err := g.gather(ctx, first); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return g.chosen.response(s.header(g.revision)), nil
+	return g.chosen.response(s.header(g.revision)), g.readings, nil
 }
 
 // chunkBytes ends a chunk of a stream. With the key that passes it, a chunk is

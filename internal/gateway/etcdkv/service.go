@@ -2,7 +2,7 @@
 //
 // A call gets etcd's answer, etcd's error, or a refusal that says what we cannot
 // honour. It differs from etcd in that revisions are comparable only within a key
-// group, and that a plain Range or DeleteRange goes range by range. A write that
+// group, and that a plain DeleteRange goes range by range. A write that
 // may have happened fails with codes.DataLoss, and with no other code.
 package etcdkv
 
@@ -26,10 +26,10 @@ type Backend interface {
 }
 
 // Register adds etcd's services to a node's server.
-func Register(server grpc.ServiceRegistrar, backend Backend, controller *admission.Controller, cluster string, node ranges.NodeID) {
+func Register(server grpc.ServiceRegistrar, backend Backend, controller *admission.Controller, writes *Interrupter, cluster string, node ranges.NodeID) {
 	id := fnv.New64a()
 	id.Write([]byte(cluster))
-	s := &service{backend: backend, controller: controller, cluster: id.Sum64(), member: uint64(node)}
+	s := &service{backend: backend, controller: controller, writes: writes, cluster: id.Sum64(), member: uint64(node)}
 	pb.RegisterKVServer(server, s)
 	pb.RegisterMaintenanceServer(server, maintenance{header: s.header(0)})
 	pb.RegisterWatchServer(server, watches{header: s.header(0)})
@@ -42,6 +42,7 @@ type service struct {
 	cluster, member uint64
 	// controller counts the memory of calls that read more than one page.
 	controller *admission.Controller
+	writes     *Interrupter
 }
 
 func (s *service) header(revision int64) *pb.ResponseHeader {
@@ -63,9 +64,15 @@ func (s *service) run(ctx context.Context, b *api.Batch) (*api.Response, error) 
 // answer is the result of a batch of one operation.
 type answer struct {
 	*api.OpResult
-	revision int64
-	// lease is the sequence of the lease under which it ran.
-	lease uint64
+	rangeRevision
+	// epoch is the range's recovery epoch, and lease the sequence of the lease under which it ran.
+	epoch, lease uint64
+}
+
+// sameHistory reports whether no recovery can have come between two answers for the same keys. A
+// recovery that had no epoch, as in release 0.2, shows only as a new lease.
+func (a answer) sameHistory(b answer) bool {
+	return a.epoch == b.epoch && (a.epoch != 0 || a.lease == b.lease)
 }
 
 func (s *service) runOne(ctx context.Context, op *api.Op) (answer, error) {
@@ -73,7 +80,7 @@ func (s *service) runOne(ctx context.Context, op *api.Op) (answer, error) {
 	if err != nil {
 		return answer{}, err
 	}
-	return answer{resp.Result.Results[0], resp.Revision, resp.LeaseSequence}, nil
+	return answer{resp.Result.Results[0], rangeRevision{resp.RangeId, resp.Revision}, resp.RecoveryEpoch, resp.LeaseSequence}, nil
 }
 
 func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, error) {
@@ -87,6 +94,11 @@ func (s *service) Put(ctx context.Context, r *pb.PutRequest) (*pb.PutResponse, e
 	if err != nil {
 		return nil, err
 	}
+	ctx, end, err := s.writes.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	got, err := s.runOne(ctx, op)
 	if err != nil {
 		return nil, err
@@ -107,6 +119,11 @@ func (s *service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, e
 		// part way. This branch never runs, and keeps the transaction whole.
 		b.ElseOps = []*api.Op{nested(&api.Batch{})}
 	}
+	ctx, end, err := s.writes.begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	resp, err := s.run(ctx, b)
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package etcdkv
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ type fakeCluster struct {
 	records  map[string]batch.Record
 	revision int64
 	lease    uint64
+	epoch    uint64
 	// edges are where ranges meet, and listed where the directory says they do.
 	edges, listed []string
 	// before runs ahead of each request, counted from 1, and may refuse it.
@@ -41,7 +43,7 @@ func newFake(value []byte, names ...string) (*fakeCluster, *service) {
 	for _, name := range names {
 		c.put(name, value)
 	}
-	return c, &service{controller: admission.New(admission.Config{}), backend: c}
+	return c, &service{controller: admission.New(admission.Config{}), backend: c, writes: new(Interrupter)}
 }
 
 func (c *fakeCluster) put(key string, value []byte) {
@@ -87,14 +89,29 @@ func (c *fakeCluster) Do(_ context.Context, req *api.Request) (*api.Response, er
 		c.revision++
 	}
 	var e batch.Evaluator
-	spans, resp := spansBetween(c.edges), &api.Response{Revision: c.revision, LeaseSequence: c.lease}
-	err = e.Run(req.Batch, c, spans[slices.IndexFunc(spans, shape.In)], c.revision, resp)
+	spans := spansBetween(c.edges)
+	span := spans[slices.IndexFunc(spans, shape.In)]
+	resp := &api.Response{Revision: c.revision, RangeId: uint64(crc32.ChecksumIEEE(span.Start)), LeaseSequence: c.lease, RecoveryEpoch: c.epoch}
+	if !shape.Writes && len(spans) > 1 {
+		resp.Revision = c.latestIn(span)
+	}
+	err = e.Run(req.Batch, c, span, c.revision, resp)
 	for key, r := range e.Writes() {
 		if c.records[string(key)] = r; !r.Exists() {
 			delete(c.records, string(key))
 		}
 	}
 	return resp, err
+}
+
+// latestIn is the revision of one of several ranges, which a write to another does not raise.
+func (c *fakeCluster) latestIn(span keys.Span) (revision int64) {
+	for key, r := range c.records {
+		if span.Contains([]byte(key)) {
+			revision = max(revision, r.ModRevision)
+		}
+	}
+	return revision
 }
 
 func (c *fakeCluster) Locate(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
@@ -186,13 +203,19 @@ func TestPagesOfOneRangeShowOneInstant(t *testing.T) {
 }
 
 func TestPagesDoNotMixTwoHistories(t *testing.T) {
+	t.Run("a new lease", func(t *testing.T) { readAcrossARecovery(t, func(c *fakeCluster) { c.lease++ }) })
+	t.Run("a new epoch", func(t *testing.T) { readAcrossARecovery(t, func(c *fakeCluster) { c.epoch++ }) })
+}
+
+func readAcrossARecovery(t *testing.T, announce func(*fakeCluster)) {
 	c, s := newFake(make([]byte, batch.MaxValueBytes), "a", "b", "c", "d", "e")
 	survivor := maps.Clone(c.records)
 	c.put("a", survivor["a"].Value)
 	c.put("e", survivor["e"].Value)
 	c.before = func(request int) api.Code {
 		if request == 2 {
-			c.records, c.lease = survivor, c.lease+1
+			c.records = survivor
+			announce(c)
 		}
 		return 0
 	}
