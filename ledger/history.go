@@ -25,7 +25,7 @@ func (l *Ledger) history(m Merchant) *history { return &history{l: l, m: m} }
 // saw takes a result from the group, and fails if that is of another history.
 func (in *history) saw(result client.Result) error {
 	if in.began == nil {
-		in.began, in.era = new(checkpoint(result.LeaseSequence)), eraOf(result)
+		in.began, in.era = new(checkpointOf(result)), eraOf(result)
 	}
 	if !in.began.covers(result) {
 		return fmt.Errorf("%w: %w, so repeat the call for %v", client.ErrUnavailable, errRecovered, in.m)
@@ -71,7 +71,7 @@ func (in *history) unlessRebuilt(ctx context.Context, failure error) error {
 func (in *history) scanGroup(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
 	page, err := in.l.kv.Scan(ctx, span, opts)
 	if err == nil {
-		err = in.saw(client.Result{LeaseSequence: page.LeaseSequence})
+		err = in.saw(sourceOf(page))
 	}
 	if err != nil {
 		return client.Page{}, err
@@ -88,7 +88,7 @@ func (in *history) scanArchive(ctx context.Context, span client.Span, opts clien
 		if err != nil {
 			return client.Page{}, err
 		}
-		now, err := in.l.checkedSince(ctx, in.m, client.Result{LeaseSequence: page.LeaseSequence})
+		now, err := in.l.checkedSince(ctx, in.m, sourceOf(page))
 		if err == nil {
 			err = in.lasts(ctx)
 		}

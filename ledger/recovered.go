@@ -18,23 +18,41 @@ import (
 // or have receipts for entries that the group has lost. So after a recovery nothing is
 // concluded from the archive until the merchant has been checked.
 
-// recoveryLeap is less than a recovery adds to a range's revisions, and less than it puts the
-// range's lease sequence above every earlier one in the cluster.
+// recoveryLeap is less than any recovery adds to a range's revisions. One that starts no epoch
+// also puts the range's lease sequence this far above every earlier one in the cluster.
 const recoveryLeap = 1 << 20
 
 // errRecovered ends a call, or a pass of archiving, whose reads or copies a recovery may have undone.
 var errRecovered = errors.New("a recovery has come between")
 
-// checkpoint is the lease sequence as of which a merchant has been checked, or 0.
+// checkpoint is the moment as of which a merchant has been checked, or 0. Recovery epochs and lease
+// sequences are on one scale, since a range's sequence starts again from each new epoch.
 type checkpoint int64
 
-// covers reports whether the range that gave a result has not been rebuilt since.
+// checkpointOf returns the lowest checkpoint that is not before the given result.
+func checkpointOf(result client.Result) checkpoint {
+	return checkpoint(max(result.RecoveryEpoch, result.LeaseSequence))
+}
+
+// covers reports whether the range that gave a result has not been rebuilt since. The range's epoch
+// says so. A restore starts none, and nor does a recovery by release 0.2 or before an upgrade from it has
+// been finalized. Those all come before a range's first epoch, and show as a leap in its lease sequence.
 func (c checkpoint) covers(result client.Result) bool {
-	return int64(result.LeaseSequence) < int64(c)+recoveryLeap
+	if result.RecoveryEpoch != 0 {
+		return checkpoint(result.RecoveryEpoch) <= c
+	}
+	return checkpoint(result.LeaseSequence) < c+recoveryLeap
 }
 
 // eraOf returns a number that changes whenever the range that gave a result is rebuilt, and seldom otherwise.
-func eraOf(result client.Result) uint64 { return result.LeaseSequence / recoveryLeap }
+func eraOf(result client.Result) uint64 {
+	return cmp.Or(result.RecoveryEpoch, result.LeaseSequence/recoveryLeap)
+}
+
+// sourceOf returns what a page says of the ranges that it came from.
+func sourceOf(page client.Page) client.Result {
+	return client.Result{RecoveryEpoch: page.RecoveryEpoch, LeaseSequence: page.LeaseSequence}
+}
 
 func (l *Ledger) get(ctx context.Context, key string) (client.Result, error) {
 	return l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
@@ -97,7 +115,7 @@ func (k keys) notRebuiltSince(revision int64) client.Condition {
 	return client.ModRevision(k.of(headKey), client.Less, revision+recoveryLeap)
 }
 
-// witness keeps the result of Do that has the highest lease sequence. It serves one goroutine.
+// witness keeps the highest recovery epoch and lease sequence that Do has returned. It serves one goroutine.
 type witness struct {
 	client.Requester
 	latest client.Result
@@ -105,9 +123,8 @@ type witness struct {
 
 func (w *witness) Do(ctx context.Context, b client.Batch) (client.Result, error) {
 	result, err := w.Requester.Do(ctx, b)
-	if result.LeaseSequence > w.latest.LeaseSequence {
-		w.latest = result
-	}
+	w.latest.RecoveryEpoch = max(w.latest.RecoveryEpoch, result.RecoveryEpoch)
+	w.latest.LeaseSequence = max(w.latest.LeaseSequence, result.LeaseSequence)
 	return result, err
 }
 
@@ -125,7 +142,7 @@ func (l *Ledger) checkedSince(ctx context.Context, m Merchant, seen client.Resul
 		}
 		select {
 		case outcome := <-l.checks.DoChan(m.String(), func() (any, error) {
-			return nil, l.check(context.WithoutCancel(ctx), m, checkpoint(max(group.LeaseSequence, seen.LeaseSequence)))
+			return nil, l.check(context.WithoutCancel(ctx), m, max(checkpointOf(group), checkpointOf(seen)))
 		}):
 			if outcome.Err != nil && !errors.Is(outcome.Err, errRecovered) {
 				return 0, outcome.Err

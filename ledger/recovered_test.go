@@ -23,6 +23,7 @@ type losable struct {
 	store    *oneRange
 	writes   []*api.Request
 	sequence uint64
+	epoch    uint64
 }
 
 // twoRanges keeps a merchant's key group in one range, and its archive in another.
@@ -60,7 +61,7 @@ func (c *twoRanges) do(_ context.Context, req *api.Request) (*api.Response, erro
 	}
 	resp, err := to.store.run(req)
 	if err == nil {
-		resp.RangeId, resp.LeaseSequence = id, to.sequence
+		resp.RangeId, resp.LeaseSequence, resp.RecoveryEpoch = id, to.sequence, to.epoch
 	}
 	return resp, err
 }
@@ -267,4 +268,42 @@ func TestAClientsMemoryOfACheckGoesWithTheHistoryThatHadIt(t *testing.T) {
 			t.Errorf("%s got %v", name, err)
 		}
 	}
+}
+
+// numbering gives a range that has just been rebuilt the numbers that a node would report.
+type numbering struct{ epoch, sequence uint64 }
+
+// Each case has a recovery that loses nothing and is checked, and then one that loses the archive's IDs.
+func TestARecoveryIsSeenWithOrWithoutAnEpoch(t *testing.T) {
+	const leapt = 1 << 32
+	for name, test := range map[string]struct{ first, second numbering }{
+		"neither has an epoch":                    {numbering{0, leapt}, numbering{0, 2 * leapt}},
+		"the second has one":                      {numbering{0, leapt}, numbering{2 * leapt, 2 * leapt}},
+		"the epochs are closer than a leap":       {numbering{leapt, leapt}, numbering{leapt + 5, leapt + 5}},
+		"a restore follows one that has an epoch": {numbering{leapt, leapt}, numbering{0, 2 * leapt}},
+	} {
+		c := newTwoRanges(t)
+		l := c.ledger()
+		fill(t, l, 5)
+		archiveAll(t, l)
+		c.recover(&c.archive, len(c.archive.writes))
+		c.archive.epoch, c.archive.sequence = test.first.epoch, test.first.sequence
+		fill(t, l, 5)
+		c.recover(&c.archive, 0)
+		c.archive.epoch, c.archive.sequence = test.second.epoch, test.second.sequence
+
+		first, _ := nth(1)
+		if r, err := l.Post(t.Context(), shop, first); !isDamage(err) {
+			t.Errorf("%s: the repeat got %+v and %v", name, r, err)
+		}
+	}
+}
+
+func TestLeasesWithinAnEpochAreNotTakenForARecovery(t *testing.T) {
+	c := newTwoRanges(t)
+	fill(t, c.ledger(), 3)
+	c.group.epoch, c.group.sequence = 1<<32, 1<<32
+	c.before = func(*api.Request) { c.group.sequence += 2 * recoveryLeap }
+	_, err := c.ledger().Reconcile(t.Context(), shop)
+	check(t, err)
 }
