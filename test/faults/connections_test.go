@@ -178,6 +178,30 @@ func TestANodeThatCannotServeTurnsClientsAway(t *testing.T) {
 	check(t, c.Heal(c.ctx))
 }
 
+// The npm client etcd3 repeats a write whose connection breaks, and no node can tell that from a new one.
+func TestAStuckEtcdWriteIsAnsweredBeforeItsConnectionCloses(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 5, 3)
+	victim := c.Nodes[0]
+	kv, put := etcdserverpb.NewKVClient(dialNode(t, victim)), &etcdserverpb.PutRequest{Key: []byte("k")}
+	must(kv.Put(c.ctx, put))(t)
+
+	// The writer goes on until a write fails, so it has one in flight when the node gives up.
+	failure := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil {
+			_, err = kv.Put(c.ctx, put)
+		}
+		failure <- err
+	}()
+	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Isolate, Nodes: []lab.NodeID{victim.ID}}))
+	if err := <-failure; !strings.Contains(err.Error(), "desc = leasekeeper: ") {
+		t.Errorf("the write had no answer from the node: %v", err)
+	}
+	check(t, c.Heal(c.ctx))
+}
+
 func TestAThrottleLeavesANodeItsShareUntilTheHeal(t *testing.T) {
 	t.Parallel()
 	c := newClusterOf(t, 5, 3)
