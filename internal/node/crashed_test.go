@@ -18,7 +18,7 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// crashRecord is what the cluster in crashed-1.zip had answered before it was killed.
+// crashRecord is what a stored cluster had answered before it was killed or stopped.
 // The program in testdata/crash wrote both.
 type crashRecord struct {
 	Crashed time.Time
@@ -52,8 +52,11 @@ type crashedCluster struct {
 
 // loadCrashed readies the nodes, with their clocks at the moment of the crash, so that
 // the request IDs of that time are still in use.
-func loadCrashed(t *testing.T) *crashedCluster {
-	dir := unzip(t, "testdata/crashed-1.zip")
+func loadCrashed(t *testing.T) *crashedCluster { return loadRecorded(t, "testdata/crashed-1.zip") }
+
+// loadRecorded is loadCrashed for any cluster that the program in testdata/crash has stored.
+func loadRecorded(t *testing.T, path string) *crashedCluster {
+	dir := unzip(t, path)
 	c := &crashedCluster{t: t, nodes: nodesIn(t, dir)}
 	record, err := os.ReadFile(filepath.Join(dir, "record.json"))
 	must(t, err)

@@ -15,7 +15,9 @@ import (
 // These have the same keys, in each format, and every later version must restore them.
 const (
 	storedFirst = "testdata/format-1"
-	stored      = "testdata/format-2"
+	// storedSecond was written by the program of release 0.2, and is never written again.
+	storedSecond = "testdata/release-0.2"
+	stored       = "testdata/format-2"
 )
 
 var regenerate = flag.Bool("regenerate", false, "write "+stored+" again")
@@ -30,7 +32,7 @@ func TestAStoredBackupIsRestored(t *testing.T) {
 		check(t, os.RemoveAll(stored))
 		old.expect(0, "4 keys", "backup", "--parallel=2", stored)
 	}
-	for _, dir := range []string{storedFirst, stored} {
+	for _, dir := range []string{storedFirst, storedSecond, stored} {
 		t.Run(dir, func(t *testing.T) { restoreStored(t, dir) })
 	}
 }

@@ -1,7 +1,7 @@
-// Command crash wrote crashed-1.zip: the directories of five nodes of commit 6117f8f
-// after SIGKILL, and a record of what they had answered. It builds only in a checkout
-// of that commit, so that the ledger's keys are that release's too. docs/formats.md
-// gives the commands.
+// Command crash wrote crashed-2.zip and stopped-2.zip: the directories of five nodes of
+// release 0.2 after SIGKILL or SIGTERM, and a record of what they had answered. It builds
+// only in a checkout of that release, so that the ledger's keys are that release's too.
+// docs/formats.md gives the commands.
 package main
 
 import (
@@ -10,6 +10,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"log"
 	"math"
@@ -23,8 +24,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/lab"
-	"tallybrook.example/leasekeeper/internal/rpc"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -61,7 +62,9 @@ type maker struct {
 }
 
 func main() {
-	binary, out := os.Args[1], os.Args[2]
+	clean := flag.Bool("stop", false, "end with SIGTERM and not SIGKILL")
+	flag.Parse()
+	binary, out := flag.Arg(0), flag.Arg(1)
 	dir := must(os.MkdirTemp("", "crash-"))
 	defer os.RemoveAll(dir)
 	m := &maker{Lab: must(lab.Up(ctx, lab.Options{Dir: dir, Nodes: 5, Ranges: 3, RTT: &lab.RTT{}, Port: port, Binary: binary}))}
@@ -92,12 +95,20 @@ func main() {
 	must(m.Add(ctx, "east"))
 	m.decommission(4)
 	m.round(3)
+	if *clean {
+		check(m.Stop(ctx, 5))
+	}
 	check(m.Inject(ctx, lab.Fault{Kind: lab.Kill, Nodes: []lab.NodeID{4, 5}}))
 	m.run("range", "split", "t")
 	m.round(4)
 	for found, err := range kv.All(ctx, client.Span{}, client.ScanOptions{}) {
 		check(err)
 		m.Keys = append(m.Keys, found)
+	}
+	if *clean {
+		for _, id := range must(m.Cluster()).IDs(4, 5) {
+			check(m.Stop(ctx, id))
+		}
 	}
 	check(m.Down(ctx))
 	m.Crashed = time.Now()
@@ -167,10 +178,10 @@ func (m *maker) batches(group, own string) {
 	then := func(ops ...*api.Op) *api.Batch { return &api.Batch{ThenOps: ops} }
 	count, missing := group+"count", []*api.Condition{{Key: []byte(own + "once")}}
 
-	// Both nested conditions see the key as missing, so both adds apply.
+	// Whether the second nested condition sees the first one's put has changed between releases.
 	once := &api.Op{Op: &api.Op_Batch{Batch: &api.Batch{Conditions: missing, ThenOps: []*api.Op{add(count, 100, nil), put("once", "")}}}}
 	m.send(then(once, once))
-	// A reused ID is answered with the first result, and its add does not apply.
+	// The add under a reused ID does not apply.
 	m.do(m.send(then(add(count, 5, nil))), then(add(count, 700, nil)))
 	// A failed condition, a broken bound, an overflow and a value that is no integer.
 	m.send(&api.Batch{Conditions: missing, ThenOps: []*api.Op{put("then", "")}, ElseOps: []*api.Op{put("else", "text")}})
@@ -189,7 +200,7 @@ func (m *maker) batches(group, own string) {
 	m.send(then(add(count, 1, nil), spliced, put("gone 1", ""), put("gone 2", "")))
 	start, end := []byte(own+"gone"), []byte(own+"gonf")
 	m.send(then(&api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: start, End: end}}}, &api.Op{Op: &api.Op_DeleteRange{DeleteRange: &api.DeleteRange{Start: start, End: end}}}))
-	// IDs from too long ago and from the future are logged, and do not apply.
+	// IDs from too long ago and from the future do not apply.
 	m.do(newID(-time.Hour), then(add(count, 10_000, nil)))
 	m.do(newID(time.Hour), then(add(count, 20_000, nil)))
 }
