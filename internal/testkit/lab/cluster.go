@@ -76,6 +76,8 @@ type Cluster struct {
 	StartFlags []string `json:"start_flags,omitempty"`
 	// Faults are those set since the last heal. Kills are not among them.
 	Faults []Fault `json:"faults,omitempty"`
+	// Programs has the path of each node's program, if that is not the lab's own.
+	Programs map[NodeID]string `json:"programs,omitempty"`
 }
 
 // Read returns the present state of the lab in dir.

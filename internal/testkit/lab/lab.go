@@ -89,9 +89,9 @@ func (l *Lab) save(c *Cluster) error {
 	return replace(filepath.Join(l.dir, clusterFile), bytes.NewReader(append(data, '\n')), 0o644)
 }
 
-// Install makes binary the program of every node that starts from now on. It takes a copy,
-// since "go run" deletes the original when it exits, and nodes must be able to start long after that.
-func (l *Lab) Install(binary string) error {
+// install copies the program into the lab. "go run" deletes the original when it
+// exits, and nodes must be able to start long after that.
+func (l *Lab) install(binary string) error {
 	src, err := os.Open(binary)
 	if err != nil {
 		return err

@@ -28,6 +28,20 @@ func (l *Lab) Start(ctx context.Context, id NodeID) error {
 	})
 }
 
+// SetProgram gives the absolute path of the program that some nodes run from their next
+// start. An empty path stands for the lab's own.
+func (l *Lab) SetProgram(path string, ids ...NodeID) error {
+	return l.change(func(c *Cluster) error {
+		if c.Programs == nil {
+			c.Programs = map[NodeID]string{}
+		}
+		for _, id := range ids {
+			c.Programs[id] = path
+		}
+		return l.save(c)
+	})
+}
+
 // Add adds a node to a region, and returns once its process is up.
 func (l *Lab) Add(ctx context.Context, region string) (added Node, err error) {
 	if err := checkRegion(region); err != nil {

@@ -147,7 +147,7 @@ func (ch child) kill() {
 func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 	cache := min(max(cacheBudget/len(c.Nodes), minCache), maxCache)
 	args := slices.Concat([]string{
-		l.Binary(), "start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
+		cmp.Or(c.Programs[n.ID], l.Binary()), "start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
 	}, c.StartFlags)
 	machine, err := MachineCores()

@@ -36,6 +36,8 @@ type Options struct {
 	StartFlags []string
 	// Binary is the leasekeeper program. The default is the running one.
 	Binary string
+	// Programs gives some nodes another program, such as an earlier release, by its absolute path.
+	Programs map[NodeID]string
 	// Progress, if set, is told what Up is waiting for, many times a second.
 	Progress func(string)
 }
@@ -97,6 +99,9 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%s holds a lab without TLS: use another directory", l.dir)
 	}
 	c.RTT = *cmp.Or(opts.RTT, &c.RTT)
+	if opts.Programs != nil {
+		c.Programs = opts.Programs
+	}
 	if opts.StartFlags != nil {
 		c.StartFlags = opts.StartFlags
 	}
@@ -142,7 +147,7 @@ func (l *Lab) startDead(ctx context.Context, opts Options) (c *Cluster, dead []N
 			dead = append(dead, n)
 		}
 	}
-	if err := l.Install(opts.Binary); err != nil {
+	if err := l.install(opts.Binary); err != nil {
 		return nil, nil, fmt.Errorf("copying the program into the lab: %w", err)
 	}
 	if c.Certs != "" {

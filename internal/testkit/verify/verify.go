@@ -51,6 +51,8 @@ type Options struct {
 	Port int
 	// Binary is the leasekeeper program. The default is the running one.
 	Binary string
+	// Programs is as in lab.Options.
+	Programs map[lab.NodeID]string
 	// Story is told of each round and each violation.
 	Story io.Writer
 }
@@ -136,7 +138,7 @@ func (r *run) startLab(ctx context.Context) (err error) {
 	r.say("Starting %d nodes with %d ranges. The seed is %d.", o.Nodes, o.Ranges, o.Seed)
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	r.lab, err = lab.Up(ctx, lab.Options{Dir: filepath.Join(r.dir, labDir), Nodes: o.Nodes, Ranges: o.Ranges, RTT: &o.RTT, Port: o.Port, Binary: o.Binary})
+	r.lab, err = lab.Up(ctx, lab.Options{Dir: filepath.Join(r.dir, labDir), Nodes: o.Nodes, Ranges: o.Ranges, RTT: &o.RTT, Port: o.Port, Binary: o.Binary, Programs: o.Programs})
 	return err
 }
 
