@@ -17,6 +17,9 @@ const readdressEvery = time.Second
 func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	c, awaited := a.call, a.call.current == a
 	a.settle()
+	if r.superseded(a, awaited, resp, now) {
+		return
+	}
 	refusal := resp.Error
 	if refusal == nil {
 		r.earnForResult(a)

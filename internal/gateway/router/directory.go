@@ -69,6 +69,11 @@ func (r *Router) Learn(space api.Space, answer *api.LocateResponse) (routes.Page
 		dest.addr, dest.region, dest.member = node.Addr, node.Region, dest.member || whole
 		r.gateways.add(dest)
 	}
+	for _, located := range answer.Ranges {
+		if len(located.Range.GetRecoveries()) > 0 {
+			r.epochs.Raise(ranges.FromProto(located.Range).EpochSpan())
+		}
+	}
 	r.spaces[space].Merge(page)
 	return page, nil
 }
@@ -112,6 +117,7 @@ func (r *Router) learn(d *ranges.Descriptor) {
 	for _, replica := range d.Replicas {
 		r.destination(replica.Node).region = replica.Region
 	}
+	r.epochs.Raise(d.EpochSpan())
 	dir.Merge(routes.PageOf(d, 0))
 }
 

@@ -50,6 +50,7 @@ type Router struct {
 	reroutes, copies credit
 	overloaded       map[uint32]int // each caller's unfinished calls that have backed off
 	sweeper          sweeper
+	epochs           ranges.Epochs
 }
 
 // New returns a router, which the caller must Close.
