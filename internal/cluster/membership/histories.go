@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // compareEvery is how long a cache is believed on the strength of its version. Two histories
@@ -21,6 +23,14 @@ func (c *comparison) due() bool {
 
 func (c *comparison) done() { c.at.Store(new(time.Now())) }
 
+// KeepListed has the tracker put its own node back on the list if a recovery has gone on without
+// knowing of it. Otherwise nobody would ask that node about the copies that only it has.
+func (t *Tracker) KeepListed(self ranges.NodeID) {
+	if t.keptListed.Swap(uint32(self)) == 0 {
+		t.nodesCompared.at.Store(nil)
+	}
+}
+
 // reconcile returns the whole stored list, once that supersedes all that cached has from a history
 // that lost. cached must be from before the call, so that it cannot merely be ahead.
 //
@@ -33,7 +43,7 @@ func (t *Tracker) reconcile(ctx context.Context, cached *View) (*View, error) {
 			return nil, err
 		}
 		stored := new(View).withNodes(records)
-		if records = stored.correction(cached); len(records) == 0 {
+		if records = stored.correction(cached, ranges.NodeID(t.keptListed.Load())); len(records) == 0 {
 			records = stored.overlooked()
 		}
 		if len(records) == 0 {
@@ -52,12 +62,13 @@ func (t *Tracker) reconcile(ctx context.Context, cached *View) (*View, error) {
 
 // correction returns what to write to the stored list v for the first of cached's records that v does
 // not supersede, if any. What is stored stands, but no node is forgotten, and a lost one stays lost.
-func (v *View) correction(cached *View) []Node {
+// returned is a node that is known to be running, or zero.
+func (v *View) correction(cached *View, returned ranges.NodeID) []Node {
 	for _, known := range cached.Nodes {
 		stored, found := v.Node(known.ID)
 		switch {
 		case known.Version == 0:
-		case !found && known.Version+reseeded <= v.Version:
+		case !found && known.Version+reseeded <= v.Version && known.ID != returned:
 			// A recovery has gone on without the node, and past its ID.
 		case !found:
 			if known.Version = 0; known.Gone() || known.Decommissioning {

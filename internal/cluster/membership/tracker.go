@@ -33,6 +33,8 @@ type Tracker struct {
 	noteRead func()
 
 	nodesCompared, rulesCompared comparison
+	// keptListed is the node that KeepListed was given, or zero.
+	keptListed atomic.Uint32
 }
 
 type watched struct {
