@@ -3652,182 +3652,6 @@ func (x *TransferHeldRequest) GetTo() uint32 {
 	return 0
 }
 
-type OutbidHeldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Rival         *Range                 `protobuf:"bytes,2,opt,name=rival,proto3" json:"rival,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutbidHeldRequest) Reset() {
-	*x = OutbidHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutbidHeldRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutbidHeldRequest) ProtoMessage() {}
-
-func (x *OutbidHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutbidHeldRequest.ProtoReflect.Descriptor instead.
-func (*OutbidHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{52}
-}
-
-func (x *OutbidHeldRequest) GetRangeId() uint64 {
-	if x != nil {
-		return x.RangeId
-	}
-	return 0
-}
-
-func (x *OutbidHeldRequest) GetRival() *Range {
-	if x != nil {
-		return x.Rival
-	}
-	return nil
-}
-
-type OutbidHeldResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Winner        *Range                 `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OutbidHeldResponse) Reset() {
-	*x = OutbidHeldResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OutbidHeldResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OutbidHeldResponse) ProtoMessage() {}
-
-func (x *OutbidHeldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OutbidHeldResponse.ProtoReflect.Descriptor instead.
-func (*OutbidHeldResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{53}
-}
-
-func (x *OutbidHeldResponse) GetWinner() *Range {
-	if x != nil {
-		return x.Winner
-	}
-	return nil
-}
-
-type SupersedeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Winner        *Range                 `protobuf:"bytes,1,opt,name=winner,proto3" json:"winner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SupersedeRequest) Reset() {
-	*x = SupersedeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SupersedeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SupersedeRequest) ProtoMessage() {}
-
-func (x *SupersedeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SupersedeRequest.ProtoReflect.Descriptor instead.
-func (*SupersedeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{54}
-}
-
-func (x *SupersedeRequest) GetWinner() *Range {
-	if x != nil {
-		return x.Winner
-	}
-	return nil
-}
-
-type SupersedeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SupersedeResponse) Reset() {
-	*x = SupersedeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SupersedeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SupersedeResponse) ProtoMessage() {}
-
-func (x *SupersedeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SupersedeResponse.ProtoReflect.Descriptor instead.
-func (*SupersedeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{55}
-}
-
 var File_leasekeeper_v1_admin_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_admin_proto_rawDesc = "" +
@@ -4084,15 +3908,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\bright_id\x18\x03 \x01(\x04R\arightId\"@\n" +
 	"\x13TransferHeldRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"[\n" +
-	"\x11OutbidHeldRequest\x12\x19\n" +
-	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12+\n" +
-	"\x05rival\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05rival\"C\n" +
-	"\x12OutbidHeldResponse\x12-\n" +
-	"\x06winner\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x06winner\"A\n" +
-	"\x10SupersedeRequest\x12-\n" +
-	"\x06winner\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x06winner\"\x13\n" +
-	"\x11SupersedeResponse*\x8b\x01\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to*\x8b\x01\n" +
 	"\bNodeMark\x12\x12\n" +
 	"\x0eNODE_MARK_NONE\x10\x00\x12\x16\n" +
 	"\x12NODE_MARK_DRAINING\x10\x01\x12\x1d\n" +
@@ -4126,7 +3942,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aConfirm\x12\x1e.leasekeeper.v1.ConfirmRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12Y\n" +
 	"\fSetPlacement\x12#.leasekeeper.v1.SetPlacementRequest\x1a$.leasekeeper.v1.SetPlacementResponse\x12\\\n" +
 	"\rListPlacement\x12$.leasekeeper.v1.ListPlacementRequest\x1a%.leasekeeper.v1.ListPlacementResponse\x12h\n" +
-	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\x8a\x05\n" +
+	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xe3\x03\n" +
 	"\n" +
 	"AdminLocal\x12D\n" +
 	"\x05Pulse\x12\x1c.leasekeeper.v1.PulseRequest\x1a\x1d.leasekeeper.v1.PulseResponse\x12G\n" +
@@ -4134,10 +3950,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\vConfirmDisk\x12\".leasekeeper.v1.ConfirmDiskRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12M\n" +
 	"\bReplicas\x12\x1f.leasekeeper.v1.ReplicasRequest\x1a .leasekeeper.v1.ReplicasResponse\x12L\n" +
 	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12U\n" +
-	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponse\x12S\n" +
-	"\n" +
-	"OutbidHeld\x12!.leasekeeper.v1.OutbidHeldRequest\x1a\".leasekeeper.v1.OutbidHeldResponse\x12P\n" +
-	"\tSupersede\x12 .leasekeeper.v1.SupersedeRequest\x1a!.leasekeeper.v1.SupersedeResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_admin_proto_rawDescOnce sync.Once
@@ -4152,7 +3965,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -4209,14 +4022,10 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*ReplicasResponse)(nil),          // 52: leasekeeper.v1.ReplicasResponse
 	(*SplitHeldRequest)(nil),          // 53: leasekeeper.v1.SplitHeldRequest
 	(*TransferHeldRequest)(nil),       // 54: leasekeeper.v1.TransferHeldRequest
-	(*OutbidHeldRequest)(nil),         // 55: leasekeeper.v1.OutbidHeldRequest
-	(*OutbidHeldResponse)(nil),        // 56: leasekeeper.v1.OutbidHeldResponse
-	(*SupersedeRequest)(nil),          // 57: leasekeeper.v1.SupersedeRequest
-	(*SupersedeResponse)(nil),         // 58: leasekeeper.v1.SupersedeResponse
-	(*LostSpan)(nil),                  // 59: leasekeeper.v1.LostSpan
-	(Space)(0),                        // 60: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 61: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 62: leasekeeper.v1.Range
+	(*LostSpan)(nil),                  // 55: leasekeeper.v1.LostSpan
+	(Space)(0),                        // 56: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 57: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 58: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -4228,17 +4037,17 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	14, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
 	36, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
 	10, // 8: leasekeeper.v1.StatusResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	59, // 9: leasekeeper.v1.StatusResponse.lost:type_name -> leasekeeper.v1.LostSpan
-	60, // 10: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	61, // 11: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	55, // 9: leasekeeper.v1.StatusResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	56, // 10: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	57, // 11: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
 	0,  // 12: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
 	16, // 13: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	60, // 14: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	56, // 14: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
 	1,  // 15: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
 	21, // 16: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
 	20, // 17: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	62, // 18: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	59, // 19: leasekeeper.v1.ReplicaView.lost:type_name -> leasekeeper.v1.LostSpan
+	58, // 18: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	55, // 19: leasekeeper.v1.ReplicaView.lost:type_name -> leasekeeper.v1.LostSpan
 	25, // 20: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
 	26, // 21: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
 	22, // 22: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
@@ -4265,60 +4074,53 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	36, // 43: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
 	36, // 44: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
 	10, // 45: leasekeeper.v1.SurveyResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	59, // 46: leasekeeper.v1.SurveyResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	55, // 46: leasekeeper.v1.SurveyResponse.lost:type_name -> leasekeeper.v1.LostSpan
 	18, // 47: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
 	27, // 48: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
 	21, // 49: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
-	62, // 50: leasekeeper.v1.OutbidHeldRequest.rival:type_name -> leasekeeper.v1.Range
-	62, // 51: leasekeeper.v1.OutbidHeldResponse.winner:type_name -> leasekeeper.v1.Range
-	62, // 52: leasekeeper.v1.SupersedeRequest.winner:type_name -> leasekeeper.v1.Range
-	3,  // 53: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
-	8,  // 54: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
-	18, // 55: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
-	27, // 56: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
-	29, // 57: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	31, // 58: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	34, // 59: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	33, // 60: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	33, // 61: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	11, // 62: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
-	39, // 63: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	41, // 64: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	43, // 65: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	45, // 66: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	47, // 67: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	12, // 68: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
-	51, // 69: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	53, // 70: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	54, // 71: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	55, // 72: leasekeeper.v1.AdminLocal.OutbidHeld:input_type -> leasekeeper.v1.OutbidHeldRequest
-	57, // 73: leasekeeper.v1.AdminLocal.Supersede:input_type -> leasekeeper.v1.SupersedeRequest
-	7,  // 74: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 75: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	19, // 76: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	28, // 77: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	30, // 78: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	32, // 79: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	35, // 80: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	37, // 81: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	38, // 82: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	13, // 83: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
-	40, // 84: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	42, // 85: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	44, // 86: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	46, // 87: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	49, // 88: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	13, // 89: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
-	52, // 90: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	30, // 91: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	32, // 92: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	56, // 93: leasekeeper.v1.AdminLocal.OutbidHeld:output_type -> leasekeeper.v1.OutbidHeldResponse
-	58, // 94: leasekeeper.v1.AdminLocal.Supersede:output_type -> leasekeeper.v1.SupersedeResponse
-	74, // [74:95] is the sub-list for method output_type
-	53, // [53:74] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	3,  // 50: leasekeeper.v1.Admin.Init:input_type -> leasekeeper.v1.InitRequest
+	8,  // 51: leasekeeper.v1.Admin.Status:input_type -> leasekeeper.v1.StatusRequest
+	18, // 52: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
+	27, // 53: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
+	29, // 54: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
+	31, // 55: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	34, // 56: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	33, // 57: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	33, // 58: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	11, // 59: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
+	39, // 60: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	41, // 61: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	43, // 62: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	45, // 63: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	47, // 64: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	12, // 65: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
+	51, // 66: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	53, // 67: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	54, // 68: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	7,  // 69: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 70: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	19, // 71: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	28, // 72: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	30, // 73: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	32, // 74: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	35, // 75: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	37, // 76: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	38, // 77: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	13, // 78: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
+	40, // 79: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	42, // 80: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	44, // 81: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	46, // 82: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	49, // 83: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	13, // 84: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
+	52, // 85: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	30, // 86: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	32, // 87: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	69, // [69:88] is the sub-list for method output_type
+	50, // [50:69] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_admin_proto_init() }
@@ -4336,7 +4138,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   56,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -605,8 +605,6 @@ const (
 	AdminLocal_Replicas_FullMethodName     = "/leasekeeper.v1.AdminLocal/Replicas"
 	AdminLocal_SplitHeld_FullMethodName    = "/leasekeeper.v1.AdminLocal/SplitHeld"
 	AdminLocal_TransferHeld_FullMethodName = "/leasekeeper.v1.AdminLocal/TransferHeld"
-	AdminLocal_OutbidHeld_FullMethodName   = "/leasekeeper.v1.AdminLocal/OutbidHeld"
-	AdminLocal_Supersede_FullMethodName    = "/leasekeeper.v1.AdminLocal/Supersede"
 )
 
 // AdminLocalClient is the client API for AdminLocal service.
@@ -622,10 +620,6 @@ type AdminLocalClient interface {
 	Replicas(ctx context.Context, in *ReplicasRequest, opts ...grpc.CallOption) (*ReplicasResponse, error)
 	SplitHeld(ctx context.Context, in *SplitHeldRequest, opts ...grpc.CallOption) (*SplitResponse, error)
 	TransferHeld(ctx context.Context, in *TransferHeldRequest, opts ...grpc.CallOption) (*TransferResponse, error)
-	// OutbidHeld raises a held range's generation above another history's.
-	OutbidHeld(ctx context.Context, in *OutbidHeldRequest, opts ...grpc.CallOption) (*OutbidHeldResponse, error)
-	// Supersede has the replicas of the outbid history keep their keys and leave.
-	Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error)
 }
 
 type adminLocalClient struct {
@@ -696,26 +690,6 @@ func (c *adminLocalClient) TransferHeld(ctx context.Context, in *TransferHeldReq
 	return out, nil
 }
 
-func (c *adminLocalClient) OutbidHeld(ctx context.Context, in *OutbidHeldRequest, opts ...grpc.CallOption) (*OutbidHeldResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(OutbidHeldResponse)
-	err := c.cc.Invoke(ctx, AdminLocal_OutbidHeld_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *adminLocalClient) Supersede(ctx context.Context, in *SupersedeRequest, opts ...grpc.CallOption) (*SupersedeResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SupersedeResponse)
-	err := c.cc.Invoke(ctx, AdminLocal_Supersede_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // AdminLocalServer is the server API for AdminLocal service.
 // All implementations must embed UnimplementedAdminLocalServer
 // for forward compatibility.
@@ -729,10 +703,6 @@ type AdminLocalServer interface {
 	Replicas(context.Context, *ReplicasRequest) (*ReplicasResponse, error)
 	SplitHeld(context.Context, *SplitHeldRequest) (*SplitResponse, error)
 	TransferHeld(context.Context, *TransferHeldRequest) (*TransferResponse, error)
-	// OutbidHeld raises a held range's generation above another history's.
-	OutbidHeld(context.Context, *OutbidHeldRequest) (*OutbidHeldResponse, error)
-	// Supersede has the replicas of the outbid history keep their keys and leave.
-	Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error)
 	mustEmbedUnimplementedAdminLocalServer()
 }
 
@@ -760,12 +730,6 @@ func (UnimplementedAdminLocalServer) SplitHeld(context.Context, *SplitHeldReques
 }
 func (UnimplementedAdminLocalServer) TransferHeld(context.Context, *TransferHeldRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferHeld not implemented")
-}
-func (UnimplementedAdminLocalServer) OutbidHeld(context.Context, *OutbidHeldRequest) (*OutbidHeldResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method OutbidHeld not implemented")
-}
-func (UnimplementedAdminLocalServer) Supersede(context.Context, *SupersedeRequest) (*SupersedeResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Supersede not implemented")
 }
 func (UnimplementedAdminLocalServer) mustEmbedUnimplementedAdminLocalServer() {}
 func (UnimplementedAdminLocalServer) testEmbeddedByValue()                    {}
@@ -896,42 +860,6 @@ func _AdminLocal_TransferHeld_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _AdminLocal_OutbidHeld_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(OutbidHeldRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminLocalServer).OutbidHeld(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: AdminLocal_OutbidHeld_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminLocalServer).OutbidHeld(ctx, req.(*OutbidHeldRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _AdminLocal_Supersede_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SupersedeRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(AdminLocalServer).Supersede(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: AdminLocal_Supersede_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(AdminLocalServer).Supersede(ctx, req.(*SupersedeRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // AdminLocal_ServiceDesc is the grpc.ServiceDesc for AdminLocal service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -962,14 +890,6 @@ var AdminLocal_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TransferHeld",
 			Handler:    _AdminLocal_TransferHeld_Handler,
-		},
-		{
-			MethodName: "OutbidHeld",
-			Handler:    _AdminLocal_OutbidHeld_Handler,
-		},
-		{
-			MethodName: "Supersede",
-			Handler:    _AdminLocal_Supersede_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

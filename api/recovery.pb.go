@@ -108,7 +108,7 @@ type ListCopiesResponse struct {
 	Barred     []uint32          `protobuf:"varint,7,rep,packed,name=barred,proto3" json:"barred,omitempty"`
 	// Why some of the node's old files could not be read.
 	Unreadable []string `protobuf:"bytes,8,rep,name=unreadable,proto3" json:"unreadable,omitempty"`
-	// The files that hold histories which lost a conflict.
+	// The files of copies that may have writes which the cluster lacks.
 	Conflicts []string `protobuf:"bytes,9,rep,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// For each range with a log and no replica here, the oldest entry at which a snapshot will do.
 	LogStarts map[uint64]uint64 `protobuf:"bytes,10,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
@@ -120,6 +120,10 @@ type ListCopiesResponse struct {
 	Applicants map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The disk's free space is below its reserve.
 	DiskFull bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
+	// The cluster's version allows recovery epochs.
+	StartsEpochs bool `protobuf:"varint,50,opt,name=starts_epochs,json=startsEpochs,proto3" json:"starts_epochs,omitempty"`
+	// The highest recovery epoch that the node knows of, for any key.
+	HighestEpoch uint64 `protobuf:"varint,51,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// For each peer that this process has heard, how long ago its last frame arrived.
 	HeardMillisAgo map[uint32]int64 `protobuf:"bytes,55,rep,name=heard_millis_ago,json=heardMillisAgo,proto3" json:"heard_millis_ago,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The node knows that the cluster's version lets a range mark keys as lost.
@@ -254,6 +258,20 @@ func (x *ListCopiesResponse) GetDiskFull() bool {
 		return x.DiskFull
 	}
 	return false
+}
+
+func (x *ListCopiesResponse) GetStartsEpochs() bool {
+	if x != nil {
+		return x.StartsEpochs
+	}
+	return false
+}
+
+func (x *ListCopiesResponse) GetHighestEpoch() uint64 {
+	if x != nil {
+		return x.HighestEpoch
+	}
+	return 0
 }
 
 func (x *ListCopiesResponse) GetHeardMillisAgo() map[uint32]int64 {
@@ -406,7 +424,9 @@ type RangeCopy struct {
 	// The last entry that has been applied.
 	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The copy has had no write but a restore's, so it may not have had all of those.
-	Importing     bool `protobuf:"varint,16,opt,name=importing,proto3" json:"importing,omitempty"`
+	Importing bool `protobuf:"varint,16,opt,name=importing,proto3" json:"importing,omitempty"`
+	// The copy is of a replica that met another history of its keys, saved them and stopped.
+	Forked        bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -549,6 +569,13 @@ func (x *RangeCopy) GetAppliedIndex() uint64 {
 func (x *RangeCopy) GetImporting() bool {
 	if x != nil {
 		return x.Importing
+	}
+	return false
+}
+
+func (x *RangeCopy) GetForked() bool {
+	if x != nil {
+		return x.Forked
 	}
 	return false
 }
@@ -993,6 +1020,68 @@ func (x *RebuiltRange) GetMarkLostKeys() bool {
 	return false
 }
 
+type ChooseRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The range as the chosen history has it. The node stops its replicas of any other.
+	Range *Range `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	// The node holds that range's lease, and is to start a recovery epoch.
+	Holder        bool `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChooseRequest) Reset() {
+	*x = ChooseRequest{}
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChooseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChooseRequest) ProtoMessage() {}
+
+func (x *ChooseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChooseRequest.ProtoReflect.Descriptor instead.
+func (*ChooseRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ChooseRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ChooseRequest) GetRange() *Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ChooseRequest) GetHolder() bool {
+	if x != nil {
+		return x.Holder
+	}
+	return false
+}
+
 type SettleRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1006,7 +1095,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1107,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1120,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SettleRequest) GetClusterId() string {
@@ -1061,7 +1150,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xd7\a\n" +
+	"\x11ListCopiesRequest\"\xa1\b\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1085,7 +1174,9 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +
 	"applicants\x12\x1b\n" +
-	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x12`\n" +
+	"\tdisk_full\x18\x0e \x01(\bR\bdiskFull\x12#\n" +
+	"\rstarts_epochs\x182 \x01(\bR\fstartsEpochs\x12#\n" +
+	"\rhighest_epoch\x183 \x01(\x04R\fhighestEpoch\x12`\n" +
 	"\x10heard_millis_ago\x187 \x03(\v26.leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntryR\x0eheardMillisAgo\x12&\n" +
 	"\x0fmarks_lost_keys\x188 \x01(\bR\rmarksLostKeys\x1a=\n" +
 	"\x0fTombstonesEntry\x12\x10\n" +
@@ -1105,7 +1196,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\x90\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa8\x05\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1123,7 +1214,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12(\n" +
 	"\x10lost_request_ids\x18\x0e \x01(\bR\x0elostRequestIds\x12#\n" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
-	"\timporting\x18\x10 \x01(\bR\timporting\"7\n" +
+	"\timporting\x18\x10 \x01(\bR\timporting\x12\x16\n" +
+	"\x06forked\x182 \x01(\bR\x06forked\"7\n" +
 	"\bOldFiles\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"B\n" +
@@ -1157,12 +1249,17 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x06source\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12$\n" +
-	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"q\n" +
+	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"s\n" +
+	"\rChooseRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
+	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x16\n" +
+	"\x06holder\x18\x03 \x01(\bR\x06holder\"q\n" +
 	"\rSettleRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\rR\x04lost\x12-\n" +
-	"\x06ranges\x18\x03 \x03(\v2\x15.leasekeeper.v1.RangeR\x06ranges2\xfd\x03\n" +
+	"\x06ranges\x18\x03 \x03(\v2\x15.leasekeeper.v1.RangeR\x06ranges2\xc4\x04\n" +
 	"\bRecovery\x12S\n" +
 	"\n" +
 	"ListCopies\x12!.leasekeeper.v1.ListCopiesRequest\x1a\".leasekeeper.v1.ListCopiesResponse\x12G\n" +
@@ -1171,6 +1268,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\bReadCopy\x12\x18.leasekeeper.v1.CopyPart\x1a\x18.leasekeeper.v1.CopyPart\x12B\n" +
 	"\bMendCopy\x12\x18.leasekeeper.v1.CopyPart\x1a\x1c.leasekeeper.v1.RecoveryDone\x12G\n" +
 	"\aRebuild\x12\x1e.leasekeeper.v1.RebuildRequest\x1a\x1c.leasekeeper.v1.RecoveryDone\x12E\n" +
+	"\x06Choose\x12\x1d.leasekeeper.v1.ChooseRequest\x1a\x1c.leasekeeper.v1.RecoveryDone\x12E\n" +
 	"\x06Settle\x12\x1d.leasekeeper.v1.SettleRequest\x1a\x1c.leasekeeper.v1.RecoveryDoneB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -1185,7 +1283,7 @@ func file_leasekeeper_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_recovery_proto_rawDescData
 }
 
-var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*RecoveryDone)(nil),       // 0: leasekeeper.v1.RecoveryDone
 	(*ListCopiesRequest)(nil),  // 1: leasekeeper.v1.ListCopiesRequest
@@ -1200,53 +1298,57 @@ var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*CopyPart)(nil),           // 10: leasekeeper.v1.CopyPart
 	(*RebuildRequest)(nil),     // 11: leasekeeper.v1.RebuildRequest
 	(*RebuiltRange)(nil),       // 12: leasekeeper.v1.RebuiltRange
-	(*SettleRequest)(nil),      // 13: leasekeeper.v1.SettleRequest
-	nil,                        // 14: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
-	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
-	(*Range)(nil),              // 18: leasekeeper.v1.Range
-	(*KeyValue)(nil),           // 19: leasekeeper.v1.KeyValue
+	(*ChooseRequest)(nil),      // 13: leasekeeper.v1.ChooseRequest
+	(*SettleRequest)(nil),      // 14: leasekeeper.v1.SettleRequest
+	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
+	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
+	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	nil,                        // 18: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	(*Range)(nil),              // 19: leasekeeper.v1.Range
+	(*KeyValue)(nil),           // 20: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
-	14, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
-	15, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	16, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	17, // 4: leasekeeper.v1.ListCopiesResponse.heard_millis_ago:type_name -> leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
-	18, // 5: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
-	18, // 6: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
+	15, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
+	16, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
+	17, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	18, // 4: leasekeeper.v1.ListCopiesResponse.heard_millis_ago:type_name -> leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	19, // 5: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
+	19, // 6: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
 	3,  // 7: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
 	6,  // 8: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
 	4,  // 9: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
 	4,  // 10: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
 	3,  // 11: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
-	18, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
+	19, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
 	5,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
-	19, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
+	20, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
 	12, // 15: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	18, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	19, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
 	5,  // 17: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	18, // 18: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
-	1,  // 19: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	7,  // 20: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	9,  // 21: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	10, // 22: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 23: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	11, // 24: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	13, // 25: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
-	2,  // 26: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	8,  // 27: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
-	0,  // 28: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	10, // 29: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
-	0,  // 30: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 31: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 32: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
-	26, // [26:33] is the sub-list for method output_type
-	19, // [19:26] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	19, // 18: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
+	19, // 19: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	1,  // 20: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
+	7,  // 21: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	9,  // 22: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	10, // 23: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 24: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	11, // 25: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	13, // 26: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
+	14, // 27: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	2,  // 28: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
+	8,  // 29: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	0,  // 30: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
+	10, // 31: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	0,  // 32: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 33: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 34: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 35: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_recovery_proto_init() }
@@ -1262,7 +1364,7 @@ func file_leasekeeper_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_recovery_proto_rawDesc), len(file_leasekeeper_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,6 +25,7 @@ const (
 	Recovery_ReadCopy_FullMethodName   = "/leasekeeper.v1.Recovery/ReadCopy"
 	Recovery_MendCopy_FullMethodName   = "/leasekeeper.v1.Recovery/MendCopy"
 	Recovery_Rebuild_FullMethodName    = "/leasekeeper.v1.Recovery/Rebuild"
+	Recovery_Choose_FullMethodName     = "/leasekeeper.v1.Recovery/Choose"
 	Recovery_Settle_FullMethodName     = "/leasekeeper.v1.Recovery/Settle"
 )
 
@@ -50,6 +51,8 @@ type RecoveryClient interface {
 	MendCopy(ctx context.Context, in *CopyPart, opts ...grpc.CallOption) (*RecoveryDone, error)
 	// Rebuild starts ranges afresh from the node's copies. They are durable when it returns.
 	Rebuild(ctx context.Context, in *RebuildRequest, opts ...grpc.CallOption) (*RecoveryDone, error)
+	// Choose says which history of some keys is to go on, when one that has met another still serves.
+	Choose(ctx context.Context, in *ChooseRequest, opts ...grpc.CallOption) (*RecoveryDone, error)
 	// Settle brings the system ranges' records into line with a recovery.
 	Settle(ctx context.Context, in *SettleRequest, opts ...grpc.CallOption) (*RecoveryDone, error)
 }
@@ -122,6 +125,16 @@ func (c *recoveryClient) Rebuild(ctx context.Context, in *RebuildRequest, opts .
 	return out, nil
 }
 
+func (c *recoveryClient) Choose(ctx context.Context, in *ChooseRequest, opts ...grpc.CallOption) (*RecoveryDone, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoveryDone)
+	err := c.cc.Invoke(ctx, Recovery_Choose_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *recoveryClient) Settle(ctx context.Context, in *SettleRequest, opts ...grpc.CallOption) (*RecoveryDone, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoveryDone)
@@ -154,6 +167,8 @@ type RecoveryServer interface {
 	MendCopy(context.Context, *CopyPart) (*RecoveryDone, error)
 	// Rebuild starts ranges afresh from the node's copies. They are durable when it returns.
 	Rebuild(context.Context, *RebuildRequest) (*RecoveryDone, error)
+	// Choose says which history of some keys is to go on, when one that has met another still serves.
+	Choose(context.Context, *ChooseRequest) (*RecoveryDone, error)
 	// Settle brings the system ranges' records into line with a recovery.
 	Settle(context.Context, *SettleRequest) (*RecoveryDone, error)
 	mustEmbedUnimplementedRecoveryServer()
@@ -183,6 +198,9 @@ func (UnimplementedRecoveryServer) MendCopy(context.Context, *CopyPart) (*Recove
 }
 func (UnimplementedRecoveryServer) Rebuild(context.Context, *RebuildRequest) (*RecoveryDone, error) {
 	return nil, status.Error(codes.Unimplemented, "method Rebuild not implemented")
+}
+func (UnimplementedRecoveryServer) Choose(context.Context, *ChooseRequest) (*RecoveryDone, error) {
+	return nil, status.Error(codes.Unimplemented, "method Choose not implemented")
 }
 func (UnimplementedRecoveryServer) Settle(context.Context, *SettleRequest) (*RecoveryDone, error) {
 	return nil, status.Error(codes.Unimplemented, "method Settle not implemented")
@@ -316,6 +334,24 @@ func _Recovery_Rebuild_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Recovery_Choose_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChooseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServer).Choose(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Recovery_Choose_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServer).Choose(ctx, req.(*ChooseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Recovery_Settle_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SettleRequest)
 	if err := dec(in); err != nil {
@@ -364,6 +400,10 @@ var Recovery_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Rebuild",
 			Handler:    _Recovery_Rebuild_Handler,
+		},
+		{
+			MethodName: "Choose",
+			Handler:    _Recovery_Choose_Handler,
 		},
 		{
 			MethodName: "Settle",

@@ -29,7 +29,10 @@ their newest copies. Writes that only the lost nodes had are gone. First stop an
 machine that may still run as a lost node. Leave running a node that waits for a
 new ID, and do not wipe it: its files may be the newest copy. Name every running
 node in --addr. It refuses while any other node is silent, leaves healthy ranges
-serving, and is safe to repeat.`,
+serving, and is safe to repeat.
+
+It also settles keys that have two histories, and lists the files in which nodes
+keep copies that may have writes which the cluster lacks.`,
 		Example: `  leasekeeper recover --addr 127.0.0.1:7001
   leasekeeper recover --addr 127.0.0.1:7001 --lost 3,4,5 --confirm`,
 		Args: arguments(0, 0),
@@ -64,7 +67,7 @@ serving, and is safe to repeat.`,
 		if err != nil {
 			return err
 		}
-		recovering := *confirm && (len(plan.Ranges) > 0 || plan.Begun())
+		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices) > 0 || plan.Begun())
 		if recovering {
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
@@ -87,6 +90,7 @@ type recoveryResult struct {
 	// LastKnown is the latest node that was heard of, if later ones may have joined.
 	LastKnown  ranges.NodeID `json:"last_known_node,omitempty"`
 	Ranges     []lostRange   `json:"ranges"`
+	Choices    []choiceRow   `json:"two_histories,omitempty"`
 	Missing    []spanRow     `json:"missing,omitempty"`
 	Unreadable []nodeFile    `json:"unreadable,omitempty"`
 	Conflicts  []nodeFile    `json:"conflicts,omitempty"`
@@ -129,8 +133,38 @@ type lostRange struct {
 	Newest   *survivor  `json:"newest"`
 	Others   []survivor `json:"others"`
 	Older    bool       `json:"older,omitempty"`
+	Forked   bool       `json:"two_histories,omitempty"`
 	Complete bool       `json:"complete"`
 	Damaged  []spanRow  `json:"damaged,omitempty"`
+}
+
+// choiceRow is a range that would go on as it is, although its keys have another history.
+type choiceRow struct {
+	Range ranges.ID `json:"range"`
+	spanRow
+	// Holder is nil while the range elects one.
+	Holder *survivor  `json:"holder"`
+	Others []survivor `json:"others"`
+}
+
+func newChoiceRow(c *recovery.Choice) choiceRow {
+	row := choiceRow{Range: c.Desc.ID, spanRow: newSpanRows(c.Desc.Span)[0]}
+	if c.Holder != nil {
+		row.Holder = new(newSurvivor(c.Holder))
+	}
+	for _, other := range c.Others {
+		row.Others = append(row.Others, newSurvivor(other))
+	}
+	return row
+}
+
+func (c choiceRow) String() string {
+	chosen := "that has a majority"
+	if c.Holder != nil {
+		chosen = "of " + c.Holder.String()
+	}
+	return fmt.Sprintf("Range %d %v has two histories. The one %s goes on, and that of %s is kept in conflicts/.",
+		c.Range, c.spanRow, chosen, join(c.Others, " and ", survivor.String))
 }
 
 type survivor struct {
@@ -178,7 +212,7 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 		result.LastKnown = p.View.Nodes[n-1].ID
 	}
 	for _, r := range p.Ranges {
-		row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
+		row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Forked: r.Forked, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
 		for _, c := range r.Copies {
 			if c == r.Source {
 				row.Newest = new(newSurvivor(c))
@@ -187,6 +221,9 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 			}
 		}
 		result.Ranges = append(result.Ranges, row)
+	}
+	for _, c := range p.Choices {
+		result.Choices = append(result.Choices, newChoiceRow(c))
 	}
 	for _, h := range p.Hosts {
 		for _, why := range h.GetUnreadable() {
@@ -207,6 +244,8 @@ func (r lostRange) loss() string {
 	switch {
 	case r.Newest == nil:
 		return "everything: no copy is left"
+	case r.Forked:
+		loss = "the writes of its other history, which are kept in conflicts/"
 	case r.Complete:
 		loss = "no write"
 	case r.Newest.Importing:
@@ -239,6 +278,9 @@ func (r recoveryResult) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\n", name, row.spanRow, newest, join(row.Others, ", ", survivor.String), row.loss())
 	}
+	for _, row := range r.Choices {
+		fmt.Fprintln(w, row)
+	}
 	for _, span := range r.Missing {
 		fmt.Fprintf(w, "The keys in %v have no copy, and stay unavailable. --create-empty gives them a new range.\n", span)
 	}
@@ -252,7 +294,7 @@ func (r recoveryResult) write(w io.Writer) {
 		fmt.Fprintf(w, "The node at %s cannot read some old files: %s\n", safeLines(f.Addr), safeLines(f.File))
 	}
 	for _, f := range r.Conflicts {
-		fmt.Fprintf(w, "The node at %s keeps a history that lost a conflict: %s\n", safeLines(f.Addr), safeLines(f.File))
+		fmt.Fprintf(w, "The node at %s keeps a copy that may have writes which the cluster lacks: %s\n", safeLines(f.Addr), safeLines(f.File))
 	}
 	if r.LastKnown != 0 && !r.Recovered {
 		fmt.Fprintf(w, "The list of nodes is from caches, and ends with node %d. Any that joined later may have newer copies: start them, and name them in --addr.\n", r.LastKnown)
@@ -269,7 +311,9 @@ func (r recoveryResult) write(w io.Writer) {
 	switch ids := join(lost, ",", func(id ranges.NodeID) string { return nodeName(uint32(id)) }); {
 	case r.Recovered:
 		fmt.Fprintf(w, "Rebuilt %s. 'leasekeeper status --check' succeeds once each has five replicas again.\n", count(len(r.Ranges), "range"))
-	case len(r.Ranges) == 0:
+	case len(r.Ranges) == 0 && len(r.Choices) > 0 && len(lost) == 0:
+		fmt.Fprintln(w, "Nothing was changed. To go on with those histories, add: --confirm")
+	case len(r.Ranges)+len(r.Choices) == 0:
 		fmt.Fprintln(w, "No range needs rebuilding. Nothing was changed.")
 	case r.Obstacle != "":
 		fmt.Fprintf(w, "Nothing was changed, and the plan is not complete: %s.\n", safeLines(r.Obstacle))

@@ -69,12 +69,12 @@ func (m *member) gossip(ctx context.Context) {
 			continue
 		}
 		pause = min(pause*3/2, maxGossipPause)
-		addrs := someOf(others)
+		addrs := someOf(others, maxGossip)
 		if lacksAddresses(m.tracker.View()) {
-			addrs = append(addrs, someOf(m.book.unlistedCallers())...)
+			addrs = append(addrs, someOf(m.book.unlistedCallers(), maxGossip)...)
 		}
 		if m.tracker.Stale() {
-			addrs = append(addrs, someOf(m.beyondJoin())...)
+			addrs = append(addrs, someOf(m.beyondJoin(), maxGossip)...)
 		}
 		var asking sync.WaitGroup
 		for _, addr := range addrs {
@@ -88,11 +88,11 @@ func (m *member) gossip(ctx context.Context) {
 	}
 }
 
-// someOf returns as many of addrs as one round asks, at random.
-func someOf(addrs []string) []string {
-	addrs = slices.Clone(addrs)
-	rand.Shuffle(len(addrs), func(i, j int) { addrs[i], addrs[j] = addrs[j], addrs[i] })
-	return addrs[:min(len(addrs), maxGossip)]
+// someOf returns up to n of the items, at random.
+func someOf[T any](items []T, n int) []T {
+	items = slices.Clone(items)
+	rand.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items[:min(len(items), n)]
 }
 
 // beyondJoin returns the addresses of the other nodes that --join does not name.

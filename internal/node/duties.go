@@ -2,15 +2,12 @@ package node
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
-	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
 const (
@@ -56,36 +53,6 @@ func (m *member) saveViews(ctx context.Context) {
 	if err := save(ctx); err != nil {
 		m.log.Warn("cannot save the list of nodes", "error", err)
 	}
-}
-
-// freeSetAside deletes the files of a node that the directory used to be, if the disk is
-// nearly full and every range has removed that node. Until then a range may be recovered
-// from them, and no lack of room is a reason to lose them.
-func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
-	system.Repeat(ctx, m.log, "freeing data that was set aside", reclaimEvery, func(ctx context.Context) error {
-		if !m.store.Status().DiskFull {
-			return nil
-		}
-		return m.deleteUnneeded(ctx, cluster.Remaining)
-	})
-}
-
-func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error)) error {
-	stores, err := p.dir.SetAside()
-	for _, s := range stores {
-		left, err := remaining(ctx, &api.NodeRef{NodeId: uint32(s.Node)})
-		if err != nil {
-			return err
-		}
-		if left.Unknown || left.Replicas > 0 {
-			continue
-		}
-		p.log.Warn("deleting data that was set aside, since the disk is nearly full and no range needs it", "node", s.Node)
-		if err := errors.Join(p.cfg.FS.RemoveAll(s.State), p.cfg.FS.RemoveAll(s.Log)); err != nil {
-			return err
-		}
-	}
-	return err
 }
 
 // beat reports to the liveness range.

@@ -136,14 +136,13 @@ func (m *member) run(stop context.Context) error {
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting,
+		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside,
 	} {
 		work.Go(func() { duty(ctx) })
 	}
 	work.Go(func() { m.followVersion(ctx) })
 	servers, operators := m.newServers()
 	work.Go(func() { m.freeSetAside(ctx, operators) })
-	work.Go(func() { m.reconcileRivals(ctx, operators) })
 	servers.Start()
 	m.lobby.leave()
 	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))

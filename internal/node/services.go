@@ -15,7 +15,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -110,7 +109,6 @@ type shownStore struct {
 	*store.Store
 	closed   func() string
 	scrubber *scrub.Scrubber
-	tracker  *membership.Tracker
 }
 
 func (s shownStore) Status() store.Status {
@@ -124,13 +122,7 @@ func (s shownStore) Status() store.Status {
 
 func (s shownStore) Scrubbed() scrub.Status { return s.scrubber.Status() }
 
-// Supersede also tells the node's view, which might go on asking the losers for the system ranges.
-func (s shownStore) Supersede(winner *ranges.Descriptor) {
-	s.tracker.Learn([]*ranges.Descriptor{winner}, nil)
-	s.Store.Supersede(winner)
-}
-
-func (m *member) shown() shownStore { return shownStore{m.store, m.closed, m.scrubber, m.tracker} }
+func (m *member) shown() shownStore { return shownStore{m.store, m.closed, m.scrubber} }
 
 // sampledStore is the store as requests reach it, in view of the allocator.
 type sampledStore struct {

@@ -28,6 +28,8 @@ const (
 	holdTopic
 	// agreedTopic says that another replica has the same checksum as the receiver.
 	agreedTopic
+	// epochTopic tells the receiver's node that some keys are in a higher recovery epoch than its replica's.
+	epochTopic topic = 16
 )
 
 // correspondent is another replica, with what it takes to address an aside to it.
@@ -88,6 +90,8 @@ func (s *Store) receiveAside(m *consensus.Message, from *link) {
 	switch r := a.replica; {
 	case about == removedTopic:
 		s.hearRemoved(a)
+	case about == epochTopic:
+		s.hearEpoch(a)
 	case about == askSumTopic:
 		s.hearAskSum(a)
 	case about == askPieceTopic:

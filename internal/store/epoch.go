@@ -12,7 +12,7 @@ import (
 // it before any write of its own. done may be nil.
 func (r *localReplica) proposeEpoch(forked bool, done func(error)) {
 	final := r.outlook().final
-	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision))
+	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision), uint64(r.store.fences.known.Highest(final.Desc.Space, final.Desc.Span).Epoch))
 	c := replica.Command{Kind: replica.NewEpoch, Recovery: ranges.NextRecoveryEpoch(r.store.now.Wall.Time(), seen), Forked: forked}
 	r.addProposal(proposal{position: r.append(&c, consensus.Announced), done: done})
 }
@@ -23,4 +23,5 @@ func (r *localReplica) applyEpoch() {
 		r.setPhase(keeper.Vacant)
 	}
 	r.saveDescriptor()
+	r.noteEpoch()
 }

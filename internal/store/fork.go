@@ -2,111 +2,74 @@ package store
 
 import (
 	"bytes"
-	"cmp"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
-	"strings"
-	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
-const (
-	// conflictsName is the directory, beside the log's, of the histories that lost a conflict.
-	conflictsName = "conflicts"
-	historySuffix = ".history"
-	// disowned is the generation of the remnant of a replica that has given way. Its keys must
-	// not pass for later than the winner's, whatever changes it had seen.
-	disowned = 0
-)
-
-// forks deals with a range that has two histories. That takes a voter whose disk went back
-// in time with no trace in its files, and which then formed a majority with replicas that
-// had missed the same writes.
+// forks deals with a range that has two histories in one recovery epoch. That takes a voter whose
+// disk went back in time and was trusted all the same, and which then formed a majority with
+// replicas that had missed the same writes.
 //
-// The history that elects a leader goes on. A replica with the other saves all its keys to a
-// file, empties its log, and is absent until that leader sends it a snapshot.
+// Nothing here chooses between the two. A replica that meets the other history saves its keys in
+// a file and stops, and takes no snapshot until an operator has overridden the range.
 type forks struct {
-	doubted map[ranges.ID]doubt
-	// leaving has the replicas that are about to give way.
+	// leaving has the replicas that heed no message, because they are about to stop or be fenced.
 	leaving []*localReplica
-	// kept counts the files, for any goroutine.
-	kept atomic.Int64
-	// oldDisks has the peers that have been doubted, here or by the sender of a removal notice.
+	// oldDisks has the peers that are known to have been trusted after losing writes.
 	oldDisks []ranges.NodeID
-	// misled means that some peer has been doubted, or has shown another history's descriptor.
-	misled atomic.Bool
-}
-
-func (f *forks) noteOldDisk(peer ranges.NodeID) {
-	if !slices.Contains(f.oldDisks, peer) {
-		f.oldDisks = append(f.oldDisks, peer)
-	}
-}
-
-// namesOldDisk reports whether the range may have gone on with a disk that had lost writes.
-func (f *forks) namesOldDisk(desc *ranges.Descriptor) bool {
-	return slices.ContainsFunc(desc.Replicas, func(r ranges.Replica) bool { return slices.Contains(f.oldDisks, r.Node) })
-}
-
-// doubt is cast on a replica when one of its range's voters turns out to have run on an old disk.
-type doubt struct {
-	// Position is where the log then ended. Any write up to there may have been acknowledged,
-	// though its commit is not known here, so none may be overwritten without being kept.
-	replica.Position
-	voter ranges.NodeID
 }
 
 // Doubt says that a peer has taken part under its ID after losing what it acknowledged.
 func (s *Store) Doubt(peer ranges.NodeID) { s.inbox.post(func() { s.doubt(peer) }, nil) }
 
 func (s *Store) doubt(peer ranges.NodeID) {
-	s.forks.misled.Store(true)
-	s.forks.noteOldDisk(peer)
-	if s.forks.doubted == nil {
-		s.forks.doubted = map[ranges.ID]doubt{}
-	}
-	for _, e := range s.index.current {
-		if member, shared := e.desc.On(peer); shared && member.Votes() {
-			s.forks.doubted[e.desc.ID] = doubt{e.replica.outlook().state.Applied, peer}
-		}
+	// Where a restarted disk has to be proved current, an old one cannot have counted.
+	trusted := s.cfg.TrustDisk || !s.cfg.Version.Allows(version.IncarnationProofs)
+	if trusted && !slices.Contains(s.forks.oldDisks, peer) {
+		s.forks.oldDisks = append(s.forks.oldDisks, peer)
 	}
 }
 
-// passDoubt follows a split. After a crash the half may have a log already, with writes of its own.
-func (r *localReplica) passDoubt(half *localReplica) {
-	doubted := r.store.forks.doubted
-	if d := doubted[r.state.Desc.ID]; r.state.Applied.Index <= d.Index {
-		doubted[half.state.Desc.ID] = doubt{half.outlook().state.Applied, d.voter}
-	}
-}
-
-// doubted reports whether the range may have another history. Once it has removed the old
-// disk, a majority without that has agreed on this one.
+// doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
+// Whatever would overwrite the replica then counts as another history, since neither a snapshot nor
+// a removal shows that it is not. Once the range has removed that disk, a majority without it has agreed.
 func (r *localReplica) doubted() bool {
-	_, member := r.state.Desc.On(r.store.forks.doubted[r.state.Desc.ID].voter)
-	return member
+	return slices.ContainsFunc(r.store.forks.oldDisks, func(old ranges.NodeID) bool {
+		_, member := r.state.Desc.On(old)
+		return member
+	})
 }
 
-// forked reports whether m shows, or an earlier message has, that the replica must give way.
+// sendsDoubted reports whether the replica's snapshots may be of another history than what they would replace.
+// If a replica on this node has stopped, this one may have been split from it after the fork.
+func (r *localReplica) sendsDoubted() bool {
+	return r.doubted() || slices.ContainsFunc(r.store.leftovers.remnants, func(m state.Remnant) bool {
+		return stopped(&m) && !r.state.Desc.Overrides(m.State.Desc)
+	})
+}
+
+// forked stops the replica if m is of another history, and reports whether m must be ignored.
 func (r *localReplica) forked(m *consensus.Message) bool {
-	f, held := &r.store.forks, r.state.Lease
+	held := r.state.Lease
 	// Only a term's leader acquires in it, so this is a second leader of that term.
 	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
 		m.Term >= r.group.Standing().Term
-	if rival || r.group.Contradicts(m, f.doubted[r.state.Desc.ID].Index) || r.bringsForeignEntries(m) {
-		r.giveWay(m.Term)
+	// A write may have been acknowledged although its commit is not known here.
+	var lastWrite uint64
+	if m.Kind == consensus.Append && r.doubted() {
+		lastWrite = r.outlook().state.Applied.Index
 	}
-	return slices.Contains(f.leaving, r)
+	if rival || r.group.Contradicts(m, lastWrite) || r.bringsForeignEntries(m) {
+		r.stopForked()
+	}
+	return slices.Contains(r.store.forks.leaving, r)
 }
 
 func (r *localReplica) signature() replica.Signature {
@@ -144,227 +107,155 @@ func rivals(a, b lease.Lease) bool { return a.Term == b.Term && a.Holder != b.Ho
 // checkSuccession looks at the lease that a new holder saw.
 func (r *localReplica) checkSuccession(seen, held lease.Lease) {
 	if rivals(seen, held) {
-		r.giveWay(r.group.Standing().Term)
+		r.stopForked()
 	}
 }
 
-// checkForks says why a snapshot must wait, if it may be of another history than the local
-// replicas of its keys. It has those that have lost give way.
-func (in *incoming) checkForks() (err error) {
-	s, desc, at := in.store, in.State.Desc, in.State.Applied
-	undone := in.undoneSplits()
+// checkForks stops each local replica that the snapshot shows to be of another history, and
+// says why the snapshot must be refused if any has stopped.
+func (in *incoming) checkForks() error {
+	s, desc := in.store, in.State.Desc
+	forked := s.awaitsOverride(desc)
 	for _, e := range s.index.current.overlapping(desc) {
-		r, applied, doubt := e.replica, e.replica.state.Applied, s.forks.doubted[e.desc.ID]
-		var loses bool
-		switch {
-		case e.desc.ID == desc.ID:
-			// A snapshot does not show whether it follows from a doubted log.
-			loses = r.self == in.To && (applied.Index <= doubt.Index && at.Term > doubt.Term || rivals(in.State.Lease, r.state.Lease))
-		case in.isTwinOf(r):
-			if loses = in.outranks(r); !loses {
-				return fmt.Errorf("range %d has the same first key as range %d, and is of the history that goes on", e.desc.ID, desc.ID)
-			}
-		case desc.Span.Covers(e.desc.Span):
-			loses = slices.Contains(undone, r)
-		case in.mayBeUndoneBy(r):
+		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
+		if in.accepted && in.conflictsWith(e.replica) {
+			e.replica.stopForked()
+			forked = true
+		}
+		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
+		if r := e.replica; e.desc.ID != desc.ID && e.desc.Generation < desc.Generation && r.group.Leading() && r.hearsMajority() {
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
-		if loses {
-			err = in.oust(r)
-		}
 	}
-	return err
+	if forked {
+		return fmt.Errorf("range %d has another history on node %d, which waits for 'leasekeeper recover'", desc.ID, s.cfg.Node)
+	}
+	return nil
 }
 
-// isTwinOf reports whether another range was split off at the same key, which no one history does twice.
-func (in *incoming) isTwinOf(r *localReplica) bool {
-	return in.State.Born.Term != 0 && r.state.Born.Term != 0 && bytes.Equal(in.State.Desc.Span.Start, r.state.Desc.Span.Start)
-}
-
-// outranks chooses between twins, which share no election. One that has a leader goes on. Otherwise
-// every node chooses alike, and as checkOwners would.
-func (in *incoming) outranks(twin *localReplica) bool {
-	if _, led := twin.leaderElsewhere(); led || twin.group.Leading() && twin.hearsMajority() {
-		return false
-	}
-	ours, theirs := twin.state.Desc, in.State.Desc
-	return cmp.Or(cmp.Compare(theirs.Generation, ours.Generation), cmp.Compare(theirs.ID, ours.ID)) > 0
-}
-
-// mayBeUndoneBy reports whether parent, which has the snapshot's keys and more, may have gone on without
-// the split. It would pass for one that is merely behind. The parent's election settles which history wins.
-func (in *incoming) mayBeUndoneBy(parent *localReplica) bool {
-	ours, theirs, born := parent.state.Desc.Generation, in.State.Desc.Generation, in.State.Born
-	if ours > theirs {
-		return false // checkOwners refuses it.
-	}
-	// A split raises the generation, so a true ancestor's is lower. Terms rise with each split, so a parent that
-	// is before it shows nothing. If it gave way on a doubt alone, the other history's parent might have too.
-	if born.Term != 0 && (ours == theirs || !parent.state.Applied.Before(born) || parent.doubted() || in.Doubted) {
+// conflictsWith reports whether the snapshot cannot, or may not, follow from a replica whose generation is no higher.
+func (in *incoming) conflictsWith(r *localReplica) bool {
+	ours, theirs, born := r.state.Desc, in.State.Desc, in.State.Born
+	switch {
+	case r.doubted(), in.Doubted, ranges.Diverged(ours, theirs):
 		return true
+	case !ours.Span.Covers(theirs.Span):
+		return true // Ranges never merge.
+	case ours.ID == theirs.ID:
+		return rivals(in.State.Lease, r.state.Lease)
 	}
-	// Only its followers can tell a leader whether it is behind.
-	return ours < theirs && parent.group.Leading() && parent.hearsMajority()
+	// The snapshot is of a half of the replica's range. One history does not split twice at a key, or go past a split without it.
+	return born.Term != 0 && (ours.Generation == theirs.Generation || !r.state.Applied.Before(born) || bytes.Equal(ours.Span.Start, theirs.Span.Start))
 }
 
-// keepDoubted is the last check of a snapshot, which does not show whether it follows from the
-// replicas that it would replace. They give way if either side knows that it may not, or if their bounds show it.
-// Each split raises the terms, so no position tells another history's parent from one that is behind.
-func (in *incoming) keepDoubted() (err error) {
-	desc := in.State.Desc
-	for _, e := range in.store.index.current.overlapping(desc) {
-		// A doubted replica has judged its own snapshot in checkForks. It must outlast a recovery's, which is never accepted.
-		r := e.replica
-		another := in.accepted && (e.desc.ID != desc.ID || r.self != in.To)
-		// Ranges never merge, so in one history a later range has no keys that an earlier one lacks.
-		merges := in.accepted && !e.desc.Span.Covers(desc.Span)
-		apart := in.accepted && ranges.Diverged(desc, e.desc)
-		if merges || apart || r.doubted() && another || !r.doubted() && in.Doubted {
-			err = in.oust(r)
-		}
-	}
-	return err
-}
-
-// keepRemoved reports whether proof shows a replica to have been removed, and is or may be of another history. That
-// replica must not be deleted, since no append or snapshot would ever show the conflict. It gives way, unless its own
-// history may be the one to go on. led is false if the proof's is known to have no leader.
-func (s *Store) keepRemoved(proof *ranges.Descriptor, led bool) (some bool) {
+// stopRemoved stops the replicas that proof would remove, if it is or may be of another
+// history, and reports whether there are any. No append or snapshot would ever show that conflict.
+func (s *Store) stopRemoved(proof *ranges.Descriptor) (some bool) {
 	for _, e := range s.index.current.overlapping(proof) {
 		// Ranges never merge, so one that a later range covers was split off in another history.
 		meant := e.desc.ID == proof.ID || proof.Generation > e.desc.Generation && proof.Span.Covers(e.desc.Span)
-		r, diverged := e.replica, ranges.Diverged(proof, e.desc)
-		if !meant || !proof.Removed(r.self) || !diverged && !r.doubted() && !s.forks.namesOldDisk(e.desc) {
-			continue
-		}
-		if some = true; diverged && (!led || proof.Generation <= r.outlook().final.Desc.Generation) {
-			s.forks.misled.Store(true) // A bid settles it.
-		} else {
-			r.giveWay(0)
+		if r := e.replica; meant && proof.Removed(r.self) && (ranges.Diverged(proof, e.desc) || r.doubted()) {
+			r.stopForked()
+			some = true
 		}
 	}
 	return some
 }
 
-// oust has r give way, and returns why the snapshot must wait.
-func (in *incoming) oust(r *localReplica) error {
-	r.giveWay(in.State.Applied.Term)
-	return fmt.Errorf("range %d has another history here, which must be kept first", r.state.Desc.ID)
-}
-
-// undoneSplits returns the ranges inside the snapshot's span that were split off in a history that
-// lost, if its range has given way here. Ranges never merge, so a snapshot that is not from
-// before such a split, and yet has its keys, is of the other history. So is one with a rival lease.
-func (in *incoming) undoneSplits() (halves []*localReplica) {
-	s, desc, at := in.store, in.State.Desc, in.State.Applied
-	lost := slices.IndexFunc(s.leftovers.remnants, func(m state.Remnant) bool {
-		return m.State.Desc.ID == desc.ID && m.State.Desc.Generation == disowned
-	})
-	if lost < 0 {
-		return nil
-	}
-	inside := s.index.current.overlapping(desc)
-	pastSplit := slices.ContainsFunc(inside, func(e entry) bool {
-		born := e.replica.state.Born
-		return desc.Span.Covers(e.desc.Span) && born.Term != 0 && !at.Before(born)
-	})
-	parent := &s.leftovers.remnants[lost].State
-	pastParent := rivals(in.State.Lease, parent.Lease) || !at.Before(parent.Applied)
-	for _, e := range inside {
-		// A half with keys that the parent kept to its end has come since, perhaps from the snapshot's own future.
-		if pastSplit || pastParent && !overlap(e.desc, parent.Desc) {
-			halves = append(halves, e.replica)
-		}
-	}
-	return halves
-}
-
-// giveWay starts in a later turn, since the caller may be in the middle of applying entries.
-func (r *localReplica) giveWay(term uint64) {
+// stopForked takes effect in a later turn, since the caller may be in the middle of applying entries.
+func (r *localReplica) stopForked() {
 	s := r.store
 	if slices.Contains(s.forks.leaving, r) {
 		return
 	}
 	s.forks.leaving = append(s.forks.leaving, r)
 	s.inbox.post(func() {
-		s.forks.leaving = slices.DeleteFunc(s.forks.leaving, func(other *localReplica) bool { return other == r })
-		if r.closed {
-			return
-		}
-		if r.applyLog(); r.closed {
-			return
-		}
-		desc := r.state.Desc
-		r.enqueue(task{})
-		s.close(r)
-		s.snapshots.installs = append(s.snapshots.installs, desc)
-		s.applier.afterAll(func() {
-			// It is pinned by the worker, which is the one that is sure to close it.
-			s.work(ChoreLane, func() error { return s.keepHistory(r.state) }, func() { r.disown(term) })
+		r.afterWholeLog(func() {
+			desc := r.state.Desc
+			s.close(r)
+			s.snapshots.installs = append(s.snapshots.installs, desc)
+			s.applier.afterAll(func() {
+				// The keys are pinned by the worker, which is the one that is sure to let go of them.
+				s.work(ChoreLane, func() error { return s.keepHistory(r.state, desc.Span, ofAnotherHistory) }, r.disown)
+			})
 		})
 	}, nil)
 }
 
-// disown empties the log before the replica goes from the engine. A crash in between
-// leaves its old keys, whose conflict is found again.
-func (r *localReplica) disown(term uint64) {
+// afterWholeLog has a replica that is leaving give up its lease and apply every write in its log.
+// It then calls then, at once if the log is synced, unless the replica has been closed meanwhile.
+func (r *localReplica) afterWholeLog(then func()) {
+	s := r.store
+	if !r.closed && r.tenure != nil {
+		r.resign()
+	}
+	if !r.closed && !r.applyLog() && !r.closed {
+		s.host.WhenSynced(func() { s.inbox.post(func() { r.afterWholeLog(then) }, nil) })
+		return
+	}
+	s.forks.leaving = slices.DeleteFunc(s.forks.leaving, func(other *localReplica) bool { return other == r })
+	if !r.closed {
+		r.enqueue(task{})
+		then()
+	}
+}
+
+// disown turns a closed replica, whose keys have been saved, into a stopped remnant. It empties
+// the log before the replica goes from the engine. A crash in between leaves its old keys, whose
+// conflict is found again.
+func (r *localReplica) disown() {
 	s, desc := r.store, r.state.Desc
-	r.group.Disown(term)
+	s.host.Disown(r.group.Key())
 	s.host.WhenSynced(func() {
 		left := r.state
 		left.Desc = new(*desc)
-		left.Desc.Generation = disowned
+		left.Desc.Replicas = nil
 		s.keepRemnant(left)
 		s.edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.leftovers.logs[r.group.Key()] = 0
 		s.snapshots.installs = slices.DeleteFunc(s.snapshots.installs, func(d *ranges.Descriptor) bool { return d == desc })
-		delete(s.forks.doubted, desc.ID)
+		s.applier.afterAll(func() { s.work(ChoreLane, s.cfg.Engine.Flush, func() {}) })
 	})
 }
 
-func (s *Store) conflictsDir() string {
-	return s.cfg.FS.PathJoin(s.cfg.FS.PathDir(s.cfg.LogDir), conflictsName)
+// stopped reports whether a remnant is of a replica that met another history. Its descriptor has
+// no members, since it is not known which history's those would be.
+func stopped(m *state.Remnant) bool { return len(m.State.Desc.Replicas) == 0 }
+
+// awaitsOverride reports whether some of desc's keys have stopped here, and desc is from before any override of that.
+func (s *Store) awaitsOverride(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(s.leftovers.remnants, func(m state.Remnant) bool {
+		return stopped(&m) && remnantOverlaps(&m, desc) && !desc.Overrides(m.State.Desc)
+	})
 }
 
-// keepHistory durably saves the keys of a replica that applies nothing meanwhile. It runs off the loop.
-func (s *Store) keepHistory(st replica.State) error {
-	files, dir := s.cfg.FS, s.conflictsDir()
-	path := files.PathJoin(dir, fmt.Sprintf("range-%d-term-%d-entry-%d%s", st.Desc.ID, st.Applied.Term, st.Applied.Index, historySuffix))
-	if err := disk.MakeDir(files, dir); err != nil {
-		return err
+// Choose takes an operator's word that, of the histories of its keys, the one with the given
+// descriptor is to go on. Local replicas of any other stop. If holder is set, this node must
+// hold the range, and overrides it so that its stopped replicas can be replaced.
+func (s *Store) Choose(chosen *ranges.Descriptor, holder bool, done func(error)) {
+	if !holder {
+		s.inbox.post(func() {
+			for _, e := range s.index.current.overlapping(chosen) {
+				if ranges.Apart(chosen, e.desc) && !e.desc.Overrides(chosen) {
+					e.replica.stopForked()
+				}
+			}
+			done(nil)
+		}, func() { done(ErrStopped) })
+		return
 	}
-	file, err := files.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	snap := s.cfg.Engine.Snapshot(st, 0)
-	defer snap.Close()
-	// Of a replica that is damaged as well, the file has the keys before the damage.
-	if _, err = snap.WriteTo(file); state.IsDamage(err) {
-		err = nil
-	}
-	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, dir)); err != nil {
-		return fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, err)
-	}
-	s.cfg.Logger.Error("a range has two histories, and this node's has lost: acknowledged writes may be in the file alone",
-		"range", st.Desc.ID, "file", path)
-	_, err = s.Conflicts()
-	return err
-}
-
-// Conflicts lists the files that hold histories which lost a conflict, and brings their
-// count in Status up to date. It waits for the disk. Only an operator deletes them.
-func (s *Store) Conflicts() (paths []string, _ error) {
-	names, err := s.cfg.FS.List(s.conflictsDir())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		if strings.HasSuffix(name, historySuffix) {
-			paths = append(paths, s.cfg.FS.PathJoin(s.conflictsDir(), name))
+	s.asHolder(chosen.ID, done, func(r *localReplica) error {
+		switch {
+		case r.state.Desc.Generation != chosen.Generation:
+			return fmt.Errorf("%w: the range has changed since it was chosen", ranges.ErrBadChange)
+		case s.cfg.Version.Allows(version.RecoveryEpochs):
+			r.proposeEpoch(true, done)
+		default:
+			// A leap in the generation is all that 0.2 knows of an override.
+			r.tenure.changingRange = true
+			c := replica.Command{Kind: replica.Outbid, Generation: chosen.Generation + ranges.GenerationLeap}
+			r.propose(&c, consensus.Announced, proposal{done: done})
 		}
-	}
-	s.forks.kept.Store(int64(len(paths)))
-	return paths, nil
+		return nil
+	})
 }

@@ -3,22 +3,30 @@ package store
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
-// forkWithSplits gives the key "z" two histories. In the first it is "lost", and is split off again
+// newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
+func newTrustingSite(t *testing.T, v version.Cluster, roles ...api.Role) (*site, *node) {
+	c, holder := newClusterAt(t, v, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
+	for _, n := range c.nodes {
+		n.cfg.Network, n.cfg.TrustDisk = courier{n}, true
+	}
+	return &site{c}, holder
+}
+
+// forkWithSplits gives the key "z" two histories. In the first it is "first", and is split off again
 // at each of the given keys. In the second it has each of the values. It returns a node of each
 // history, just as they meet. The node whose disk went back takes no further part.
 func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...string) (c *site, first, second *node) {
-	c, first = newSite(t, voters(3)...)
+	c, first = newTrustingSite(t, version.Latest, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(second)
@@ -26,7 +34,7 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 	c.boot(first, c.image(first))
 	c.advance(2 * time.Second)
 	holder := c.holderAmong(first, forgetful)
-	c.result(holder.write("z", "lost"))
+	c.result(holder.write("z", "first"))
 	for i, key := range splits {
 		left := theRange + ranges.ID(i)
 		c.call(func(context.Context) error {
@@ -46,141 +54,11 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 	for _, value := range values {
 		c.result(c.holderAmong(second, forgetful).write("z", value))
 	}
+	c.result(c.holderAmong(second, forgetful).write("a", "tells the follower of the last commit"))
 	c.advance(time.Second)
 	c.halt(forgetful)
 	c.boot(first, c.image(first))
 	return c, first, second
-}
-
-// The winner needs the loser for a majority, so it commits nothing until its snapshot is taken.
-// Both histories are in one term, and the loser has split the range in it.
-func TestASplitThatLostAConflictIsUndone(t *testing.T) {
-	for name, restarts := range map[string]bool{"at once": false, "after a restart": true} {
-		t.Run(name, func(t *testing.T) {
-			c, first, second := forkWithSplits(t, false, []string{"m"}, "1", "2", "3", "4", "5", "6", "won")
-			if restarts {
-				c.await("the parent gives way", func() bool { return len(first.leftovers.remnants) > 0 })
-				c.boot(first, c.image(first))
-			}
-			c.advance(15 * time.Second)
-			if got, kept := c.holderAmong(first, second).valueOf("z"), first.keptValues("z"); got != "won" || !slices.Equal(kept, []string{"lost"}) {
-				t.Errorf("the key has %q, and the kept histories have %v", got, kept)
-			}
-		})
-	}
-}
-
-// Each split raises the terms of its halves, so the other history looks like a parent that is behind.
-func TestBothHistoriesAreKeptWhenOneHasSplitAgainAndAgain(t *testing.T) {
-	for _, secondLeads := range []bool{true, false} {
-		c, first, second := forkWithSplits(t, secondLeads, []string{"c", "m", "t"}, "second")
-		c.advance(15 * time.Second)
-		if both := c.keptAndServed("z", first, second); !slices.Equal(both, []string{"lost", "second"}) {
-			t.Errorf("the second leads: %t; the kept and the served values are %v", secondLeads, both)
-		}
-	}
-}
-
-// restrain keeps the range from electing a leader, so that its halves meet the other history first.
-func (c *site) restrain(nodes ...*node) {
-	for _, n := range nodes {
-		n.replicas[theRange].keeping.restraint = c.now.Mono.Add(3 * time.Second)
-	}
-}
-
-func TestAParentThatDoesNotLeadIsKeptBeforeAnotherHistorysHalvesReplaceIt(t *testing.T) {
-	for name, senderKnows := range map[string]bool{"the sender has met the old disk": true, "the receiver has": false} {
-		t.Run(name, func(t *testing.T) {
-			c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
-			c.boot(second, c.image(second))
-			c.restrain(first, second)
-			told := second
-			if senderKnows {
-				told = first
-			}
-			told.Doubt(c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.muted })].cfg.Node)
-			c.advance(20 * time.Second)
-			if both := c.keptAndServed("z", first, second); !slices.Equal(both, []string{"lost", "second"}) {
-				t.Errorf("the kept and the served values are %v", both)
-			}
-		})
-	}
-}
-
-// The loser's parent has given way, and the winner has split since it began to send its own.
-func TestADelayedSnapshotDoesNotUndoTheWinnersSplit(t *testing.T) {
-	c, winner := newSite(t, voters(3)...)
-	c.result(winner.write("z", "won"))
-	c.advance(time.Second)
-	loser := c.other(winner)
-	held := new(bytes.Buffer)
-	for _, n := range c.around(loser) {
-		n.cfg.Network = delaying{courier{n}, held}
-	}
-	loser.replicas[theRange].giveWay(0)
-	c.await("the parent's snapshot", func() bool { return held.Len() > 0 })
-	holder := c.holderAmong(c.around(loser)...)
-	c.call(func(context.Context) error {
-		done := make(chan error, 1)
-		holder.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
-		return <-done
-	})
-	c.await("the half's snapshot", func() bool { return loser.replicas[theRange+1] != nil })
-	loser.ReceiveSnapshot(bytes.NewReader(held.Bytes()), func(error) {})
-	c.advance(time.Second)
-	if kept := loser.Status().Conflicts; kept != 1 {
-		t.Errorf("%d histories have been kept, and only the parent's has lost", kept)
-	}
-}
-
-// delaying is a network on which the parent's snapshots fail. It holds the first one back.
-type delaying struct {
-	courier
-	held *bytes.Buffer
-}
-
-func (n delaying) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
-	if snap.State.Desc.ID != theRange {
-		n.courier.SendSnapshot(to, snap, done)
-		return
-	}
-	if n.held.Len() == 0 {
-		_, err := snap.WriteTo(n.held)
-		n.cluster.must(err)
-	}
-	done(ErrStopped)
-}
-
-// keptAndServed returns, in order, the key's values in the nodes' conflict files and in their answers.
-func (c *site) keptAndServed(key string, nodes ...*node) (values []string) {
-	for _, n := range nodes {
-		answer := n.get(key)
-		c.advance(2 * time.Second)
-		values = append(values, n.keptValues(key)...)
-		for _, result := range (*answer).GetResult().GetResults() {
-			values = append(values, string(result.Kvs[0].Value))
-		}
-	}
-	slices.Sort(values)
-	return values
-}
-
-// The witness stays away until the other history has removed it, so no append or snapshot shows the conflict.
-func TestAHistoryIsKeptBeforeTheOtherOnesRemovalDeletesIt(t *testing.T) {
-	c, first, second := forkWithSplits(t, true, nil, "second")
-	c.halt(second)
-	first.Doubt(c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.muted && n != second })].cfg.Node)
-	proof := *second.replicas[theRange].state.Desc
-	proof.Generation++
-	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.cfg.Node })
-	for range 3 {
-		c.advance(2 * time.Second)
-		first.Forget(&proof)
-	}
-	c.advance(time.Second)
-	if kept := first.keptValues("z"); !slices.Equal(kept, []string{"lost"}) || len(first.replicas)+first.leftovers.count() > 0 {
-		t.Errorf("the kept histories have %v, and %d replicas and %d leftovers remain", kept, len(first.replicas), first.leftovers.count())
-	}
 }
 
 // urgentSnapshot returns the node's keys under the given state, as a range with no majority would send them to another node.
@@ -209,64 +87,128 @@ func (c *site) oldDisk(others ...*node) *node {
 	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(others, n) })]
 }
 
-// A node of the losing history returns late, and its last half looks for a majority.
-func TestAHalfThatLostDoesNotReplaceTheParentThatWon(t *testing.T) {
+// copiesOf returns, in order, the key's values in the nodes' files and in their replicas, whether or not those serve.
+func (c *site) copiesOf(key string, nodes ...*node) (values []string) {
+	for _, n := range nodes {
+		values = append(values, n.keptValues(key)...)
+		if desc, _ := n.Lookup(api.Space_SPACE_USER, []byte(key), false); desc != nil {
+			get := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte(key)}}}}}
+			resp, err := n.cfg.Engine.Read(&api.Request{Batch: get}, desc)
+			c.must(err)
+			for _, kv := range resp.GetResult().GetResults()[0].GetKvs() {
+				values = append(values, string(kv.Value))
+			}
+		}
+	}
+	slices.Sort(values)
+	return slices.Compact(values)
+}
+
+// expectNoWinner fails unless some node has stopped, none serves the key, and both of its values are still there.
+func (c *site) expectNoWinner(key string, both []string, nodes ...*node) {
+	c.t.Helper()
+	if got := c.copiesOf(key, nodes...); !slices.Equal(got, both) {
+		c.t.Errorf("the kept and the live values are %v, not %v", got, both)
+	}
+	for _, n := range nodes {
+		answer := n.get(key)
+		if c.advance(2 * time.Second); (*answer).GetResult() != nil {
+			c.t.Errorf("node %d answers %v", n.cfg.Node, *answer)
+		}
+	}
+	if !slices.ContainsFunc(nodes, func(n *node) bool { return n.Status().Forked > 0 && n.Status().Conflicts > 0 }) {
+		c.t.Error("no node reports the conflict")
+	}
+}
+
+// Each history needs the other's node for a majority. Each split raises the terms of its halves, so
+// the history that has not split looks like a parent that is behind.
+func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 	for name, tc := range map[string]struct {
-		splits []string
-		before func(c *site, holder, follower *node)
+		secondLeads bool
+		splits      []string
+		values      []string
 	}{
-		"a change of members has brought the parent to its generation": {[]string{"m"}, func(c *site, holder, follower *node) {
-			c.reconfigure(holder, ranges.Step{Kind: ranges.EnterJoint, Outgoing: c.oldDisk(holder, follower).cfg.Node})
-		}},
-		"its splits have raised its terms above the parent's": {[]string{"c", "e", "g", "i", "k", "m"}, func(c *site, holder, follower *node) {
-			follower.Doubt(c.oldDisk(holder, follower).cfg.Node)
-		}},
+		"no split": {true, nil, []string{"second"}},
+		"both are in one term, in which the first has split": {false, []string{"m"}, []string{"1", "2", "3", "4", "5", "6", "second"}},
+		"the first has split again and again":                {false, []string{"c", "m", "t"}, []string{"second"}},
+		"it has, and the second has a leader":                {true, []string{"c", "m", "t"}, []string{"second"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, first, second := forkWithSplits(t, false, tc.splits, "1", "2", "3", "4", "5", "6", "won")
-			half, late := first.replicas[theRange+ranges.ID(len(tc.splits))].state, map[*node][]byte{}
-			for _, n := range []*node{first, second} {
-				late[n] = first.urgentSnapshot(half, n)
+			c, first, second := forkWithSplits(t, tc.secondLeads, tc.splits, tc.values...)
+			both := []string{"first", "second"}
+			for range 2 {
+				c.advance(15 * time.Second)
+				c.expectNoWinner("z", both, first, second)
+				c.boot(first, c.image(first))
+				c.boot(second, c.image(second))
 			}
+			c.advance(2 * witnessWait)
+			c.recoverFrom(second, true, first)
 			c.advance(15 * time.Second)
-			holder, follower := first, second
-			if c.holderAmong(first, second) == second {
-				holder, follower = second, first
+			if got, all := c.holderAmong(first, second).valueOf("z"), c.copiesOf("z", first, second); got != "second" || !slices.Equal(all, both) {
+				t.Errorf("the key has %q, and the kept and the live values are %v", got, all)
 			}
-			tc.before(c, holder, follower)
-			c.advance(time.Second)
-			for n, snapshot := range late {
-				if err := c.offer(n, snapshot); err == nil || n.replicas[theRange] == nil {
-					t.Fatalf("node %d has given up the parent, and answered %v", n.cfg.Node, err)
-				}
-			}
-			if got := c.holderAmong(first, second).valueOf("z"); got != "won" {
-				t.Errorf("the key has %q", got)
+			if first.Status().Forked+second.Status().Forked > 0 {
+				t.Error("a replica is still stopped")
 			}
 		})
 	}
 }
 
-// The winner has removed the old disk and moved its lease, so only its bounds show that it is another history.
-func TestHalvesAreKeptBeforeAParentThatNeverSplitReplacesThem(t *testing.T) {
-	c, first, second := forkWithSplits(t, true, []string{"m"}, "second")
+// The witness stays away until the other history has removed it, so no append or snapshot shows the conflict.
+func TestAnotherHistorysRemovalDeletesNothing(t *testing.T) {
+	c, first, second := forkWithSplits(t, true, nil, "second")
 	c.halt(second)
-	later := second.replicas[theRange].state
-	later.Desc = new(*later.Desc)
-	later.Desc.Generation += 2
-	later.Applied = replica.Position{Index: later.Applied.Index + 20, Term: later.Applied.Term + 5}
-	later.Lease.Term = later.Applied.Term
-	c.advance(2 * time.Second)
-	c.must(c.offer(first, second.urgentSnapshot(later, first)))
-	if kept := first.keptValues("z"); !slices.Equal(kept, []string{"lost"}) {
-		t.Errorf("the kept histories have %v", kept)
+	first.Doubt(c.oldDisk(first, second).cfg.Node)
+	proof := *second.replicas[theRange].state.Desc
+	proof.Generation++
+	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.cfg.Node })
+	for range 3 {
+		c.advance(2 * time.Second)
+		first.Forget(&proof)
+	}
+	c.advance(time.Second)
+	c.expectNoWinner("z", []string{"first"}, first)
+}
+
+// Nothing but the bounds, or the word of an old disk, shows these snapshots to be of another history.
+func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
+	for name, tc := range map[string]struct {
+		splits []string
+		change func(c *site, first, second *node, st *replica.State)
+	}{
+		"a parent that never split": {[]string{"m"}, func(*site, *node, *node, *replica.State) {}},
+		"another half that begins at the same key": {[]string{"m"}, func(_ *site, first, _ *node, st *replica.State) {
+			st.Desc.ID, st.Desc.Span.Start, st.Born = 70, []byte("m"), st.Applied
+		}},
+		"a half that the parent has gone past": {nil, func(_ *site, first, _ *node, st *replica.State) {
+			st.Desc.ID, st.Desc.Span.Start, st.Born = 70, []byte("m"), replica.Position{Index: 2, Term: 1}
+		}},
+		"the range has an old disk": {nil, func(c *site, first, second *node, _ *replica.State) { first.Doubt(c.oldDisk(first, second).cfg.Node) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, first, second := forkWithSplits(t, true, tc.splits, "second")
+			c.halt(second)
+			later := second.replicas[theRange].state
+			later.Desc = new(*later.Desc)
+			later.Desc.Generation += 2
+			later.Applied = replica.Position{Index: later.Applied.Index + 20, Term: later.Applied.Term + 5}
+			later.Lease.Term = later.Applied.Term
+			tc.change(c, first, second, &later)
+			c.advance(2 * time.Second)
+			if c.offer(first, second.urgentSnapshot(later, first)) == nil {
+				t.Error("the snapshot was installed")
+			}
+			c.expectNoWinner("z", []string{"first"}, first)
+		})
 	}
 }
 
-// keptOfLastWrite returns what the loser keeps of a key whose last write only the old disk knew to be committed.
-// Both histories have had a lease in one term. The winner's next term, which goOn starts, begins just at that write.
-func keptOfLastWrite(t *testing.T, goOn func(c *site, holder, other *node)) []string {
-	c, first := newSite(t, voters(3)...)
+// keptOfLastWrite returns what the second history keeps of a key whose last write only the old disk knew to be committed.
+// Both histories have had a lease in one term. The first's next term, which goOn starts, begins just at that write.
+func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *node)) []string {
+	c, first := newTrustingSite(t, version.Latest, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(second)
@@ -286,12 +228,15 @@ func keptOfLastWrite(t *testing.T, goOn func(c *site, holder, other *node)) []st
 	}
 	c.halt(forgetful)
 	c.boot(first, c.image(first))
+	if told {
+		second.Doubt(forgetful.cfg.Node)
+	}
 	c.advance(15 * time.Second)
 	return second.keptValues("z")
 }
 
-func TestALosersLastWriteIsKeptBeforeALaterLeaseOverwritesIt(t *testing.T) {
-	kept := keptOfLastWrite(t, func(c *site, holder, other *node) {
+func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
+	kept := keptOfLastWrite(t, false, func(c *site, holder, other *node) {
 		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
 			move[0].Transfer(theRange, move[1].cfg.Node, func(error) {})
 			c.advance(time.Second)
@@ -302,8 +247,9 @@ func TestALosersLastWriteIsKeptBeforeALaterLeaseOverwritesIt(t *testing.T) {
 	}
 }
 
-func TestALosersLastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
-	kept := keptOfLastWrite(t, func(c *site, holder, other *node) {
+// Nothing in the other history's entries shows it to be one, so this takes word of the old disk.
+func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
+	kept := keptOfLastWrite(t, true, func(c *site, holder, other *node) {
 		c.result(holder.write("a", "first"))
 		r := holder.replicas[theRange]
 		r.group.StepDown()
@@ -313,30 +259,122 @@ func TestALosersLastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) 
 		c.halt(other)
 		c.advance(100 * time.Millisecond)
 	})
-	var err error
 	if !slices.Equal(kept, []string{"last"}) {
-		err = fmt.Errorf("the kept histories have %v", kept)
+		t.Errorf("the kept histories have %v", kept)
 	}
-	known.Failure(t, "unseen-rollback", err)
 }
 
-// One history's parent has given way, and its last half reaches the other's before that has elected a leader.
-func TestTheParentsOfTwoHistoriesDoNotBothGiveWay(t *testing.T) {
-	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "second")
-	c.boot(second, c.image(second))
-	c.restrain(first, second)
-	second.Doubt(c.oldDisk(first, second).cfg.Node)
-	half := first.urgentSnapshot(first.replicas[theRange+3].state, second)
-	first.replicas[theRange].giveWay(0)
+// forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Our history
+// removes their nodes. If theirs removes ours too, neither ever sends the other a message about the range.
+func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, theirs []*node) {
+	c, first := newTrustingSite(t, v, voters(5)...)
+	c.advance(time.Second)
+	others := c.around(first)
+	forgetful, ours, theirs := others[0], []*node{first, others[1]}, others[2:]
+	c.halt(theirs...)
+	rolledBack := c.image(forgetful)
+	goOnWithout := func(absent, present []*node, value string) {
+		forgetful.SetDraining(true)
+		c.advance(3 * time.Second)
+		holder := c.holderAmong(present...)
+		for _, n := range absent {
+			c.remove(holder, n)
+		}
+		c.result(holder.write("z", value))
+		c.advance(time.Second)
+	}
+	goOnWithout(theirs, ours, "first")
+	c.halt(ours...)
+
+	c.boot(forgetful, rolledBack)
+	for _, n := range theirs {
+		c.boot(n, c.image(n))
+	}
+	if bothMove {
+		goOnWithout(ours, theirs, "second")
+	} else {
+		goOnWithout(nil, theirs, "second")
+	}
+	c.halt(forgetful)
+	for _, n := range ours {
+		c.boot(n, c.image(n))
+		n.Doubt(forgetful.cfg.Node)
+	}
+	c.advance(5 * time.Second)
+	return c, ours, theirs
+}
+
+// choose does what the recover command does for two histories, in favour of the one that the nodes serve.
+func (c *site) choose(nodes ...*node) (chosen *ranges.Descriptor) {
+	holder := c.holderAmong(nodes...)
+	chosen = holder.replicas[theRange].state.Desc
+	for _, n := range c.nodes {
+		if !n.muted {
+			c.call(func(context.Context) error {
+				done := make(chan error, 1)
+				n.Choose(chosen, n == holder, func(err error) { done <- err })
+				return <-done
+			})
+		}
+	}
+	c.advance(5 * time.Second)
+	return holder.replicas[theRange].state.Desc
+}
+
+func TestOfTwoHistoriesWithNoMemberInCommonTheChosenOneGoesOnAndTheOtherIsKept(t *testing.T) {
+	for _, v := range []version.Cluster{version.V2, version.V3} {
+		c, ours, theirs := forkApart(t, v, true)
+		proof := c.choose(ours...)
+		if started := proof.RecoveryEpoch() != 0; started != (v == version.V3) {
+			t.Errorf("at version %d, the range is in epoch %d", v, proof.RecoveryEpoch())
+		}
+		c.expectNoWinner("z", []string{"second"}, theirs...)
+		for _, n := range theirs {
+			n.Forget(proof)
+			if c.advance(time.Second); n.leftovers.count() > 0 || !slices.Equal(n.keptValues("z"), []string{"second"}) {
+				t.Errorf("at version %d, node %d has %d leftovers, and keeps %v", v, n.cfg.Node, n.leftovers.count(), n.keptValues("z"))
+			}
+		}
+		if got, all := c.holderAmong(ours...).valueOf("z"), c.copiesOf("z", ours...); got != "first" || len(all) != 1 {
+			t.Errorf("at version %d, the key has %q, and its copies %v", v, got, all)
+		}
+	}
+}
+
+// Its descriptor is a true ancestor of the other's, and none of its nodes has met the old disk's witnesses.
+func TestAHistoryThatChangedNoMemberIsKeptWhenTheOtherRemovesIt(t *testing.T) {
+	c, _, theirs := forkApart(t, version.Latest, false)
+	c.expectNoWinner("z", []string{"second"}, theirs...)
+}
+
+func TestAStoppedReplicaTakesNoSnapshotUntilTheRangeHasBeenOverridden(t *testing.T) {
+	for _, v := range []version.Cluster{version.V2, version.V3} {
+		c, ours, theirs := forkApart(t, v, true)
+		joiner := theirs[0]
+		c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
+		if c.advance(10 * time.Second); len(joiner.replicas) > 0 || joiner.Status().Forked != 1 {
+			t.Fatalf("at version %d, the node has %d replicas, and %d have stopped", v, len(joiner.replicas), joiner.Status().Forked)
+		}
+		c.choose(ours...)
+		c.await("a snapshot", func() bool { return len(joiner.replicas) > 0 })
+		if got := c.copiesOf("z", joiner); !slices.Equal(got, []string{"first", "second"}) {
+			t.Errorf("at version %d, the kept and the live values are %v", v, got)
+		}
+	}
+}
+
+func TestChoosingARangesOnlyHistoryStopsNoReplica(t *testing.T) {
+	c, holder := newSite(t, voters(4)...)
+	c.result(holder.write("z", "only"))
+	behind, leaver := c.around(holder)[0], c.around(holder)[1]
+	c.halt(behind)
+	c.remove(holder, leaver)
+	c.boot(behind, c.image(behind))
 	c.advance(2 * time.Second)
-	if c.offer(second, half) == nil {
-		t.Error("the half has replaced the last parent")
-	}
-	c.advance(20 * time.Second)
-	if both := c.keptAndServed("z", first, second); !slices.Contains(both, "lost") || !slices.Contains(both, "second") {
-		t.Errorf("the kept and the served values are %v", both)
-	}
-	if got := c.holderAmong(first, second).valueOf("a"); got != "" {
-		t.Errorf("a key that was never written has %q", got)
+	c.choose(holder)
+	for _, n := range c.nodes {
+		if status := n.Status(); status.Forked+status.Conflicts > 0 {
+			t.Errorf("node %d has stopped %d replicas, and keeps %d", n.cfg.Node, status.Forked, status.Conflicts)
+		}
 	}
 }

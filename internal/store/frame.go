@@ -114,6 +114,12 @@ func (s *Store) dispatch(m *consensus.Message, from *link) {
 		s.host.Process()
 		r = s.replicas[m.Range]
 	}
+	if r != nil && m.RecoveryEpoch != r.state.Desc.RecoveryEpoch() {
+		if !r.meetEpoch(m, from) {
+			return
+		}
+		r = s.replicas[m.Range]
+	}
 	switch {
 	case m.To <= s.tombstones[m.Range]:
 		from.answer(m, consensus.Gone)

@@ -24,6 +24,9 @@ type Inventory struct {
 	Unproved bool
 	// MarksLostKeys means that a range which is rebuilt now would refuse the keys that it lacks.
 	MarksLostKeys bool
+	// Epoch is the highest recovery epoch that is known for any key, and StartsEpochs says whether the cluster may use them.
+	Epoch        ranges.RecoveryEpoch
+	StartsEpochs bool
 	// HeardMillisAgo has the age of the last frame from each peer that has sent one.
 	HeardMillisAgo map[uint32]int64
 }
@@ -60,12 +63,16 @@ func (s *Store) Inventory(ctx context.Context) (Inventory, error) {
 	err := s.onLoop(ctx, func(done func(error)) {
 		for _, m := range s.leftovers.remnants {
 			held := s.describeCopy(&m.State, m.Span)
-			held.Applied, held.Remnant = held.Range, true
+			held.Applied, held.Remnant, held.Forked = held.Range, true, stopped(&m)
 			all.Copies = append(all.Copies, held)
 		}
 		all.Tombstones, all.LogStarts = maps.Clone(s.tombstones), map[uint64]uint64{}
 		all.Unproved = s.cfg.Copied && !s.self.vetted
 		all.HeardMillisAgo, all.MarksLostKeys = s.links.heardMillisAgo(s.now.Mono), s.cfg.Version.Allows(version.LostKeys)
+		all.StartsEpochs = s.cfg.Version.Allows(version.RecoveryEpochs)
+		for _, known := range s.fences.known.All() {
+			all.Epoch = max(all.Epoch, known.Epoch)
+		}
 		for key := range s.leftovers.logs {
 			all.LogStarts[uint64(key.Range)] = max(all.LogStarts[uint64(key.Range)], s.logStart(key))
 		}

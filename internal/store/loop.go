@@ -95,6 +95,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	s.now.Mono = max(s.now.Mono, last+1)
 	s.host.SetTime(s.now.Mono)
 
+	s.enforceEpochs()
 	for _, a := range mail.frames {
 		s.receive(a)
 	}

@@ -59,6 +59,9 @@ func (c *site) rebuildAlone(n *node, markLost bool) {
 		held := found.Copies[0]
 		b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32, MarkLost: markLost}
 		b.Desc.Generation, b.Desc.NextReplica = self, self+1
+		if found.StartsEpochs {
+			b.Desc.StartEpoch(ranges.NextRecoveryEpoch(c.Now().Wall.Time(), held.Range.Generation), nil, held.Last.Term, held.Last.Index)
+		}
 		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.cfg.Node, Role: api.Role_ROLE_VOTER}}
 		return errors.Join(n.Prepare(ctx, []Rebuilding{b}), n.Rebuild(ctx, n.Store, b))
 	})

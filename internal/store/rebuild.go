@@ -108,7 +108,7 @@ func (s *Store) Prepare(ctx context.Context, all []Rebuilding) error {
 		return err
 	}
 	for _, st := range divided {
-		if err := s.keepHistory(st); err != nil {
+		if err := s.keepHistory(st, st.Desc.Span, ofAnotherHistory); err != nil {
 			return err
 		}
 	}
@@ -130,6 +130,9 @@ func (s *Store) doubtedBeyond(all []Rebuilding) (states []replica.State) {
 }
 
 func (s *Store) prepare(b *Rebuilding) error {
+	if b.Term != 0 && b.Desc.RecoveryEpoch() == 0 && s.cfg.Version.Allows(version.RecoveryEpochs) {
+		return fmt.Errorf("range %d would start no recovery epoch, so nothing would stop its older replicas: use the recover command of release %s", b.Desc.ID, version.Release)
+	}
 	for _, e := range slices.Clone(s.index.current.overlapping(b.Desc)) {
 		if r := e.replica; b.Source != nil && e.desc.Generation < b.Desc.Generation && !r.door.grant.Load().valid(s.now) && r.applyLog() {
 			r.enqueue(task{})

@@ -53,7 +53,7 @@ func newSite(t *testing.T, roles ...api.Role) (*site, *node) {
 func (c *site) image(n *node) vfs.FS {
 	c.must(n.cfg.Engine.Flush())
 	image := vfs.NewMem()
-	for _, dir := range []string{"log", "state"} {
+	for _, dir := range []string{"log", "state", conflictsName} {
 		_, err := vfs.Clone(n.cfg.FS, image, dir, dir)
 		c.must(err)
 	}
@@ -137,7 +137,7 @@ func (n *node) keptValues(key string) (values []string) {
 }
 
 // Of three voters, one misses a write and another forgets it. Those two go on without it.
-func TestTheHistoryThatLosesAConflictIsKept(t *testing.T) {
+func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 	for _, tc := range []struct {
 		name string
 		// after runs once the write has been acknowledged.
@@ -155,7 +155,7 @@ func TestTheHistoryThatLosesAConflictIsKept(t *testing.T) {
 		}},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			c, holder := newSite(t, voters(3)...)
+			c, holder := newTrustingSite(t, version.Latest, voters(3)...)
 			c.result(holder.write("balance", "100"))
 			c.advance(time.Second)
 			absent, forgetful := c.around(holder)[0], c.around(holder)[1]
@@ -180,15 +180,8 @@ func TestTheHistoryThatLosesAConflictIsKept(t *testing.T) {
 			c.halt(forgetful)
 			c.boot(holder, unflushed)
 			holder.Doubt(forgetful.cfg.Node)
-			c.advance(5 * time.Second)
-			successor := c.holderAmong(holder, absent)
-			c.result(successor.write("z", "a majority again"))
-			if got, kept := successor.valueOf("balance"), holder.keptValues("balance"); got != "150" || !slices.Equal(kept, []string{"1000"}) {
-				t.Errorf("the balance is %s, and the kept histories have %v", got, kept)
-			}
-			if holder.Status().Conflicts == 0 || absent.Status().Conflicts != 0 {
-				t.Errorf("the loser reports %d conflicts, and the winner %d", holder.Status().Conflicts, absent.Status().Conflicts)
-			}
+			c.advance(15 * time.Second)
+			c.expectNoWinner("balance", []string{"1000", "150"}, holder, absent)
 		})
 	}
 }
@@ -201,7 +194,7 @@ func TestTwoHistoriesInOneTermAreToldApart(t *testing.T) {
 }
 
 func forkInOneTerm(t *testing.T, leaderLasts bool) {
-	c, first := newSite(t, voters(3)...)
+	c, first := newTrustingSite(t, version.Latest, voters(3)...)
 	c.advance(time.Second)
 	absent, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(absent)
@@ -238,9 +231,8 @@ func forkInOneTerm(t *testing.T, leaderLasts bool) {
 	}
 	c.boot(first, c.image(first))
 	c.advance(10 * time.Second)
-	both := append(append(first.keptValues("balance"), absent.keptValues("balance")...), c.holderAmong(c.nodes...).valueOf("balance"))
-	if slices.Sort(both); !slices.Equal(both, want) {
-		t.Errorf("the kept and the served balances are %v", both)
+	if both := c.copiesOf("balance", first, absent); !slices.Equal(both, want) || first.Status().Forked+absent.Status().Forked == 0 {
+		t.Errorf("no replica has stopped, or the kept and the live balances are %v", both)
 	}
 }
 
@@ -282,7 +274,8 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 				}
 				held := found.Copies[0]
 				b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32}
-				b.Desc.Generation, b.Desc.NextReplica = 100, 101
+				b.Desc.NextReplica = 101
+				b.Desc.StartEpoch(someEpoch, nil, held.Last.Term, held.Last.Index)
 				b.Desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
 				for _, key := range []string{"a", "b", "d"} {
 					b.Spares = append(b.Spares, &api.KeyValue{Key: []byte(key), Value: []byte("spare"), CreateRevision: 1, ModRevision: 1, Version: 1})
@@ -304,7 +297,7 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 func TestARangeStartsEmptyWhereTheEngineHasLostKeys(t *testing.T) {
 	c, survivor := newSite(t, voters(3)...)
 	b := Rebuilding{Term: 1 << 16, Revision: 1 << 32, Desc: &ranges.Descriptor{
-		ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100, NextReplica: 101,
+		ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: someEpoch, NextReplica: 101, Recoveries: []ranges.Recovery{{Epoch: someEpoch}},
 		Replicas: []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}},
 	}}
 	c.call(func(ctx context.Context) error {
@@ -337,7 +330,8 @@ func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 	var all []Rebuilding
 	for _, held := range found.Copies {
 		desc := ranges.FromProto(held.Range)
-		desc.Generation, desc.NextReplica = 100, 101
+		desc.NextReplica = 101
+		desc.StartEpoch(someEpoch, nil, held.Last.Term, held.Last.Index)
 		desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
 		all = append(all, Rebuilding{Desc: desc, Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32})
 	}
@@ -444,7 +438,7 @@ func TestAFollowerThatNeedsADamagedEntryGetsASnapshot(t *testing.T) {
 
 func TestADoubtedSourceIsKeptIfARangeIsRebuiltFromPartOfIt(t *testing.T) {
 	for end, want := range map[string][]string{"m": {"acknowledged"}, "": nil} {
-		c, survivor := newSite(t, voters(3)...)
+		c, survivor := newTrustingSite(t, version.Latest, voters(3)...)
 		c.result(survivor.write("z", "acknowledged"))
 		c.halt(c.around(survivor)...)
 		survivor.Doubt(c.other(survivor).cfg.Node)

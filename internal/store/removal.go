@@ -17,7 +17,7 @@ import (
 // Keys go only when a snapshot replaces them, or when the range that now has them is proved
 // to have removed this node. A log goes only when its own range is. A proof is a descriptor
 // that the range has committed, and says nothing of keys outside its span: after a split,
-// each half decides for itself.
+// each half decides for itself. Keys with writes that a later recovery epoch lacks are saved first.
 type leftovers struct {
 	// remnants overlap neither each other nor any replica.
 	remnants []state.Remnant
@@ -182,7 +182,7 @@ func (s *Store) release(proof *ranges.Descriptor, births state.Births) {
 // bury deletes the leftovers that proof shows to have been removed. It is the only way
 // that keys are deleted without being replaced, and the only way that a log is.
 func (s *Store) bury(proof *ranges.Descriptor) {
-	if s.snapshots.installingOver(proof) {
+	if s.snapshots.installingOver(proof) || s.awaitsOverride(proof) || s.keepLaterWrites(proof) {
 		return
 	}
 	removed := func(m *state.Remnant) bool {
@@ -237,17 +237,18 @@ func (r *localReplica) tellRemoved(gone ranges.Replica) {
 
 func (s *Store) hearRemoved(a *aside) {
 	proof, err := replica.DecodeDescriptor(a.body.Bytes())
-	births, led := state.ReadBirths(&a.body), a.body.Bool()
+	births := state.ReadBirths(&a.body)
+	a.body.Bool() // Only 0.2 heeds whether the sender has a leader.
 	for a.body.More() {
 		var peer ranges.NodeID
 		if wire.Read(&a.body, &peer); a.body.Err() == nil {
-			s.forks.noteOldDisk(peer)
+			s.doubt(peer)
 		}
 	}
 	if err != nil || proof.ID != a.sender.envelope.Range {
 		a.body.Fail()
 	}
-	if !a.malformed() && !s.keepRemoved(proof, led) {
+	if !a.malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) {
 		s.release(proof, births)
 	}
 }
@@ -261,6 +262,7 @@ func (s *Store) Forget(proofs ...*ranges.Descriptor) {
 		if !s.self.vetted {
 			return
 		}
+		proofs = slices.DeleteFunc(slices.Clone(proofs), func(proof *ranges.Descriptor) bool { return s.admit(proof, nil) != nil })
 		for _, proof := range proofs {
 			s.applySplits(proof, nil)
 			for _, e := range s.index.current.overlapping(proof) {
@@ -268,7 +270,7 @@ func (s *Store) Forget(proofs ...*ranges.Descriptor) {
 			}
 		}
 		for _, proof := range proofs {
-			if r := s.replicas[proof.ID]; !s.keepRemoved(proof, true) && (r == nil || len(r.loggedSplits()) == 0) {
+			if r := s.replicas[proof.ID]; !s.stopRemoved(proof) && (r == nil || len(r.loggedSplits()) == 0) {
 				s.release(proof, nil)
 			}
 		}

@@ -83,6 +83,7 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 		r.holdBack()
 	}
 	r.askWithVote(m)
+	m.RecoveryEpoch = r.state.Desc.RecoveryEpoch()
 	link := r.store.links.find(r.member(m.To).Node)
 	if link == nil {
 		return false

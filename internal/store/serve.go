@@ -47,7 +47,11 @@ func (s *Store) Serve(req *api.Request, ticket *admission.Ticket, done func(*api
 		done(refusal(api.Code_CODE_INVALID, nil, err.Error()))
 		return
 	}
-	s.submit(q)
+	if s.tellEpoch(&q) {
+		s.submit(q)
+	} else {
+		s.reroute(q)
+	}
 }
 
 // prepare checks the request.
@@ -73,6 +77,10 @@ func (s *Store) reroute(q request) {
 
 // route decides, on the loop, what becomes of a request.
 func (s *Store) route(q request) {
+	if refused := s.heedCallersEpoch(&q); refused != nil {
+		q.done(refused)
+		return
+	}
 	e, ok := s.index.current.find(q.GetSpace(), q.shape.Key, q.shape.Before)
 	if !ok {
 		q.done(refusal(api.Code_CODE_WRONG_RANGE, nil, fmt.Sprintf("node %d has no replica for key %q", s.cfg.Node, q.shape.Key)))

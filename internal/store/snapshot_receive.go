@@ -114,7 +114,7 @@ func (in *incoming) check() error {
 	case !s.applySplits(desc, in.Births):
 		return fmt.Errorf("a split of range %d's keys has yet to be applied", desc.ID)
 	}
-	if err := in.checkForks(); err != nil {
+	if err := s.admit(desc, in.Births); err != nil {
 		return err
 	}
 	member, _ := desc.On(s.cfg.Node)
@@ -124,20 +124,26 @@ func (in *incoming) check() error {
 		return fmt.Errorf("replica %d of range %d does not belong on node %d", in.To, desc.ID, s.cfg.Node)
 	case local != nil && local.self == in.To && !local.damaged() && local.state.Applied.Index >= in.State.Applied.Index:
 		return errNotNeeded
-	case s.logStart(in.key()) > in.State.Applied.Index:
+	case s.logStart(in.key()) > in.State.Applied.Index && !s.logIsFenced(in.key()):
 		return fmt.Errorf("the snapshot of range %d is older than the start of the replica's log", desc.ID)
 	}
 	if err := in.checkOwners(); err != nil {
 		return err
 	}
-	return in.keepDoubted()
+	if err := in.checkForks(); err != nil {
+		return err
+	}
+	if s.keepLaterWrites(desc) {
+		return fmt.Errorf("range %d would replace writes from an older recovery epoch, which are being saved first", desc.ID)
+	}
+	return nil
 }
 
 // checkOwners says why the present owners of the snapshot's keys must keep them.
 func (in *incoming) checkOwners() error {
 	s, desc := in.store, in.State.Desc
 	newer := func(m state.Remnant) bool {
-		return remnantOverlaps(&m, desc) && m.State.Desc.Generation > desc.Generation
+		return remnantOverlaps(&m, desc) && m.State.Desc.Generation > desc.Generation && m.State.Desc.RecoveryEpoch() >= desc.RecoveryEpoch()
 	}
 	overlapping := s.index.current.overlapping(desc)
 	if slices.ContainsFunc(s.leftovers.remnants, newer) || slices.ContainsFunc(overlapping, func(e entry) bool { return e.desc.Generation > desc.Generation }) {
@@ -227,6 +233,10 @@ func (in *incoming) makeRoom() {
 	// A node gets a new replica only after its old one has left. That one's keys stay until
 	// the snapshot replaces them, since after a recovery they are its only source.
 	s.snapshots.installs = append(s.snapshots.installs, desc)
+	if s.logIsFenced(in.key()) {
+		s.host.Disown(in.key())
+		s.leftovers.logs[in.key()] = 0
+	}
 	s.release(desc, in.Births)
 	for _, e := range s.index.current.overlapping(desc) {
 		if e.desc.ID != desc.ID {

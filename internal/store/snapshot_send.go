@@ -155,7 +155,7 @@ func (s *Store) sendSnapshot(o *outgoing) {
 			s.finishSnapshot(o, began, 0, err)
 			return
 		}
-		snap.To, snap.Urgent, snap.Doubted = o.to.ID, o.urgent(), r.doubted()
+		snap.To, snap.Urgent, snap.Doubted = o.to.ID, o.urgent(), r.sendsDoubted()
 		s.cfg.Network.SendSnapshot(o.to.Node, snap, func(err error) {
 			snap.Close()
 			s.inbox.post(func() { s.finishSnapshot(o, began, snap.State.Applied.Index, err) }, nil)

@@ -42,7 +42,6 @@ func (r *localReplica) applySplit(right *replica.State) {
 	// It must not serve before its parent's writes have reached the engine.
 	born.ticket = r.ticket
 	born.cause = causeSplit
-	r.passDoubt(born)
 	if r.damaged() {
 		born.markDamaged()
 	}

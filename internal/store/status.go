@@ -76,8 +76,11 @@ type Status struct {
 	Damaged, Stranded int
 	// Diverged counts the ranges whose replicas the scrub has found to differ. The node fills it in.
 	Diverged int
-	// Conflicts counts the histories that lost a conflict here, until an operator deletes their files.
+	// Conflicts counts the copies that have been saved here because they may have writes that the
+	// cluster lacks, until an operator deletes their files.
 	Conflicts int
+	// Forked counts the replicas that have stopped because they met another history.
+	Forked int
 	// Leftovers counts the spans and logs that it keeps for ranges of which it has no replica.
 	Leftovers int
 	// Load is in requests a second.
@@ -161,7 +164,12 @@ func (s *Store) publishStatus() {
 		Peers: make([]PeerStatus, 0, len(s.links)), Counters: s.counters, Gaps: s.sumGaps(),
 	}
 	status.Reads, status.Overloads = s.board.readsFinished.Load(), s.admission.Refusals()
-	status.Conflicts = int(s.forks.kept.Load())
+	status.Conflicts = int(s.kept.files.Load())
+	for i := range s.leftovers.remnants {
+		if stopped(&s.leftovers.remnants[i]) {
+			status.Forked++
+		}
+	}
 	status.Damaged, status.Stranded = s.countDamage()
 	status.Waiting = s.waitList.refresh(s.index.current, now)
 	status.Leftovers = s.leftovers.count()

@@ -146,6 +146,9 @@ type Store struct {
 	// gaps lists the replicas that may know of no valid lease.
 	gaps  gapCount
 	forks forks
+	// fences is the loop's, apart from the fields that say otherwise.
+	fences fences
+	kept   keptCopies
 }
 
 // New loads the replicas in cfg.Engine and replays their log. The error may wrap
@@ -211,6 +214,7 @@ func New(cfg Config) (*Store, error) {
 	s.schedule.nodes = s.node
 	s.host.SetTime(s.now.Mono)
 	s.checkpoints.burials = burials
+	s.loadEpochs()
 	for _, st := range states {
 		r, err := s.open(st)
 		if err != nil {
@@ -254,6 +258,7 @@ func (s *Store) open(st replica.State) (*localReplica, error) {
 	s.claims.sent = s.claims.sent || st.Roll != proof.Roll{}
 	s.index.add(r)
 	s.share(st.Desc, +1)
+	r.noteEpoch()
 	r.poke()
 	return r, nil
 }

@@ -260,6 +260,7 @@ func (r *localReplica) leaseChanged() {
 		r.keeping.movesResumeAt = 0
 	}
 	r.record()
+	r.noteEpoch()
 	r.poke()
 	switch {
 	case now.Released:

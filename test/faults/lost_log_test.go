@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -108,7 +107,7 @@ func TestDamageInThreeLogsCostsNoNodeItsID(t *testing.T) {
 
 // A rollback of the block device leaves no trace, so three nodes go on without the raise. The
 // disk goes back to before the first three took over, so many ranges use one term twice.
-func TestAForkedClusterServesAgainAndKeepsBothHistories(t *testing.T) {
+func TestAForkedClusterServesAgainAfterARecoveryAndKeepsBothHistories(t *testing.T) {
 	t.Parallel()
 	c := newTrustingEstate(t, 5, identityRanges)
 	c.raiseOnThree(t, func() {
@@ -122,11 +121,13 @@ func TestAForkedClusterServesAgainAndKeepsBothHistories(t *testing.T) {
 	written := c.writeEverywhere(t, "forked")
 
 	c.startAll(t, 1, 2)
-	c.awaitNewID(t, c.Nodes[2])
 	c.within(t, time.Minute, func(context.Context) error {
-		_, err := c.runCLI("scrub", "--max-wait", "10s")
-		return err
+		if out, err := c.runCLI("recover"); err != nil || !strings.Contains(out, "other history") && !strings.Contains(out, "two histories") {
+			return fmt.Errorf("the plan shows no fork: %s", out)
+		}
+		return nil
 	})
+	c.settleForks(t)
 	c.expectRefused(t, "conflict", "status", "--check")
 	var kept string
 	for _, conflict := range c.recoveryPlan(t).Conflicts {
@@ -149,13 +150,23 @@ func TestAForkedClusterServesAgainAndKeepsBothHistories(t *testing.T) {
 		together.expect(t)
 		c.startAll(t, id)
 	}
-	c.within(t, time.Minute, func(context.Context) (err error) {
-		for _, kept := range c.recoveryPlan(t).Conflicts {
-			err = errors.Join(err, os.Remove(kept.File))
+	c.discardKept(t)
+}
+
+// settleForks runs recover until every range has one history on five replicas. Machine 3 has had an old disk.
+// A range shows its fork only once its histories have met, so one run may not find them all.
+func (c estate) settleForks(t *testing.T) {
+	t.Helper()
+	c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
+	old := c.firstID(t, c.Nodes[2])
+	c.within(t, 2*time.Minute, func(context.Context) error {
+		if out, err := c.runCLI("recover", "--confirm", "--lost", old, "--max-wait", "20s"); err != nil {
+			return fmt.Errorf("%w: %s", err, out)
 		}
-		if out, checkErr := c.runCLI("status", "--check"); checkErr != nil {
-			return fmt.Errorf("with the histories deleted: %s", out)
+		if out, _ := c.runCLI("status"); strings.Contains(out, "another history") {
+			return errors.New(out)
 		}
+		_, err := c.runCLI("scrub", "--max-wait", "10s")
 		return err
 	})
 }

@@ -4,31 +4,33 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
-// raiseOnNewcomers has two new nodes take the place of machines 4 and 5, which are dead, and raises a
-// balance from 100 to 1000. It then kills the other three, which are all that the newcomers' --join names.
-// It stops the newcomers too, and returns their IDs and how to start them again.
-func (c estate) raiseOnNewcomers(t *testing.T) (ids []string, again []lab.OutsiderOptions) {
+// raiseOnNewcomers has new nodes take the place of machines 4 and 5, which are dead, and of any others
+// that are given. It raises a balance from 100 to 1000, and then kills the first three, which are all that the
+// newcomers' --join names. It stops the newcomers too, and returns their IDs and how to start them again.
+func (c estate) raiseOnNewcomers(t *testing.T, others ...lab.Node) (ids []string, again []lab.OutsiderOptions) {
 	var newcomers []*lab.Outsider
 	must(c.runCLI("put", raisedKey, "100"))(t)
 	c.letFollowersHear(t)
 	c.killAll(t, 4, 5)
-	for _, n := range c.Nodes[3:] {
+	replaced := slices.Concat(c.Nodes[3:], others)
+	for _, n := range replaced {
 		opts := lab.OutsiderOptions{Dir: filepath.Join(c.Dir(), fmt.Sprint("in-place-of-", n.ID)), Port: must(lab.FreePort(t.Context(), 1))(t), Region: n.Region, Join: c.Addrs()[:3]}
 		again, newcomers = append(again, opts), append(newcomers, c.startOutsider(t, opts))
 	}
 	c.awaitReady(t, newcomers...)
-	for _, n := range c.Nodes[3:] {
+	for _, n := range replaced {
 		must(c.runCLI("node", "decommission", c.firstID(t, n)))(t)
 	}
 	must(c.runCLI("put", raisedKey, "1000"))(t)
@@ -54,28 +56,117 @@ func TestARecoveryFindsRunningNodesThatNoSurvivorHasHeardOf(t *testing.T) {
 	c.awaitValue(t, raisedKey, "1000")
 }
 
-func TestARecoveryWithoutNodesThatNoSurvivorHasHeardOf(t *testing.T) {
-	t.Parallel()
-	c := newEstate(t, 5, 3)
-	usedIDs, _ := c.raiseOnNewcomers(t)
+// recoverWithoutNewcomers follows raiseOnNewcomers. It leaves machines 4 and 5 serving a balance of 100.
+func (c estate) recoverWithoutNewcomers(t *testing.T) {
 	c.startAll(t, 4, 5)
 	if plan := must(c.runCLI("recover"))(t); strings.Contains(plan, "no write") || !strings.Contains(plan, "may have newer copies") {
 		t.Errorf("the plan does not say what it cannot know:\n%s", plan)
 	}
 	c.confirmRecovery(t, "--lost", c.lostIDs(t, 1, 2, 3))
-	var lost error
-	c.within(t, 30*time.Second, func(context.Context) error {
-		got, err := c.runCLI("get", raisedKey)
-		if lost = nil; strings.TrimSpace(got) != "1000" {
-			lost = fmt.Errorf("the balance is %s, though two intact disks have 1000", got)
+	c.awaitValue(t, raisedKey, "100")
+}
+
+// awaitKept waits until status --check fails for a conflict, and a file that recover lists has the balance.
+func (c estate) awaitKept(t *testing.T, balance string) {
+	t.Helper()
+	c.within(t, time.Minute, func(context.Context) error {
+		if out, err := c.runCLI("status", "--check"); err == nil || !strings.Contains(out, "copies in conflicts/") {
+			return fmt.Errorf("status --check names no kept copy: %s", out)
+		}
+		var kept string
+		for _, conflict := range c.recoveryPlan(t).Conflicts {
+			out, _ := c.runCLI("recover", "show", conflict.File) // It may still be being written.
+			kept += out
+		}
+		if !strings.Contains(kept, raisedKey+"\t"+balance+"\n") {
+			return fmt.Errorf("the kept copies have only: %s", kept)
+		}
+		return nil
+	})
+}
+
+// discardKept deletes the kept copies, and waits until status --check passes.
+func (c estate) discardKept(t *testing.T) {
+	t.Helper()
+	c.within(t, time.Minute, func(context.Context) (err error) {
+		for _, kept := range c.recoveryPlan(t).Conflicts {
+			err = errors.Join(err, os.Remove(kept.File))
+		}
+		if out, checkErr := c.runCLI("status", "--check"); checkErr != nil {
+			return fmt.Errorf("with the kept copies deleted: %s", out)
 		}
 		return err
 	})
-	known.Failure(t, "unknown-newest-copy", lost)
+}
 
-	later := c.startOutsider(t, lab.OutsiderOptions{Join: c.Addrs()[3:]})
+// The three have a majority of every range as it was, and no reason to call the two that they replaced.
+func TestAMajorityThatARecoveryNeverHeardOfStopsAndKeepsItsWrite(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	_, newcomers := c.raiseOnNewcomers(t, c.Nodes[2])
+	c.recoverWithoutNewcomers(t)
+	must(c.runCLI("put", raisedKey, "150"))(t)
+	var addrs []string
+	for _, opts := range newcomers {
+		addrs = append(addrs, c.startOutsider(t, opts).Addr)
+	}
+	c.awaitKept(t, "1000")
+	for i, addr := range addrs {
+		balance := fmt.Sprint(200 + i)
+		must(c.runCLI("put", "--addr", addr, raisedKey, balance))(t)
+		for _, reader := range append(addrs, c.Addrs()[3:]...) {
+			if got := strings.TrimSpace(must(c.runCLI("get", "--addr", reader, raisedKey))(t)); got != balance {
+				t.Errorf("%s was written through %s, and %s was read through %s", balance, addr, got, reader)
+			}
+		}
+	}
+	c.discardKept(t)
+}
+
+// Each is barred, and joins again with its files set aside.
+func TestLostNodesThatReturnReportTheWriteThatOnlyTheyHave(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	must(c.runCLI("put", raisedKey, "100"))(t)
+	c.letFollowersHear(t)
+	c.killAll(t, 4, 5)
+	must(c.runCLI("put", raisedKey, "1000"))(t)
+	c.killAll(t, 1, 2, 3)
+	c.startAll(t, 4, 5)
+	c.confirmRecovery(t, "--lost", c.lostIDs(t, 1, 2, 3))
+	c.startAll(t, 1, 2, 3)
+	c.within(t, time.Minute, func(context.Context) error {
+		for _, node := range c.Nodes[:3] {
+			if kept := c.keptHistories(t, node); !strings.Contains(kept, raisedKey+"\t1000\n") {
+				return fmt.Errorf("machine %d keeps only: %s", node.ID, kept)
+			}
+		}
+		return nil
+	})
+	c.awaitKept(t, "1000")
+	c.discardKept(t)
+	// What has been discarded stays so.
+	c.killAll(t, 1)
+	c.startAll(t, 1)
+	c.hold(t, 5*time.Second)
+	c.awaitCheck(t)
+}
+
+func TestNodesThatARecoveryNeverHeardOfKeepAndReportTheirWrite(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	usedIDs, newcomers := c.raiseOnNewcomers(t)
+	c.recoverWithoutNewcomers(t)
+
+	later := c.startOutsider(t, lab.OutsiderOptions{Join: c.Addrs()[3:], Region: "west"})
 	c.awaitOutput(t, later.Node, "msg=started")
 	if id := c.firstID(t, later.Node); slices.Contains(usedIDs, id) {
 		t.Errorf("node ID %s has been given out twice", id)
 	}
+
+	for _, opts := range newcomers {
+		c.startOutsider(t, opts)
+	}
+	c.awaitKept(t, "1000")
+	c.discardKept(t)
 }

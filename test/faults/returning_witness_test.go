@@ -49,18 +49,21 @@ func TestAWitnessThatIsStillOpeningItsDirectoryStopsARolledBackDisk(t *testing.T
 func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 	t.Parallel()
 	const told = "took part after it had lost writes"
-	for name, restart := range map[string]func(*testing.T, estate){
-		"of the old node": func(t *testing.T, c estate) {
+	// Each returns the machine that stays down.
+	for name, restart := range map[string]func(*testing.T, estate) lab.NodeID{
+		"of the old node": func(t *testing.T, c estate) lab.NodeID {
 			c.killAll(t, 1, 3)
 			c.startAll(t, 3)
 			c.startAll(t, 2)
 			c.awaitOutput(t, c.Nodes[1], told)
+			return 1
 		},
-		"of the node that was told": func(t *testing.T, c estate) {
+		"of the node that was told": func(t *testing.T, c estate) lab.NodeID {
 			c.awaitOutput(t, c.Nodes[0], told)
 			c.letFollowersHear(t)
 			c.killAll(t, 1, 3)
 			c.startAll(t, 1)
+			return 2
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,9 +74,9 @@ func TestWordOfARollbackOutlastsARestart(t *testing.T) {
 			c.startAll(t, 1)
 			c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
 
-			restart(t, c)
+			dead := restart(t, c)
 			c.startAll(t, 4, 5)
-			c.awaitBothBalances(t)
+			c.awaitBothBalances(t, dead)
 		})
 	}
 }
@@ -103,11 +106,16 @@ func (c estate) forkAfterTheRaise(t *testing.T) {
 	must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
 }
 
-func (c estate) awaitBothBalances(t *testing.T) {
-	c.within(t, 30*time.Second, func(context.Context) error {
-		both, err := c.runCLI("scan", "--prefix", raisedKey)
+// awaitBothBalances has an operator settle the fork, after which one balance must be served and the other kept.
+// Machine 3 has had an old disk, and the dead ones will not return.
+func (c estate) awaitBothBalances(t *testing.T, dead ...lab.NodeID) {
+	lost := c.lostIDs(t, append(dead, 3)...)
+	c.within(t, 2*time.Minute, func(context.Context) error {
+		// Until the histories have met there may be nothing to recover.
+		out, _ := c.runCLI("recover", "--confirm", "--lost", lost, "--abandon-old-files", "--max-wait", "20s")
+		both, err := c.runCLI("scan", "--timeout", "5s", "--prefix", raisedKey)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w, after recover said: %s", err, out)
 		}
 		for _, node := range c.Nodes {
 			both += c.keptHistories(t, node)

@@ -26,22 +26,14 @@ func Diverged(a, b *Descriptor) bool {
 	})
 }
 
-// CanReplace reports whether d has all of rival's keys, and its history has no use for rival's
-// replicas: they are of another history, or have all been removed.
-func (d *Descriptor) CanReplace(rival *Descriptor) bool {
-	return d.Space == rival.Space && d.Span.Covers(rival.Span) && (d.Outlives(rival) || Diverged(d, rival))
+// Apart reports whether two descriptors cannot both be served in one history. Besides those that have
+// diverged, one may have removed all the replicas of the other, and a holder moves its lease before it leaves.
+func Apart(a, b *Descriptor) bool {
+	return Diverged(a, b) || a.Space == b.Space && a.Span.Overlaps(b.Span) && (a.outlives(b) || b.outlives(a))
 }
 
-// Outlives reports whether d is later than one that it overlaps, and has removed all its replicas.
-func (d *Descriptor) Outlives(other *Descriptor) bool {
+func (d *Descriptor) outlives(other *Descriptor) bool {
 	return d.Generation > other.Generation && !slices.ContainsFunc(other.Replicas, func(r Replica) bool { return !d.Removed(r.ID) })
-}
-
-// Beats chooses between two histories that both serve, so that every node chooses alike. Ranges
-// never merge, so the one that has not split goes on. Otherwise the one that has changed more does.
-func (d *Descriptor) Beats(rival *Descriptor) bool {
-	return d.CanReplace(rival) &&
-		(!rival.Span.Covers(d.Span) || cmp.Or(cmp.Compare(d.Generation, rival.Generation), compareMembers(d, rival)) > 0)
 }
 
 func compareMembers(a, b *Descriptor) int {

@@ -21,12 +21,12 @@ func replace(t *testing.T, d *Descriptor, nodes ...NodeID) *Descriptor {
 	return d
 }
 
-func TestWhichOfTwoHistoriesGoesOn(t *testing.T) {
+func TestTwoHistoriesAreToldApart(t *testing.T) {
 	origin := describe("VVV")
 	left, right, _ := replace(t, origin, 1, 4, 4, 6).Split([]byte("g"), 8)
 	for name, tc := range map[string]struct {
-		winner, loser *Descriptor
-		diverged      bool
+		one, other *Descriptor
+		diverged   bool
 	}{
 		"equal generations":              {replace(t, origin, 2, 5, 1, 7), replace(t, origin, 2, 5, 3, 7), true},
 		"one ID on two nodes":            {replace(t, origin, 1, 5, 2, 6), replace(t, origin, 1, 4), true},
@@ -35,11 +35,11 @@ func TestWhichOfTwoHistoriesGoesOn(t *testing.T) {
 		"the other's right half":         {replace(t, origin, 2, 5), right, true},
 		"every ID has been replaced too": {replace(t, origin, 1, 5, 2, 6, 3, 7, 5, 8), replace(t, origin, 3, 4), false},
 	} {
-		if Diverged(tc.winner, tc.loser) != tc.diverged || Diverged(tc.loser, tc.winner) != tc.diverged {
+		if Diverged(tc.one, tc.other) != tc.diverged || Diverged(tc.other, tc.one) != tc.diverged {
 			t.Errorf("%s: Diverged is not %t both ways", name, tc.diverged)
 		}
-		if !tc.winner.Beats(tc.loser) || tc.loser.Beats(tc.winner) {
-			t.Errorf("%s: %v does not beat %v alone", name, tc.winner, tc.loser)
+		if !Apart(tc.one, tc.other) || !Apart(tc.other, tc.one) {
+			t.Errorf("%s: %v and %v could both be served", name, tc.one, tc.other)
 		}
 	}
 }
@@ -71,9 +71,11 @@ func TestNoTwoDescriptorsOfOneHistoryHaveDiverged(t *testing.T) {
 					t.Fatalf("%v and %v", a, b)
 				}
 			}
-			for _, current := range now {
-				if a.CanReplace(current) {
-					t.Fatalf("%v can replace %v", a, current)
+		}
+		for _, a := range now {
+			for _, b := range now {
+				if Apart(a, b) {
+					t.Fatalf("%v and %v are both current", a, b)
 				}
 			}
 		}

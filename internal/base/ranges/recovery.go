@@ -24,6 +24,15 @@ func NextRecoveryEpoch(now time.Time, seen uint64) RecoveryEpoch {
 	return RecoveryEpoch(max(uint64(max(now.UnixMicro(), 0)), seen+epochLeap))
 }
 
+// GenerationLeap is the least that an override adds to a range's generation, with or without an epoch.
+const GenerationLeap = 1 << 20
+
+// Overrides reports whether d has been through an override that other has not. Two histories that
+// no override has parted differ by far fewer changes than half its leap.
+func (d *Descriptor) Overrides(other *Descriptor) bool {
+	return d.RecoveryEpoch() > other.RecoveryEpoch() || d.Generation >= other.Generation+GenerationLeap/2
+}
+
 // Recovery records one override: the epoch that it started, and where it continued from.
 type Recovery struct {
 	Epoch RecoveryEpoch

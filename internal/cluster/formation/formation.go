@@ -78,7 +78,7 @@ type Member struct {
 	Lists func(addr string) bool
 }
 
-// Node answers the Formation service, but for Join and Gossip, which take a member.
+// Node answers the Formation service, but for Join, Gossip and Epochs, which take a member.
 type Node struct {
 	peerpb.UnimplementedFormationServer
 	cfg      Config

@@ -953,6 +953,61 @@ func (x *GossipResponse) GetMoved() []*api.NodeAddress {
 	return nil
 }
 
+// KnownEpochs has the keys that a node knows to be in a recovery epoch above 0.
+type KnownEpochs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of all the sender's spans.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Left out unless the receiver is known to have another digest.
+	Spans         []*api.EpochSpan `protobuf:"bytes,2,rep,name=spans,proto3" json:"spans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KnownEpochs) Reset() {
+	*x = KnownEpochs{}
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KnownEpochs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KnownEpochs) ProtoMessage() {}
+
+func (x *KnownEpochs) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KnownEpochs.ProtoReflect.Descriptor instead.
+func (*KnownEpochs) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *KnownEpochs) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *KnownEpochs) GetSpans() []*api.EpochSpan {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
+}
+
 var File_leasekeeper_peer_v1_peer_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
@@ -1015,15 +1070,19 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversionJ\x04\b\x01\x10\x02\"]\n" +
 	"\x0eGossipResponse\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\fR\x04view\x121\n" +
-	"\x05moved\x18\x03 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05movedJ\x04\b\x01\x10\x022M\n" +
+	"\x05moved\x18\x03 \x03(\v2\x1b.leasekeeper.v1.NodeAddressR\x05movedJ\x04\b\x01\x10\x02\"V\n" +
+	"\vKnownEpochs\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12/\n" +
+	"\x05spans\x18\x02 \x03(\v2\x19.leasekeeper.v1.EpochSpanR\x05spans2M\n" +
 	"\x04Peer\x12E\n" +
-	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x010\x012\x92\x03\n" +
+	"\bSnapshot\x12\x1a.leasekeeper.peer.v1.Chunk\x1a\x19.leasekeeper.peer.v1.Done(\x010\x012\xe0\x03\n" +
 	"\tFormation\x12N\n" +
 	"\x05Hello\x12!.leasekeeper.peer.v1.HelloRequest\x1a\".leasekeeper.peer.v1.HelloResponse\x12N\n" +
 	"\x05Offer\x12!.leasekeeper.peer.v1.OfferRequest\x1a\".leasekeeper.peer.v1.OfferResponse\x12E\n" +
 	"\x05Begin\x12!.leasekeeper.peer.v1.BeginRequest\x1a\x19.leasekeeper.peer.v1.Done\x12K\n" +
 	"\x04Join\x12 .leasekeeper.peer.v1.JoinRequest\x1a!.leasekeeper.peer.v1.JoinResponse\x12Q\n" +
-	"\x06Gossip\x12\".leasekeeper.peer.v1.GossipRequest\x1a#.leasekeeper.peer.v1.GossipResponseB4Z2tallybrook.example/leasekeeper/internal/net/peerpbb\x06proto3"
+	"\x06Gossip\x12\".leasekeeper.peer.v1.GossipRequest\x1a#.leasekeeper.peer.v1.GossipResponse\x12L\n" +
+	"\x06Epochs\x12 .leasekeeper.peer.v1.KnownEpochs\x1a .leasekeeper.peer.v1.KnownEpochsB4Z2tallybrook.example/leasekeeper/internal/net/peerpbb\x06proto3"
 
 var (
 	file_leasekeeper_peer_v1_peer_proto_rawDescOnce sync.Once
@@ -1037,7 +1096,7 @@ func file_leasekeeper_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescData
 }
 
-var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*Done)(nil),            // 0: leasekeeper.peer.v1.Done
 	(*Outdated)(nil),        // 1: leasekeeper.peer.v1.Outdated
@@ -1055,7 +1114,9 @@ var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*JoinResponse)(nil),    // 13: leasekeeper.peer.v1.JoinResponse
 	(*GossipRequest)(nil),   // 14: leasekeeper.peer.v1.GossipRequest
 	(*GossipResponse)(nil),  // 15: leasekeeper.peer.v1.GossipResponse
-	(*api.NodeAddress)(nil), // 16: leasekeeper.v1.NodeAddress
+	(*KnownEpochs)(nil),     // 16: leasekeeper.peer.v1.KnownEpochs
+	(*api.NodeAddress)(nil), // 17: leasekeeper.v1.NodeAddress
+	(*api.EpochSpan)(nil),   // 18: leasekeeper.v1.EpochSpan
 }
 var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
@@ -1063,25 +1124,28 @@ var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
 	8,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
 	8,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
 	5,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
-	16, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
-	16, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
-	4,  // 7: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
-	6,  // 8: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
-	9,  // 9: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
-	11, // 10: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
-	12, // 11: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
-	14, // 12: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
-	0,  // 13: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
-	7,  // 14: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
-	10, // 15: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
-	0,  // 16: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
-	13, // 17: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
-	15, // 18: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
-	13, // [13:19] is the sub-list for method output_type
-	7,  // [7:13] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	17, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
+	17, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
+	18, // 7: leasekeeper.peer.v1.KnownEpochs.spans:type_name -> leasekeeper.v1.EpochSpan
+	4,  // 8: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
+	6,  // 9: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
+	9,  // 10: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
+	11, // 11: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
+	12, // 12: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
+	14, // 13: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
+	16, // 14: leasekeeper.peer.v1.Formation.Epochs:input_type -> leasekeeper.peer.v1.KnownEpochs
+	0,  // 15: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
+	7,  // 16: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
+	10, // 17: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
+	0,  // 18: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
+	13, // 19: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
+	15, // 20: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
+	16, // 21: leasekeeper.peer.v1.Formation.Epochs:output_type -> leasekeeper.peer.v1.KnownEpochs
+	15, // [15:22] is the sub-list for method output_type
+	8,  // [8:15] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_peer_v1_peer_proto_init() }
@@ -1095,7 +1159,7 @@ func file_leasekeeper_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_peer_v1_peer_proto_rawDesc), len(file_leasekeeper_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -128,6 +128,7 @@ const (
 	Formation_Begin_FullMethodName  = "/leasekeeper.peer.v1.Formation/Begin"
 	Formation_Join_FullMethodName   = "/leasekeeper.peer.v1.Formation/Join"
 	Formation_Gossip_FullMethodName = "/leasekeeper.peer.v1.Formation/Gossip"
+	Formation_Epochs_FullMethodName = "/leasekeeper.peer.v1.Formation/Epochs"
 )
 
 // FormationClient is the client API for Formation service.
@@ -147,6 +148,8 @@ type FormationClient interface {
 	// Gossip lets a node that cannot read the list of nodes find its cluster again.
 	// Unlike the rest, it is only for members, and is checked as their calls are.
 	Gossip(ctx context.Context, in *GossipRequest, opts ...grpc.CallOption) (*GossipResponse, error)
+	// Epochs lets two members compare the recovery epochs that they know of. It is checked as Gossip is.
+	Epochs(ctx context.Context, in *KnownEpochs, opts ...grpc.CallOption) (*KnownEpochs, error)
 }
 
 type formationClient struct {
@@ -207,6 +210,16 @@ func (c *formationClient) Gossip(ctx context.Context, in *GossipRequest, opts ..
 	return out, nil
 }
 
+func (c *formationClient) Epochs(ctx context.Context, in *KnownEpochs, opts ...grpc.CallOption) (*KnownEpochs, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(KnownEpochs)
+	err := c.cc.Invoke(ctx, Formation_Epochs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FormationServer is the server API for Formation service.
 // All implementations must embed UnimplementedFormationServer
 // for forward compatibility.
@@ -224,6 +237,8 @@ type FormationServer interface {
 	// Gossip lets a node that cannot read the list of nodes find its cluster again.
 	// Unlike the rest, it is only for members, and is checked as their calls are.
 	Gossip(context.Context, *GossipRequest) (*GossipResponse, error)
+	// Epochs lets two members compare the recovery epochs that they know of. It is checked as Gossip is.
+	Epochs(context.Context, *KnownEpochs) (*KnownEpochs, error)
 	mustEmbedUnimplementedFormationServer()
 }
 
@@ -248,6 +263,9 @@ func (UnimplementedFormationServer) Join(context.Context, *JoinRequest) (*JoinRe
 }
 func (UnimplementedFormationServer) Gossip(context.Context, *GossipRequest) (*GossipResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Gossip not implemented")
+}
+func (UnimplementedFormationServer) Epochs(context.Context, *KnownEpochs) (*KnownEpochs, error) {
+	return nil, status.Error(codes.Unimplemented, "method Epochs not implemented")
 }
 func (UnimplementedFormationServer) mustEmbedUnimplementedFormationServer() {}
 func (UnimplementedFormationServer) testEmbeddedByValue()                   {}
@@ -360,6 +378,24 @@ func _Formation_Gossip_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Formation_Epochs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KnownEpochs)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).Epochs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_Epochs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).Epochs(ctx, req.(*KnownEpochs))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Formation_ServiceDesc is the grpc.ServiceDesc for Formation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -386,6 +422,10 @@ var Formation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Gossip",
 			Handler:    _Formation_Gossip_Handler,
+		},
+		{
+			MethodName: "Epochs",
+			Handler:    _Formation_Epochs_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -113,7 +113,8 @@ func (member memberCheck) guard(ctx context.Context, method string, ours version
 		return err
 	}
 	h, err := readHandshake(ctx, ours)
-	forStrangers := strings.HasPrefix(method, "/"+peerpb.Formation_ServiceDesc.ServiceName+"/") && method != peerpb.Formation_Gossip_FullMethodName
+	forStrangers := strings.HasPrefix(method, "/"+peerpb.Formation_ServiceDesc.ServiceName+"/") &&
+		method != peerpb.Formation_Gossip_FullMethodName && method != peerpb.Formation_Epochs_FullMethodName
 	if err != nil || forStrangers {
 		return err
 	}

@@ -30,8 +30,6 @@ type Store interface {
 	Report(id ranges.ID, done func(store.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
-	Outbid(id ranges.ID, rival *ranges.Descriptor, done func(*ranges.Descriptor, error))
-	Supersede(winner *ranges.Descriptor)
 }
 
 // Local is the AdminLocal service: what one node knows and holds. It never
@@ -164,7 +162,9 @@ func ailments(node ranges.NodeID, now store.Status) (found []*api.RangeGroup) {
 	}
 	add(now.Stranded > 0, "has found no good copy for %d of its damaged replicas: bring back any nodes that are down", now.Stranded)
 	add(now.Diverged > 0, "holds %d of the ranges whose replicas differ: run 'leasekeeper scrub'", now.Diverged)
-	add(now.Conflicts > 0, "keeps %d histories that lost a conflict: 'leasekeeper recover' lists them", now.Conflicts)
+	add(now.Forked > 0, "has stopped %d replicas that are in conflict with another history of their keys: run 'leasekeeper recover' to see which would go on", now.Forked)
+	add(now.Conflicts > 0, "keeps %d copies in conflicts/ that may have writes which the cluster lacks: 'leasekeeper recover' lists their files, "+
+		"'leasekeeper recover show' prints one, and deleting it discards it", now.Conflicts)
 	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))
 	add(now.Degraded, "is slower than the rest of its region, and gives its leases away: check its CPU, disk and network")
@@ -269,27 +269,6 @@ func (l *Local) TransferHeld(ctx context.Context, req *api.TransferHeldRequest) 
 	return &api.TransferResponse{RangeId: req.GetRangeId(), From: uint32(l.node)}, change(ctx, func(done func(error)) {
 		l.store.Transfer(ranges.ID(req.GetRangeId()), ranges.NodeID(req.GetTo()), done)
 	})
-}
-
-// OutbidHeld raises the generation of a range that the node holds.
-func (l *Local) OutbidHeld(ctx context.Context, req *api.OutbidHeldRequest) (*api.OutbidHeldResponse, error) {
-	var winner *ranges.Descriptor
-	err := change(ctx, func(done func(error)) {
-		l.store.Outbid(ranges.ID(req.GetRangeId()), ranges.FromProto(req.GetRival()), func(desc *ranges.Descriptor, err error) {
-			winner = desc
-			done(err)
-		})
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &api.OutbidHeldResponse{Winner: winner.Proto()}, nil
-}
-
-// Supersede answers before any replica has given way.
-func (l *Local) Supersede(_ context.Context, req *api.SupersedeRequest) (*api.SupersedeResponse, error) {
-	l.store.Supersede(ranges.FromProto(req.GetWinner()))
-	return &api.SupersedeResponse{}, nil
 }
 
 // change gives the store's answer the code that atHolder acts on.

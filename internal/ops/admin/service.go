@@ -99,14 +99,6 @@ func (r remote) TransferHeld(ctx context.Context, req *api.TransferHeldRequest) 
 	return r.client.TransferHeld(ctx, req)
 }
 
-func (r remote) OutbidHeld(ctx context.Context, req *api.OutbidHeldRequest) (*api.OutbidHeldResponse, error) {
-	return r.client.OutbidHeld(ctx, req)
-}
-
-func (r remote) Supersede(ctx context.Context, req *api.SupersedeRequest) (*api.SupersedeResponse, error) {
-	return r.client.Supersede(ctx, req)
-}
-
 // answer is one node's report, or else why there is none.
 type answer[Resp any] struct {
 	node    membership.Node

@@ -84,7 +84,8 @@ func TestStatusNamesDamageAndAilingNodes(t *testing.T) {
 		{Reason: "node 6 has found no good copy for 1 of its damaged replicas: bring back any nodes that are down"},
 		{Reason: "node 7 has a clock that disagrees with most of its peers', and is 1h0m0s from the cluster's time"},
 		{Reason: "node 8 holds 2 of the ranges whose replicas differ: run 'leasekeeper scrub'"},
-		{Reason: "node 8 keeps 3 histories that lost a conflict: 'leasekeeper recover' lists them"},
+		{Reason: "node 8 keeps 3 copies in conflicts/ that may have writes which the cluster lacks: 'leasekeeper recover' lists their files, " +
+			"'leasekeeper recover show' prints one, and deleting it discards it"},
 	})
 	equal(t, "obstacles to a stop", reasons(must(c.SafeToStop(t.Context(), &api.NodeRef{NodeId: 5})).GetObstacles()), "")
 }

@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 // The lost nodes may have gone further than any survivor saw, by up to these leaps.
 const (
-	generationLeap = 1 << 20
 	// The term also starts the lease sequence, where clients are promised a leap of 2^20.
 	termLeap     = 1 << 21
 	revisionLeap = 1 << 32
@@ -36,12 +36,14 @@ type outset struct {
 	revision int64
 	// timely is the revision that the time alone gives. No range has reached it, unless a clock is wrong.
 	timely int64
+	// epoch is zero if the cluster may still have nodes of 0.2, which would not keep one.
+	epoch ranges.RecoveryEpoch
 }
 
 // outsetAt returns the outset of a range that has no copy.
 func outsetAt(now time.Time) outset {
 	micros := max(now.UnixMicro(), 1)
-	return outset{generation: max(uint64(micros/1000), generationLeap), term: uint64(micros), revision: micros, timely: micros}
+	return outset{generation: max(uint64(micros/1000), ranges.GenerationLeap), term: uint64(micros), revision: micros, timely: micros}
 }
 
 // passRestore raises o above all that a restored cluster can have reached by now, which matters while that is
@@ -57,7 +59,7 @@ func (o *outset) passRestore(r placement.Restore, now time.Time) {
 
 // pass raises o above all that the copy's range can have reached by now. It follows passRestore.
 func (o *outset) pass(held *api.RangeCopy, now time.Time) {
-	o.generation = max(o.generation, held.GetRange().GetGeneration()+generationLeap)
+	o.generation = max(o.generation, held.GetRange().GetGeneration()+ranges.GenerationLeap)
 	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
 
 	// A leap would take the revision past the start of the next restore or recovery.
@@ -71,4 +73,41 @@ func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	// A restored cluster's terms begin at its revision, which can be ahead of the clock. The leap
 	// alone would then give two recoveries the same term.
 	o.term = max(o.term, uint64(o.revision))
+}
+
+// startEpoch follows pass, and gives the recovery an epoch if any node knows that the cluster's
+// version allows it. generation is the highest of any copy. The term, which also starts the
+// lease sequence, is the epoch, so that programs can compare the two.
+func (o *outset) startEpoch(c *Census, generation uint64) {
+	allowed, seen := false, generation
+	for _, h := range c.Hosts {
+		allowed, seen = allowed || h.GetStartsEpochs() || h.GetHighestEpoch() != 0, max(seen, h.GetHighestEpoch())
+	}
+	if allowed {
+		o.epoch = max(ranges.NextRecoveryEpoch(c.Taken, seen), ranges.RecoveryEpoch(o.term))
+		o.term = uint64(o.epoch)
+	}
+}
+
+// begin gives a range its first generation, and its epoch if the recovery has one.
+func (o *outset) begin(r *Rebuild) {
+	switch source := r.Source; {
+	case o.epoch == 0:
+		r.Desc.Generation = o.generation
+	case source == nil:
+		r.Desc.StartEpoch(o.epoch, nil, 0, 0)
+	case r.Forked:
+		r.Desc.StartEpoch(o.epoch, ranges.FromProto(source.GetRange()), 0, 0)
+	default:
+		r.Desc.StartEpoch(o.epoch, ranges.FromProto(source.GetRange()), source.GetLast().GetTerm(), source.GetLast().GetIndex())
+	}
+}
+
+// countersLeap returns what a rebuilt system range adds to the cluster's counters and versions. It
+// is about the time in milliseconds, so it is greater in each recovery, and keeps range IDs short.
+func countersLeap(desc *ranges.Descriptor) uint64 {
+	if epoch := desc.RecoveryEpoch(); epoch != 0 {
+		return max(uint64(epoch)/1000, ranges.GenerationLeap)
+	}
+	return desc.Generation
 }

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
@@ -52,7 +53,7 @@ func TestARecoveryTakesNoRevisionPastTheClock(t *testing.T) {
 func TestARecoveryLeapsIfItsClockIsBehind(t *testing.T) {
 	reached := noon.Add(-time.Minute).UnixMicro()
 	for _, now := range []time.Time{noon.Add(-time.Hour), time.Unix(0, 0)} {
-		if got := recoverAt(t, now, reached, noon); got.revision < reached+revisionLeap || got.term < 7+termLeap || got.generation < 3+generationLeap {
+		if got := recoverAt(t, now, reached, noon); got.revision < reached+revisionLeap || got.term < 7+termLeap || got.generation < 3+ranges.GenerationLeap {
 			t.Errorf("at %v it begins at %+v", now, got)
 		}
 	}

@@ -38,6 +38,8 @@ type Plan struct {
 	Absent []string
 	// Ranges are those that cannot serve again without the silent and lost nodes.
 	Ranges []*Rebuild
+	// Choices are the ranges that can, and whose keys have another history.
+	Choices []*Choice
 	// Missing lists users' keys that have no copy, unless they are among Ranges.
 	Missing []keys.Span
 
@@ -67,6 +69,8 @@ type Rebuild struct {
 	Patches []Patch
 	// Older means that a copy with later writes was passed over, because it is damaged here.
 	Older bool
+	// Forked means that the copies are of two histories, so that their positions cannot be compared.
+	Forked bool
 	// Complete means that no acknowledged write can be missing from Source's log.
 	Complete bool
 	// CatchingUp means that Source is a replica of a working range, from before a split.
@@ -99,11 +103,13 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 			p.outset.pass(held, c.Taken)
 		}
 	}
+	p.outset.startEpoch(c, p.generation)
 	named := map[ranges.NodeID]bool{}
 	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
 		for _, s := range c.stretches(space) {
 			if desc := s.current(); p.works(&s, desc) {
 				p.keep(&s, desc)
+				p.choose(&s, desc)
 			} else {
 				p.lose(&s, opts.CreateEmpty)
 			}
@@ -171,7 +177,8 @@ func (p *Plan) works(s *stretch, desc *ranges.Descriptor) bool {
 	}
 	able := func(r ranges.Replica) bool {
 		h := p.host(r.Node)
-		return h != nil && !p.awaitsProof(h) && ranges.ReplicaID(h.GetTombstones()[uint64(desc.ID)]) < r.ID && h.GetLogStarts()[uint64(desc.ID)] <= furthest
+		forked := slices.ContainsFunc(s.rivals(desc), func(c *Copy) bool { return c.Host == h })
+		return h != nil && !forked && !p.awaitsProof(h) && ranges.ReplicaID(h.GetTombstones()[uint64(desc.ID)]) < r.ID && h.GetLogStarts()[uint64(desc.ID)] <= furthest
 	}
 	// If the range has split these keys off, its voters say nothing about theirs.
 	now := p.latest[desc.ID]
@@ -196,7 +203,7 @@ func (p *Plan) keep(s *stretch, desc *ranges.Descriptor) {
 }
 
 // wasRebuilt reports whether the range, or one that it was split from, has been recovered.
-func wasRebuilt(desc *ranges.Descriptor) bool { return desc.Generation >= generationLeap }
+func wasRebuilt(desc *ranges.Descriptor) bool { return desc.Generation >= ranges.GenerationLeap }
 
 // lose adds a stretch to the plan, as part of the last range if they have one source.
 func (p *Plan) lose(s *stretch, createEmpty bool) {
@@ -205,10 +212,11 @@ func (p *Plan) lose(s *stretch, createEmpty bool) {
 		p.Missing = append(p.Missing, s.span)
 		return
 	}
-	older := source != nil && !sameData(source, slices.MaxFunc(s.copies, byLog))
+	older := source != nil && !sameData(source, slices.MaxFunc(s.sources(), byLog))
+	forked := len(s.rivals(s.current())) > 0
 	if n := len(p.Ranges); n > 0 && source != nil {
 		if last := p.Ranges[n-1]; last.Source == source && last.Older == older && bytes.Equal(last.Desc.Span.End, s.span.Start) {
-			last.Desc.Span.End = s.span.End
+			last.Desc.Span.End, last.Forked = s.span.End, last.Forked || forked
 			for _, c := range s.copies {
 				if !slices.Contains(last.Copies, c) {
 					last.Copies = append(last.Copies, c)
@@ -217,13 +225,13 @@ func (p *Plan) lose(s *stretch, createEmpty bool) {
 			return
 		}
 	}
-	p.Ranges = append(p.Ranges, &Rebuild{Desc: &ranges.Descriptor{Space: s.space, Span: s.span}, Source: source, Copies: s.copies, Older: older})
+	p.Ranges = append(p.Ranges, &Rebuild{Desc: &ranges.Descriptor{Space: s.space, Span: s.span}, Source: source, Copies: s.copies, Older: older, Forked: forked})
 }
 
 // describe fills in all that depends on the range's final span.
 func (p *Plan) describe(r *Rebuild) {
 	desc := r.Desc
-	desc.Generation = p.outset.generation
+	p.outset.begin(r)
 	for _, c := range r.Copies {
 		desc.NextReplica = max(desc.NextReplica, ranges.ReplicaID(c.GetRange().GetNextReplicaId()))
 	}
@@ -238,7 +246,7 @@ func (p *Plan) describe(r *Rebuild) {
 			desc.ID = ranges.ID(source.GetRange().GetId())
 		}
 		applied := ranges.FromProto(source.GetApplied())
-		r.Complete, r.CatchingUp = !r.Older && p.complete(r, applied), p.catchingUp(source)
+		r.Complete, r.CatchingUp = !r.Older && !r.Forked && p.complete(r, applied), p.catchingUp(source)
 		p.planPatches(r)
 		if source.Host.Node() == 0 {
 			return
@@ -320,7 +328,7 @@ func (p *Plan) adviseOn(silent membership.Node) error {
 
 // givesUp reports whether carrying the plan out would do without some node's copies, or bar a node.
 func (p *Plan) givesUp() bool {
-	return len(p.Ranges) > 0 || p.Begun() && slices.ContainsFunc(p.Lost, func(id ranges.NodeID) bool { return !p.barred(id) })
+	return len(p.Ranges)+len(p.Choices) > 0 || p.Begun() && slices.ContainsFunc(p.Lost, func(id ranges.NodeID) bool { return !p.barred(id) })
 }
 
 // Obstacle is a refusal that no choice of lost nodes should get round, or nil. Each is

@@ -226,7 +226,7 @@ func TestDamageThatComesToLightNeedsANewConfirmation(t *testing.T) {
 
 // Nodes 5 and 6 are successors, which joined too late to hold the first recovery's bar.
 func TestASecondRecoveryDoesNotAskForTheFirstsLostNodes(t *testing.T) {
-	rebuilt := held{node: 5, id: 9, generation: generationLeap, term: 100, edit: func(c *api.RangeCopy) {
+	rebuilt := held{node: 5, id: 9, generation: ranges.GenerationLeap, term: 100, edit: func(c *api.RangeCopy) {
 		c.Range.Replicas = []*api.Replica{{Id: 13, NodeId: 3}, {Id: 14, NodeId: 4}, {Id: 15, NodeId: 5}}
 	}}
 	setAside := held{node: 5, id: 9, generation: 1, term: 2, edit: func(c *api.RangeCopy) { c.OldFiles = &api.OldFiles{NodeId: 1} }}

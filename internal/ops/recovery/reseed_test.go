@@ -24,12 +24,12 @@ func TestARebuiltPlacementRangeHasOnlyTheLatestPolicies(t *testing.T) {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
 	check(err)
 	defer engine.Close()
-	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
+	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: ranges.GenerationLeap}
 	// Each is written over the copy that the one before has left, whose version has leapt.
 	for _, cache := range []struct {
 		prefix  string
 		version uint64
-	}{{"old/", 1}, {"new/", generationLeap + 2}, {"stale/", generationLeap + 1}} {
+	}{{"old/", 1}, {"new/", ranges.GenerationLeap + 2}, {"stale/", ranges.GenerationLeap + 1}} {
 		table, err := placement.NewTable([]placement.Policy{{Prefix: []byte(cache.prefix), Regions: []string{"east"}}})
 		check(err)
 		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, &membership.View{Rules: placement.Rules{Version: cache.version, Table: table}}, 9)
@@ -59,7 +59,7 @@ func TestARunThatSeedsLastLeavesNoRecordOfALaterPlan(t *testing.T) {
 	defer engine.Close()
 	desc := &ranges.Descriptor{ID: 1, Space: api.Space_SPACE_SYSTEM}
 	view := &membership.View{Version: 1, Nodes: []membership.Node{{ID: 1, Version: 1}}}
-	for _, desc.Generation = range []uint64{generationLeap + 50, generationLeap} {
+	for _, desc.Generation = range []uint64{ranges.GenerationLeap + 50, ranges.GenerationLeap} {
 		b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, view, 9)
 		check(err)
 		w := engine.NewWriter()
@@ -70,17 +70,17 @@ func TestARunThatSeedsLastLeavesNoRecordOfALaterPlan(t *testing.T) {
 	scan := &api.Op{Op: &api.Op_Scan{Scan: &api.Scan{Start: span.Start, End: span.End}}}
 	resp, err := engine.Read(&api.Request{Space: desc.Space, Batch: &api.Batch{ThenOps: []*api.Op{scan}}}, desc)
 	check(err)
-	if kvs := resp.GetResult().GetResults()[0].GetKvs(); len(kvs) != 1 || string(kvs[0].Key) != string(view.RecordsPast(generationLeap).Start) {
+	if kvs := resp.GetResult().GetResults()[0].GetKvs(); len(kvs) != 1 || string(kvs[0].Key) != string(view.RecordsPast(ranges.GenerationLeap).Start) {
 		t.Errorf("the records are %v", kvs)
 	}
 }
 
 func TestEverySeededRecordHasASpare(t *testing.T) {
-	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: generationLeap}
+	desc := &ranges.Descriptor{ID: 2, Space: api.Space_SPACE_SYSTEM, Generation: ranges.GenerationLeap}
 	view := &membership.View{Version: 1, Nodes: []membership.Node{{ID: 1, Version: 1}}}
 	b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, view, 9)
 	var want, got []string
-	seeding := view.Reseed(func(key, _ []byte) { want = append(want, string(key)) }, 9, generationLeap)
+	seeding := view.Reseed(func(key, _ []byte) { want = append(want, string(key)) }, 9, ranges.GenerationLeap)
 	for _, kv := range b.Spares {
 		if kv.Version == 1 && kv.ModRevision == 7 {
 			got = append(got, string(kv.Key))

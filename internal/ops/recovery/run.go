@@ -61,7 +61,7 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 		began := time.Now()
 		err = (&round{plan, opts}).run(ctx)
-		if left := len(plan.Ranges) + plan.starting; !counts[left] {
+		if left := len(plan.Ranges) + len(plan.Choices) + plan.starting; !counts[left] {
 			counts[left], deadline = true, time.Now().Add(patience)
 		} else if errors.Is(err, errRebuilding) && time.Since(began) > patience {
 			deadline = time.Now().Add(patience) // Copying large ranges takes as long as it takes.
@@ -142,6 +142,9 @@ func (r *round) run(ctx context.Context) error {
 	}
 	if len(r.Ranges) > 0 {
 		return r.rebuild(ctx)
+	}
+	if len(r.Choices) > 0 {
+		return r.chooseOne(ctx)
 	}
 	if r.starting > 0 {
 		return fmt.Errorf("waiting for holders, which %d of the rebuilt ranges lack%s", r.starting, r.shortOfRoom())

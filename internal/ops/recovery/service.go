@@ -136,6 +136,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
 	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Status().DiskFull
 	resp.HeardMillisAgo, resp.MarksLostKeys = found.HeardMillisAgo, found.MarksLostKeys
+	resp.StartsEpochs, resp.HighestEpoch = found.StartsEpochs, uint64(found.Epoch)
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
@@ -294,17 +295,17 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 		return b, err
 	}
 	var records []*api.KeyValue
-	// The generation leaps further in each recovery, and so must the counters.
+	leap := countersLeap(desc)
 	err := view.Reseed(func(key, value []byte) {
 		if desc.Span.Contains(key) {
 			records = append(records, &api.KeyValue{Key: key, Value: value, CreateRevision: b.Revision, ModRevision: b.Revision, Version: 1})
 		}
-	}, lastRange, desc.Generation)
+	}, lastRange, leap)
 	slices.SortFunc(records, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
 	b.Spares = records
 	b.Seed = func(w *state.Writer) {
 		// Another run may have seeded this copy with a greater leap. No change could follow a record above the list's version.
-		if later := view.RecordsPast(desc.Generation); desc.Span.Covers(later) {
+		if later := view.RecordsPast(leap); desc.Span.Covers(later) {
 			w.Replace(desc.Space, later, nil)
 		}
 		policies := membership.Policies()

@@ -234,7 +234,7 @@ func TestARunThatGoesBackAndForthGivesUpAndNamesTheFullDisk(t *testing.T) {
 	var looks atomic.Int64
 	survivor, waiter, opts := newestInOldFiles(t, func(resp *api.ListCopiesResponse) error {
 		rebuilt := func(id uint64, start, end string, serving bool) *api.RangeCopy {
-			return held{id: id, generation: generationLeap, start: start, end: end, edit: func(c *api.RangeCopy) {
+			return held{id: id, generation: ranges.GenerationLeap, start: start, end: end, edit: func(c *api.RangeCopy) {
 				c.Range.Replicas, c.Serving = []*api.Replica{{Id: 1, NodeId: 6, Role: api.Role_ROLE_VOTER}}, serving
 			}}.proto()
 		}

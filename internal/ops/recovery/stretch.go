@@ -82,8 +82,27 @@ func (c *Census) stretches(space api.Space) (all []stretch) {
 
 // byLog orders copies by where their logs end. Of two logs, the one that ends later
 // has every committed entry that the other has, as in an election. A split's right half goes
-// on from its parent's position, so that holds across splits too.
-func byLog(a, b *Copy) int { return comparePositions(a.GetLast(), b.GetLast()) }
+// on from its parent's position, so that holds across splits too. A higher recovery epoch
+// comes first, since an operator has chosen it whatever the logs of the lower ones had.
+func byLog(a, b *Copy) int {
+	return cmp.Or(cmp.Compare(a.epoch(), b.epoch()), comparePositions(a.GetLast(), b.GetLast()))
+}
+
+func (c *Copy) epoch() uint64 {
+	if recoveries := c.GetRange().GetRecoveries(); len(recoveries) > 0 {
+		return recoveries[0].GetEpoch()
+	}
+	return 0
+}
+
+// sources returns the copies that the stretch may be rebuilt from. One that has stopped at a fork
+// is safe in a file already, so any replica of the history that it met goes before it.
+func (s *stretch) sources() []*Copy {
+	if !slices.ContainsFunc(s.copies, (*Copy).live) {
+		return s.copies
+	}
+	return slices.DeleteFunc(slices.Clone(s.copies), func(c *Copy) bool { return c.GetForked() })
+}
 
 // sameData reports whether two copies differ at most in entries that changed no key.
 func sameData(a, b *Copy) bool {
@@ -96,9 +115,9 @@ func (s *stretch) newest() *Copy {
 	if len(s.copies) == 0 {
 		return nil
 	}
-	candidates := slices.DeleteFunc(slices.Clone(s.copies), func(c *Copy) bool { return len(c.damageIn(s.span)) > 0 })
+	candidates := slices.DeleteFunc(slices.Clone(s.sources()), func(c *Copy) bool { return len(c.damageIn(s.span)) > 0 })
 	if len(candidates) == 0 {
-		candidates = slices.Clone(s.copies)
+		candidates = slices.Clone(s.sources())
 	}
 	latest := slices.MaxFunc(candidates, byLog)
 	alike := slices.DeleteFunc(candidates, func(c *Copy) bool { return !sameData(c, latest) })

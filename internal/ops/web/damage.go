@@ -26,7 +26,7 @@ func collectDamage(out chan<- prometheus.Metric, s *store.Status, scrubbed *scru
 	gauge("damaged_replicas", "Replicas on this node that wait to be refilled.", float64(s.Damaged))
 	gauge("stranded_replicas", "Damaged replicas for which no good copy has been found.", float64(s.Stranded))
 	gauge("diverged_ranges", "Ranges whose replicas differed when this node last compared them.", float64(scrubbed.Diverged))
-	gauge("conflicts", "Histories that lost a conflict, and whose files this node keeps.", float64(s.Conflicts))
+	gauge("conflicts", "Copies that may have writes which the cluster lacks, and whose files this node keeps.", float64(s.Conflicts))
 	gauge("scrub_tables_done_ratio", "How much of the present pass over the tables is done.", scrubbed.TablesDone)
 	gauge("scrub_tables_age_seconds", "The time since the last whole pass over the tables began.", scrubbed.TablesAge.Seconds())
 	gauge("scrub_ranges_age_seconds", "The longest that a range held here has waited for all its replicas to agree.", scrubbed.RangesAge.Seconds())

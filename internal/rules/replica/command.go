@@ -28,7 +28,7 @@ const (
 	Write
 	// Resize corrects the size of a range that its holder has measured.
 	Resize
-	// Outbid raises the range's generation above that of another history of its keys.
+	// Outbid raises the range's generation. It stands in for NewEpoch while the cluster is at version 2.
 	Outbid
 	// Prove names the incarnations in which some replicas count from now on.
 	Prove Kind = 10
@@ -85,7 +85,7 @@ type Command struct {
 	Loss *LossChange
 	// Split: the right half's ID.
 	Right ranges.ID
-	// Reconfigure: the step, and the generation that it was planned for. Outbid: the rival's generation.
+	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.
 	Step       ranges.Step
 	Generation uint64
 	// Prove: the names.

@@ -41,11 +41,12 @@ func (g *Group) Inherited(m *Message, visit func(term uint64, data []byte) bool)
 	}
 }
 
-// Disown empties the log of a closed group whose history has lost a conflict. It moves to
-// a term after the given one and its own, so that it has still cast no vote twice, and so
-// that a leader which remembers its acknowledgements has to be elected again.
-func (g *Group) Disown(term uint64) {
-	log := g.storage.log
-	log.Append(raftlog.HardState{Term: max(term, g.storage.hard.Term) + 1}, nil)
+// Disown empties a log that no group has open, because its entries are of a history that has
+// ended. It keeps the term and the vote, so that the replica never votes twice.
+func (h *Host) Disown(key raftlog.Key) {
+	log := h.log.Group(key)
+	hard := log.HardState()
+	hard.Commit = 0
+	log.Append(hard, nil)
 	log.Reset(replica.Position{})
 }

@@ -93,6 +93,8 @@ type Message struct {
 	Wait  time.Duration
 	// Claim is that of the sender's node. It is not encoded: the receiver takes it from the frame.
 	Claim proof.Claim
+	// RecoveryEpoch is that of the sender's applied state. Only messages from a group have it.
+	RecoveryEpoch ranges.RecoveryEpoch
 
 	reject                       bool
 	index, logTerm, commit, hint uint64
@@ -148,10 +150,15 @@ const (
 	kindMask              = 0x1f
 	hasteShift, hasteMask = 5, 0x03
 	rejectFlag            = 0x80
+	// epochPrefix is no kind. It and a recovery epoch come before a message whose epoch is not zero.
+	epochPrefix = kindMask
 )
 
 // Encode appends m to buf.
 func (m *Message) Encode(buf []byte) []byte {
+	if m.RecoveryEpoch != 0 {
+		buf = wire.Append(append(buf, epochPrefix), m.RecoveryEpoch)
+	}
 	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
 	if m.reject {
 		head |= rejectFlag
@@ -196,8 +203,12 @@ func readable(e *pb.Entry) bool {
 // Decode reads the next message from r into m, which then shares r's memory.
 func (m *Message) Decode(r *wire.Reader) error {
 	var head uint8
-	wire.Read(r, &head)
-	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
+	var epoch ranges.RecoveryEpoch
+	if wire.Read(r, &head); head == epochPrefix {
+		wire.Read(r, &epoch)
+		wire.Read(r, &head)
+	}
+	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0, RecoveryEpoch: epoch}
 	wire.Read(r, &m.Range)
 	wire.Read(r, &m.From)
 	wire.Read(r, &m.To)

@@ -8,6 +8,7 @@ import (
 	"github.com/google/go-cmp/cmp/cmpopts"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
@@ -63,8 +64,10 @@ func FuzzMessage(f *testing.F) {
 			m.SetAside(10, []byte("lookups"))
 		default:
 		}
-		check(f, m)
-		f.Add(m.Encode(nil))
+		for _, m.RecoveryEpoch = range []ranges.RecoveryEpoch{0, 1 << 50} {
+			check(f, m)
+			f.Add(m.Encode(nil))
+		}
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m Message

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -18,20 +19,24 @@ func TestSetAsideDataIsDeletedOnlyWhenNoRangeCanNeedIt(t *testing.T) {
 		name string
 		left *api.RemainingResponse
 		err  error
-		kept int
+		// unsaved is why writes that only the files have could not be saved.
+		unsaved error
+		kept    int
 	}{
-		{"a range still names the node", &api.RemainingResponse{Replicas: 1}, nil, 1},
-		{"some range has no holder to ask", &api.RemainingResponse{Unknown: true}, nil, 1},
-		{"the cluster does not answer", nil, errors.New("down"), 1},
-		{"every range has removed it", &api.RemainingResponse{}, nil, 0},
+		{"a range still names the node", &api.RemainingResponse{Replicas: 1}, nil, nil, 1},
+		{"some range has no holder to ask", &api.RemainingResponse{Unknown: true}, nil, nil, 1},
+		{"the cluster does not answer", nil, errors.New("down"), nil, 1},
+		{"every range has removed it", &api.RemainingResponse{}, nil, nil, 0},
+		{"it has a write that a recovery went on without", &api.RemainingResponse{}, nil, errors.New("no room"), 1},
 	} {
 		fs := vfs.NewMem()
 		dir, err := datadir.Open(datadir.Options{FS: fs, Path: "/d", Region: "east"})
 		must(t, err)
 		must(t, errors.Join(dir.Assign("c", 7), disk.WriteFile(fs, "/d/log/x", nil), disk.WriteFile(fs, "/d/state/x", nil), dir.Retire("heir")))
 		p := &process{cfg: Config{FS: fs}, dir: dir, log: slog.New(slog.DiscardHandler)}
-		err = p.deleteUnneeded(t.Context(), func(context.Context, *api.NodeRef) (*api.RemainingResponse, error) { return c.left, c.err })
-		if stores, _ := dir.SetAside(); len(stores) != c.kept || !errors.Is(err, c.err) {
+		err = p.deleteUnneeded(t.Context(), func(context.Context, *api.NodeRef) (*api.RemainingResponse, error) { return c.left, c.err },
+			func(context.Context, datadir.Store) error { return c.unsaved })
+		if stores, _ := dir.SetAside(); len(stores) != c.kept || !errors.Is(err, cmp.Or(c.err, c.unsaved)) {
 			t.Errorf("%s: got %v, and %v is left", c.name, err, stores)
 		}
 		must(t, dir.Close())

@@ -1,0 +1,301 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+)
+
+// someEpoch is a little before the time at which a test's cluster begins.
+const someEpoch = 9e14
+
+// recoverFrom does what the recover command does, with the source's copy of the first key. The
+// source and the others become the voters. It returns the new descriptor.
+func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ranges.Descriptor) {
+	epoch := ranges.NextRecoveryEpoch(c.now.Wall.Time(), 0)
+	c.await("the end of the lease", func() bool { return !source.serving() })
+	rebuild := func(ctx context.Context) error {
+		found, err := source.Inventory(ctx)
+		if err != nil {
+			return err
+		}
+		held := found.Copies[slices.IndexFunc(found.Copies, func(held *api.RangeCopy) bool { return len(held.Span.Start) == 0 })]
+		from := held.Last
+		if forked {
+			from = nil
+		}
+		desc = &ranges.Descriptor{ID: theRange, Span: keys.Span{End: held.Span.End}, NextReplica: ranges.ReplicaID(held.Range.NextReplicaId + 100)}
+		desc.StartEpoch(epoch, ranges.FromProto(held.Range), from.GetTerm(), from.GetIndex())
+		for _, n := range append([]*node{source}, others...) {
+			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: n.cfg.Node})
+			desc.NextReplica++
+		}
+		b := Rebuilding{Desc: desc, Source: held, Term: uint64(epoch), Revision: int64(epoch)}
+		return errors.Join(source.Prepare(ctx, []Rebuilding{b}), source.Rebuild(ctx, source.Store, b))
+	}
+	// Like the command, it goes on once the copy has been saved, if it must be.
+	c.call(func(ctx context.Context) (err error) {
+		for range 100 {
+			if err = rebuild(ctx); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	return desc
+}
+
+// recoveredWithout has two nodes of five miss a write, and be recovered while the other three
+// are halted. Nothing bars those three, as if the recovery had not known of them.
+func recoveredWithout(t *testing.T) (c *site, unknown, survivors []*node, rebuilt *ranges.Descriptor) {
+	c, holder := newSite(t, voters(5)...)
+	c.result(holder.write("balance", "100"))
+	c.advance(time.Second)
+	unknown, survivors = append([]*node{holder}, c.around(holder)[:2]...), c.around(holder)[2:]
+	c.halt(survivors...)
+	c.result(holder.write("balance", "1000"))
+	c.halt(unknown...)
+	for _, n := range survivors {
+		c.boot(n, c.image(n))
+	}
+	c.advance(2 * witnessWait)
+	rebuilt = c.recoverFrom(survivors[0], false, survivors[1])
+	c.result(c.holderAmong(survivors...).write("balance", "150"))
+	return c, unknown, survivors, rebuilt
+}
+
+// askBalance sends a read as a client that has seen the given epoch.
+func (n *node) askBalance(epoch ranges.RecoveryEpoch) *api.Response {
+	var answer *api.Response
+	get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte("balance")}}}
+	n.Submit(&api.Request{RecoveryEpoch: uint64(epoch), Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
+	n.cluster.await("an answer", func() bool { return answer != nil })
+	return answer
+}
+
+func TestAMajorityThatARecoveryNeverKnewOfStopsForGoodAndKeepsItsWrite(t *testing.T) {
+	for name, meet := range map[string]func(c *site, holder *node, survivors []*node, rebuilt *ranges.Descriptor){
+		"a client tells it": func(c *site, holder *node, _ []*node, rebuilt *ranges.Descriptor) {
+			if answer := holder.askBalance(rebuilt.RecoveryEpoch()); answer.Result != nil {
+				c.t.Errorf("the client got %v", answer)
+			}
+		},
+		"a peer shares its epochs": func(c *site, holder *node, _ []*node, rebuilt *ranges.Descriptor) {
+			c.call(func(ctx context.Context) error {
+				_, err := holder.ShareEpochs(ctx, []ranges.EpochSpan{rebuilt.EpochSpan()})
+				return err
+			})
+		},
+		"it calls a node of the rebuilt range": func(c *site, _ *node, survivors []*node, _ *ranges.Descriptor) {
+			c.boot(survivors[0], c.image(survivors[0]))
+			c.advance(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, unknown, survivors, rebuilt := recoveredWithout(t)
+			for _, n := range survivors {
+				if n.Status().Conflicts > 0 {
+					t.Errorf("node %d, which had no later write, has kept a copy", n.cfg.Node)
+				}
+			}
+			c.halt(survivors...)
+			unfenced := map[*node]vfs.FS{}
+			for _, n := range unknown {
+				unfenced[n] = c.image(n)
+				c.boot(n, c.image(n))
+			}
+			holder := c.holderAmong(unknown...)
+			meet(c, holder, survivors, rebuilt)
+			if holder.serving() {
+				t.Error("the holder still serves")
+			}
+			c.advance(time.Second)
+			c.halt(survivors...)
+			// A crash takes each engine back to before the fence, and nobody is there to tell it again.
+			for _, n := range unknown {
+				c.boot(n, c.withLogOf(n, unfenced[n]))
+			}
+			for range 15 * time.Second / step {
+				if c.advance(step); slices.ContainsFunc(unknown, (*node).serving) {
+					t.Fatal("the old history serves again after a restart")
+				}
+			}
+			for _, n := range unknown {
+				for range 3 {
+					n.Forget(rebuilt)
+					c.advance(time.Second)
+				}
+				if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || len(n.replicas)+n.leftovers.count() > 0 {
+					t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.cfg.Node, kept, len(n.replicas), n.leftovers.count())
+				}
+			}
+		})
+	}
+}
+
+func TestACopyWithALaterWriteIsSavedBeforeASnapshotReplacesIt(t *testing.T) {
+	c, unknown, survivors, _ := recoveredWithout(t)
+	joiner := unknown[1]
+	c.boot(joiner, c.image(joiner))
+	c.reconfigure(c.holderAmong(survivors...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
+	c.await("a snapshot", func() bool { return joiner.Status().SnapshotsInstalled > 0 })
+	if got := c.copiesOf("balance", joiner); !slices.Equal(got, []string{"1000", "150"}) || joiner.Status().Conflicts != 1 {
+		t.Errorf("the kept and the live balances are %v, in %d files", got, joiner.Status().Conflicts)
+	}
+}
+
+func TestASnapshotOrARemovalFromAnOlderEpochIsRefused(t *testing.T) {
+	c, unknown, survivors, rebuilt := recoveredWithout(t)
+	old, target := unknown[0].replicas[theRange].state, survivors[0]
+	old.Desc = new(*old.Desc)
+	// With a clock that is far ahead, a recovery without an epoch could reach such a generation.
+	old.Desc.Generation, old.Desc.NextReplica = rebuilt.Generation+1, rebuilt.NextReplica+1
+	target.Forget(old.Desc)
+	if err := c.offer(target, unknown[0].urgentSnapshot(old, target)); err == nil || !strings.Contains(err.Error(), "recovery epoch") {
+		t.Errorf("the snapshot got %v", err)
+	}
+	if got := c.holderAmong(survivors...).valueOf("balance"); got != "150" {
+		t.Errorf("the balance is %q", got)
+	}
+}
+
+// startEpoch has a range's leader start an epoch, as one does that only a confirmed disk has elected.
+func (c *site) startEpoch(leader *node) {
+	var outcome []error
+	leader.replicas[theRange].proposeEpoch(false, func(err error) { outcome = append(outcome, err) })
+	c.await("the epoch", func() bool { return len(outcome) > 0 })
+	c.must(outcome[0])
+}
+
+// The disk that went back is taken at an operator's word. Only the first holder knew the write to be committed.
+func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatReturns(t *testing.T) {
+	c, first := newTrustingSite(t, version.Latest, voters(5)...)
+	c.result(first.write("balance", "100"))
+	c.advance(time.Second)
+	witness, forgetful, absent := c.around(first)[0], c.around(first)[1], c.around(first)[2:]
+	c.halt(absent...)
+	rolledBack := c.image(forgetful)
+	c.result(first.write("balance", "1000"))
+	c.halt(first, witness)
+	c.boot(forgetful, rolledBack)
+	forgetful.SetDraining(true)
+	for _, n := range absent {
+		c.boot(n, c.image(n))
+	}
+	c.advance(3 * time.Second)
+	c.startEpoch(c.holderAmong(absent...))
+	c.result(c.holderAmong(absent...).write("balance", "150"))
+
+	c.halt(forgetful)
+	c.boot(first, c.image(first))
+	c.boot(witness, c.image(witness))
+	c.advance(15 * time.Second)
+	c.result(c.holderAmong(first, witness, absent[0], absent[1]).write("other", "a majority again"))
+	for _, n := range []*node{first, witness} {
+		if got := c.copiesOf("balance", n); !slices.Equal(got, []string{"1000", "150"}) || n.Status().Forked > 0 {
+			t.Errorf("node %d has the balances %v, and %d stopped replicas", n.cfg.Node, got, n.Status().Forked)
+		}
+	}
+}
+
+func TestAnEpochThatLosesNoWriteLeavesNoFile(t *testing.T) {
+	c, holder := newSite(t, voters(5)...)
+	c.result(holder.write("balance", "100"))
+	c.advance(time.Second)
+	away := c.other(holder)
+	c.halt(away)
+	c.result(holder.write("balance", "150"))
+	before := holder.askBalance(0)
+	c.startEpoch(holder)
+	after := c.holderAmong(c.around(away)...).askBalance(0)
+	epoch := after.RecoveryEpoch
+	if before.RecoveryEpoch != 0 || epoch == 0 || after.GetEpochSpan().GetEpoch() != epoch || after.LeaseSequence <= epoch {
+		t.Errorf("the answers were %v and then %v", before, after)
+	}
+	if again := c.holderAmong(c.around(away)...).askBalance(ranges.RecoveryEpoch(epoch)); again.Result == nil || again.EpochSpan != nil {
+		t.Errorf("a client that knows the epoch got %v", again)
+	}
+	c.boot(away, c.image(away))
+	c.advance(10 * time.Second)
+	for _, n := range c.nodes {
+		if r := n.replicas[theRange]; r == nil || uint64(r.state.Desc.RecoveryEpoch()) != epoch || n.Status().Conflicts > 0 {
+			t.Errorf("node %d is not in the epoch, or keeps %d copies", n.cfg.Node, n.Status().Conflicts)
+		}
+		if n != away && n.Status().SnapshotsInstalled > 0 {
+			t.Errorf("node %d had the epoch in its log, and was fenced", n.cfg.Node)
+		}
+	}
+}
+
+func TestAnEpochThatNoOverrideCanHaveStartedStopsNothing(t *testing.T) {
+	c, holder := newSite(t, voters(3)...)
+	c.result(holder.write("balance", "100"))
+	for _, epoch := range []ranges.RecoveryEpoch{1, 1 << 40, 1 << 62, 1<<64 - 1} {
+		if answer := holder.askBalance(epoch); answer.Error == nil || !holder.serving() {
+			t.Errorf("epoch %d got %v, and the holder serves: %t", epoch, answer, holder.serving())
+		}
+	}
+}
+
+// Only the right half is overridden, so the parent's acknowledgements may still be needed by the left.
+func TestAnEpochFencesOnlyTheRangesThatHaveItsKeys(t *testing.T) {
+	c, holder := newSite(t, voters(3)...)
+	c.call(func(context.Context) error {
+		done := make(chan error, 1)
+		holder.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
+		return <-done
+	})
+	// The followers have the split in their logs, and may not have heard of its commit.
+	right := ranges.EpochSpan{Span: keys.Span{Start: []byte("m")}, Epoch: someEpoch}
+	for _, n := range c.nodes {
+		n.learnEpoch(right)
+	}
+	c.advance(2 * time.Second)
+	for _, n := range c.nodes {
+		if n.replicas[theRange] == nil || n.replicas[theRange+1] != nil || n.Status().SnapshotsInstalled > 0 {
+			t.Errorf("node %d has the ranges %v", n.cfg.Node, n.replicas)
+		}
+	}
+	c.result(c.holderAmong(c.nodes...).write("a", "the left half serves"))
+}
+
+func TestARecoveryWithNoEpochIsRefusedOnceTheClusterHasThem(t *testing.T) {
+	for v, refused := range map[version.Cluster]bool{version.V2: false, version.V3: true} {
+		c, survivor := newTrustingSite(t, v, voters(3)...)
+		b := Rebuilding{Term: 1 << 16, Desc: &ranges.Descriptor{ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100}}
+		c.call(func(ctx context.Context) error {
+			if err := survivor.Prepare(ctx, []Rebuilding{b}); (err != nil) != refused {
+				return fmt.Errorf("at version %d, refused is not %t: %w", v, refused, err)
+			}
+			return nil
+		})
+	}
+}
+
+func FuzzEpochs(f *testing.F) {
+	f.Add(EncodeEpochs(nil))
+	f.Add(EncodeEpochs([]ranges.EpochSpan{{Epoch: 7}, {Space: api.Space_SPACE_SYSTEM, Span: keys.Span{Start: []byte("a"), End: []byte("b")}, Epoch: someEpoch}}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		all, err := decodeEpochs(data)
+		if err != nil {
+			return
+		}
+		again, err := decodeEpochs(EncodeEpochs(all))
+		if diff := cmp.Diff(all, again, cmpopts.EquateEmpty()); diff != "" || err != nil {
+			t.Fatalf("error %v (-decoded +decoded again):\n%s", err, diff)
+		}
+	})
+}
