@@ -68,7 +68,7 @@ func (s *service) start() {
 		s.process.Env = append(s.process.Env, fmt.Sprint("GOMAXPROCS=", machineCores))
 	}
 	s.process.Env = append(s.process.Env,
-		"LEASEKEEPER_DIR="+s.name, "LEASEKEEPER_CERTS=certs/"+s.name, "LEASEKEEPER_REGION="+s.region, "LEASEKEEPER_JOIN="+s.join,
+		"RUNTIME_DIRECTORY="+s.home, "LEASEKEEPER_DIR="+s.name, "LEASEKEEPER_CERTS=certs/"+s.name, "LEASEKEEPER_REGION="+s.region, "LEASEKEEPER_JOIN="+s.join,
 		fmt.Sprint("LEASEKEEPER_ADDR=127.0.0.1:", s.port), fmt.Sprint("LEASEKEEPER_ADVERTISE=localhost:", s.port))
 	check(s.t, s.process.Start())
 }

@@ -141,11 +141,12 @@ func TestANodeFitsItsThreadsAndNeedNotListItsParent(t *testing.T) {
 	parent := filepath.Join(c.Dir(), "unlisted")
 	check(t, errors.Join(os.Mkdir(parent, 0o700), os.Rename(n.Dir, filepath.Join(parent, "data"))))
 	c.Nodes[0].Dir = filepath.Join(parent, "data")
+	check(t, os.Rename(n.RuntimeDir(), c.Nodes[0].RuntimeDir()))
 	if os.Getuid() == 0 {
 		const unused = 61_234
 		program := filepath.Join(parent, "leasekeeper")
 		check(t, errors.Join(exec.Command("install", "-m", "755", binary, program).Run(), os.Chmod(c.Dir(), 0o711)))
-		must(exec.Command("chown", "-R", fmt.Sprint(unused), c.Nodes[0].Dir).Output())(t)
+		must(exec.Command("chown", "-R", fmt.Sprint(unused), c.Nodes[0].Dir, c.Nodes[0].RuntimeDir()).Output())(t)
 		setUp += "; ulimit -u 40"
 		edit = func(cmd *exec.Cmd) {
 			cmd.Args[4], cmd.Dir, cmd.Stderr = program, "/", new(strings.Builder)

@@ -147,12 +147,16 @@ func TestAConfirmationLastsAsLongAsItsIncarnation(t *testing.T) {
 	must(t, errors.Join(err, m.begin(marker, d)))
 	marker.Confirm()
 	must(t, marker.Close())
-	if !m.run(d, 1).Confirmed() || !m.run(d, 1).Confirmed() {
-		t.Error("a restart forgot the confirmation")
+	for range 2 {
+		if !m.run(d, 1).Confirmed() {
+			t.Error("a restart forgot the confirmation")
+		}
 	}
 	d.last = 1000
-	if m.run(d, 1).Confirmed() || m.run(d, 1).Confirmed() {
-		t.Error("a new incarnation inherited the confirmation")
+	for range 2 {
+		if m.run(d, 1).Confirmed() {
+			t.Error("a new incarnation inherited the confirmation")
+		}
 	}
 }
 
