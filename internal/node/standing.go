@@ -61,6 +61,9 @@ func (m *member) party(peer ranges.NodeID) health.Party {
 func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", store.ErrOldDisk, proof)) }
 
 func (m *member) misledBy(peer ranges.NodeID) {
+	if !m.countsUnproved() {
+		return // The old disk did not count, or else its ranges began a new recovery epoch.
+	}
 	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
 	m.store.Doubt(peer)
 	m.misleaders.Store(peer, true)

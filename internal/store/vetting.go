@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -79,7 +80,8 @@ func (s *Store) vet() {
 	if copied && awaits(func(l *link) bool { return l.LatestAt == 0 }) {
 		return
 	}
-	if awaits(s.mayYetTestify) || s.awaitsLoading() {
+	// Without proofs every voter counts at once, so this is the last chance to stop an old disk.
+	if !s.cfg.Version.Allows(version.IncarnationProofs) && (awaits(s.mayYetTestify) || s.awaitsLoading()) {
 		return
 	}
 	warned := me.amongCopies

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 // slowDialer is a network whose attempts to connect last until the test ends them.
@@ -17,8 +20,39 @@ func (d *slowDialer) Loading(ranges.NodeID) bool { return d.loading }
 
 func (d *slowDialer) Tried(ranges.NodeID) bool { return d.gaveUp }
 
-func TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp(t *testing.T) {
+// newUnfinalizedSite has no proofs, so a start relies on its peers' word as it did in 0.2.
+func newUnfinalizedSite(t *testing.T, roles ...api.Role) (*site, *node) {
+	c, holder := newClusterAt(t, version.V2, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
+	for _, n := range c.nodes {
+		n.cfg.Network = courier{n}
+	}
+	return &site{c}, holder
+}
+
+func TestAStartWaitsForNoSilentPeerOnceThereAreProofs(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
+	other, starting := c.around(holder)[0], c.around(holder)[1]
+	c.halt(holder)
+	starting.cfg.Network = &slowDialer{courier: courier{starting}, loading: true}
+	c.boot(starting, c.image(starting))
+	c.holderAmong(other, starting)
+}
+
+func TestACopyWaitsForASilentPeerUntilItIsConfirmed(t *testing.T) {
+	c, holder := newSite(t, voters(3)...)
+	other, copied := c.around(holder)[0], c.around(holder)[1]
+	c.halt(holder)
+	copied.cfg.Copied, copied.cfg.TrustDisk = true, true
+	c.boot(copied, c.image(copied))
+	if c.advance(10 * time.Second); copied.Status().Vetted {
+		t.Fatal("the copy takes part while a peer has not seen it")
+	}
+	copied.Confirm()
+	c.holderAmong(other, copied)
+}
+
+func TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp(t *testing.T) {
+	c, holder := newUnfinalizedSite(t, voters(3)...)
 	other, starting := c.around(holder)[0], c.around(holder)[1]
 	c.halt(holder)
 	dialer := &slowDialer{courier: courier{starting}}
@@ -32,7 +66,7 @@ func TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp(t *testing.T) {
 }
 
 func TestAStartWaitsForLoadingPeersWhileOnlyTheyMayHaveSeenAWrite(t *testing.T) {
-	c, starting := newSite(t, voters(5)...)
+	c, starting := newUnfinalizedSite(t, voters(5)...)
 	loading := c.around(starting)[:2]
 	c.halt(loading...)
 	starting.cfg.Network = &slowDialer{courier: courier{starting}, gaveUp: true, loading: true}

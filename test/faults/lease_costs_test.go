@@ -36,6 +36,5 @@ func TestANodeThatRestartsBesideTwoPausedOnesCompletesAMajorityInTime(t *testing
 	c.hold(t, 2*time.Second)
 	c.startNodes(t, 2)
 	recovery := must(c.AwaitRecovery(c.ctx, before, time.Now()))(t)
-	known.Failure(t, "restart-beside-silent-peers", drill.Failure{Recovery: lab.Recovery{System: recovery.System}}.Err())
-	check(t, drill.Failure{Recovery: lab.Recovery{User: recovery.User}}.Err())
+	check(t, drill.Failure{Recovery: lab.Recovery{System: recovery.System, User: recovery.User}}.Err())
 }

@@ -14,6 +14,9 @@ type hearsay struct {
 
 // hearsayFor returns it for every member that this one has accepted a call from, but the callee.
 func (t *Transport) hearsayFor(callee ranges.NodeID) (all []hearsay) {
+	if t.cfg.TrustsDisks != nil && !t.cfg.TrustsDisks() {
+		return nil
+	}
 	for key, value := range t.histories.Range {
 		node, history := key.(ranges.NodeID), value.(health.History)
 		if node != callee {

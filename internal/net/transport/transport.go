@@ -24,6 +24,9 @@ type Config struct {
 	// Heard is told the address of each member that sends frames, about every
 	// HeardEvery while it does. It must not block.
 	Heard func(node ranges.NodeID, addr string)
+	// TrustsDisks, if set, reports whether a disk counts with no proof that it is current. Only then can
+	// an old one mislead a majority, so only then do handshakes pass on what third nodes have shown.
+	TrustsDisks func() bool
 	// Dismissed, if set, reports whether the cluster has told a node to leave. Calls to it
 	// say so, since its address may since have gone to a node of another cluster.
 	Dismissed func(ranges.NodeID) bool

@@ -50,7 +50,7 @@ func (s *script) epoch(args []string) {
 }
 
 // A script that loses nothing under the rule shows nothing, unless it goes wrong without the rule. The
-// first sign of a fork is that two processes serve under one lease.
+// first sign of a fork is that two processes serve under one lease, or that the old value is read.
 func TestATrustedDiskThatGoesBackForksItsRanges(t *testing.T) {
 	t.Parallel()
 	text, err := os.ReadFile("testdata/proof_rollback_unseen.txt")
@@ -60,7 +60,7 @@ func TestATrustedDiskThatGoesBackForksItsRanges(t *testing.T) {
 	s := &script{world: newWorld(*firstSeed), names: make(map[string]*machine)}
 	defer s.close()
 	v := attempt(func() { s.play(strings.Replace(string(text), "machines=5", "machines=5 trust-disks=yes", 1)) })
-	if v == nil || !strings.Contains(v.what, "did under lease") {
+	if v == nil || !strings.Contains(v.what, "did under lease") && !strings.Contains(v.what, "put: 8\nget: 7") {
 		t.Errorf("the run ended with %v", v)
 	}
 }
