@@ -46,17 +46,16 @@ func (t *trial) trap(h harm) {
 	t.wait(time.Second)
 	old := t.photographLive()
 	t.wait(4 * time.Second)
-	// The manual promises nothing without the witness, so a botched run shows that the trap can spring.
-	if h.traceless && !t.run.botch {
-		witness := pick(t.random, slices.DeleteFunc(slices.Clone(rest), func(n labNode) bool { return n == t.victim })...)
-		log.Printf("    n%d is the witness", witness)
-		rest = slices.DeleteFunc(rest, func(n labNode) bool { return n == witness })
-	}
 	t.kill("kill", rest...)
 	judge := t.harm(h, old)
 	t.mend()
 	t.wait(time.Second)
 	t.startHarmed()
+	if h.traceless && t.run.botch {
+		// A false word for the disk shows that the trap can spring.
+		t.wait(2 * time.Second)
+		t.operate("node", "confirm", fmt.Sprint(id))
+	}
 	t.wait(6 * time.Second)
 	judge(h, id)
 }
@@ -73,6 +72,9 @@ func (t *trial) photographLive() image {
 
 // harm returns the check to make once the victim has been started.
 func (t *trial) harm(h harm, old image) (judge func(h harm, was uint32)) {
+	if h.traceless {
+		t.fault("power-loss", t.victim) // With no reboot, the marker would give the harm away.
+	}
 	dir := t.run.lab.dataDir(t.victim)
 	current, err := photograph(dir)
 	if err == nil {

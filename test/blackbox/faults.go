@@ -10,7 +10,7 @@ import (
 
 type fault struct {
 	name string
-	// outage is set if a range may lose its majority, so that no time limit applies.
+	// outage is set if a range may have neither a proved majority nor all its voters, so that no time limit applies.
 	outage bool
 	inject func(t *trial)
 }

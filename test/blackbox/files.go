@@ -44,7 +44,7 @@ type scene struct {
 // harm is something that befalls a stopped node's directory.
 type harm struct {
 	name string
-	// traceless harm looks like an honest crash, so that only a witness can expose it.
+	// traceless harm comes with a reboot, and looks like an honest one.
 	traceless bool
 	fate      fate
 	do        func(scene) error

@@ -96,6 +96,7 @@ var reshaping = []fault{
 			t.wait(3 * time.Second)
 			t.revive()
 			t.fail(west...)
+			t.confirmIfAsked()
 		})
 		t.dead = append(t.dead, west...)
 	}},

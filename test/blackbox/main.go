@@ -81,7 +81,7 @@ func main() {
 	flag.Float64Var(&o.times, "times", 3, "with --overload, the multiple of capacity to offer")
 	flag.Int64Var(&o.capacity, "capacity", 0, "with --overload, the requests a second to take as capacity, in place of a search")
 	flag.BoolVar(&o.lie, "lie", false, "falsify some answers, to see the checks fail")
-	flag.BoolVar(&o.botch, "botch", false, "leave out a step that some faults rely on, such as the witness, to see their checks fail")
+	flag.BoolVar(&o.botch, "botch", false, "leave out a step that some faults rely on, or confirm a restored disk, to see their checks fail")
 	flag.Parse()
 	nearest = nearestRegions(o.rtt)
 	log.SetFlags(log.Ltime | log.Lmicroseconds)

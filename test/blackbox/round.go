@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
@@ -193,6 +195,20 @@ func (t *trial) revive() {
 		t.lab("start", "--node", n.String())
 	}
 	t.dead = nil
+}
+
+// confirmIfAsked follows a reboot beside two dead nodes, where the limits hold only if an operator
+// runs the command that status gives. With LEASEKEEPER_TRUST_DISK=true it gives none.
+func (t *trial) confirmIfAsked() {
+	var status struct{ Waiting struct{ Command string } }
+	asked := await(t.ctx, 2*time.Second, func() bool {
+		out, _ := t.run.lab.operate("status", "--json")
+		return json.Unmarshal([]byte(out), &status) == nil && status.Waiting.Command != ""
+	})
+	if asked {
+		log.Print("    ", status.Waiting.Command)
+		t.operate(strings.Fields(status.Waiting.Command)[1:]...)
+	}
 }
 
 func (t *trial) heal() {

@@ -28,7 +28,8 @@ const mostClocksWrong Kind = "wrong-clocks"
 // maxSkew is the most by which the promises let two clocks differ.
 const maxSkew = 250 * time.Millisecond
 
-// spare is how many of a range's five replicas may fail, and leave a majority.
+// spare is how many of a range's five replicas may fail, and leave a proved majority.
+// One that has rebooted counts as failed for the whole round, since it may not be proved again.
 const spare = 2
 
 // harm is what a fault does to its victims' disks, once they are dead.
@@ -194,8 +195,7 @@ var hazards = []hazard{
 	}},
 	{kind: "empty-disk", draw: plain(lab.Kill), harm: emptied, restarts: true},
 	{kind: "old-disk", draw: plain(lab.Kill), harm: restored, restarts: true},
-	// Nothing can notice a rollback while every witness is out of reach.
-	{kind: "rollback", draw: plain(lab.Kill), harm: rolledBack, restarts: true, alone: true},
+	{kind: "rollback", draw: plain(lab.Kill), harm: rolledBack, restarts: true},
 	{kind: "skew", draw: func(a aim) ([]lab.Fault, int) {
 		by := pick(a.Rand, -maxSkew/2, maxSkew/2)
 		return []lab.Fault{{Kind: lab.Skew, Nodes: a.victim(), By: by}, {Kind: lab.Skew, Nodes: a.cluster.IDs(a.node.ID), By: -by}}, 0

@@ -53,7 +53,7 @@ type plan struct {
 	strikes    []strike
 	operations []Kind
 	hold       time.Duration
-	// timed is whether every range keeps a live majority, so that the limits on
+	// timed is whether every range keeps a live and proved majority, so that the limits on
 	// recovery apply.
 	timed bool
 }

@@ -70,9 +70,6 @@ func TestNoRoundRisksAMajoritysData(t *testing.T) {
 				if st.harm != unharmed {
 					harmed = append(harmed, st.victims...)
 				}
-				if st.harm == rolledBack && len(p.strikes) > 1 {
-					t.Fatalf("seed %d: %v may hide a rollback's witnesses", seed, p)
-				}
 				if st.kind == "wrong-clock" && p.hits(st.victims[0], func(other strike) bool { return other.kind == "freeze" }) {
 					t.Fatalf("seed %d: %v breaks both clocks of one node", seed, p)
 				}
