@@ -1,15 +1,19 @@
 package store
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 func TestAWriteSurvivesARollbackWithNoWitnessInReach(t *testing.T) {
-	c, holder := newSite(t, voters(3)...)
+	c, _ := newSite(t, voters(3)...)
+	for i, n := range c.nodes {
+		n.cfg.Incarnation = proof.NewIncarnation(uint64(i+1)<<8, false)
+		c.boot(n, c.image(n))
+	}
+	holder := c.holderAmong(c.nodes...)
 	c.result(holder.write("balance", "100"))
 	c.advance(time.Second)
 	absent, forgetful := c.around(holder)[0], c.around(holder)[1]
@@ -19,15 +23,14 @@ func TestAWriteSurvivesARollbackWithNoWitnessInReach(t *testing.T) {
 	c.result(holder.write("balance", "1000"))
 	c.halt(holder)
 	c.boot(absent, missed)
+	forgetful.cfg.Incarnation = proof.NewIncarnation(1<<40, false)
 	c.boot(forgetful, rolledBack)
-	c.advance(2 * time.Second)
-	var err error
-	switch got := c.holderAmong(absent, forgetful).valueOf("balance"); got {
-	case "1000":
-	case "100":
-		err = errors.New("the balance has gone back to 100")
-	default:
+	if c.advance(20 * time.Second); absent.serving() || forgetful.serving() {
+		t.Fatal("two nodes that lack the write serve the range")
+	}
+	c.halt(forgetful) // The holder would prove it old.
+	c.boot(holder, c.image(holder))
+	if got := c.holderAmong(holder, absent).valueOf("balance"); got != "1000" {
 		t.Errorf("the balance reads %s", got)
 	}
-	known.Failure(t, "unseen-rollback", err)
 }

@@ -4,7 +4,10 @@ package faults
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,6 +15,8 @@ import (
 )
 
 // newTrustingEstate starts every node with --trust-disk, so that a rolled-back disk can fork the cluster.
+//
+//nolint:unparam // It takes what newEstate does.
 func newTrustingEstate(t *testing.T, nodes, ranges int) estate {
 	return estate{newClusterWith(t, lab.Options{Nodes: nodes, Ranges: ranges, StartFlags: []string{"--trust-disk"}})}
 }
@@ -19,6 +24,45 @@ func newTrustingEstate(t *testing.T, nodes, ranges int) estate {
 func (c estate) cutPower(t *testing.T, ids ...lab.NodeID) {
 	t.Helper()
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.PowerLoss, Nodes: ids}))
+}
+
+// expectWait requires that every range of a lab of five waits for the rebooted machines, and that
+// operators are told. It returns the arguments of the command that they are given.
+func (c estate) expectWait(t *testing.T, rebooted ...lab.NodeID) (confirm []string) {
+	t.Helper()
+	var ids []string
+	for _, id := range rebooted {
+		ids = append(ids, c.firstID(t, c.Nodes[id-1]))
+	}
+	slices.Sort(ids)
+	confirm = append([]string{"node", "confirm"}, ids...)
+	command, all := "leasekeeper "+strings.Join(confirm, " "), c.Formed()
+	first := c.Nodes[rebooted[0]-1]
+	c.within(t, settleTimeout, func(context.Context) error {
+		if waiting := c.metric(t, "ranges_awaiting_proof", first); waiting != all.User+all.System {
+			return fmt.Errorf("the metric counts %d waiting ranges, of %d", waiting, all.User+all.System)
+		}
+		var status struct {
+			Waiting struct {
+				User    []uint64 `json:"user_ranges"`
+				System  []uint64 `json:"system_ranges"`
+				Command string
+			}
+		}
+		out, err := c.runCLI("status", "--json")
+		if err != nil {
+			return err
+		}
+		check(t, json.Unmarshal([]byte(out), &status))
+		if w := status.Waiting; len(w.User) != all.User || len(w.System) != all.System || w.Command != command {
+			return fmt.Errorf("every range should wait for %q: %s", command, out)
+		}
+		return nil
+	})
+	c.expectRefused(t, command, "status", "--check")
+	c.awaitOutput(t, first, command)
+	c.expectNoAnswer(t)
+	return confirm
 }
 
 func (c estate) expectNoAnswer(t *testing.T) {
@@ -34,6 +78,52 @@ func (c estate) awaitRaiseEverywhere(t *testing.T) {
 	c.awaitValue(t, raisedKey, "1000")
 	c.awaitCheck(t)
 	c.awaitValue(t, raisedKey, "1000")
+}
+
+// Machines 4 and 5 have missed the raise, so with the old disks they are a majority that lacks it.
+func TestRolledBackDisksWaitForTheNodesThatKnowBetter(t *testing.T) {
+	t.Parallel()
+	for name, rolledBack := range map[string][]lab.NodeID{"one, with two nodes down": {3}, "two, with one node down": {2, 3}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newEstate(t, 5, 3)
+			c.raiseOnThree(t, func() {
+				for _, id := range rolledBack {
+					check(t, c.CopyDisk(c.ctx, id))
+				}
+				c.letFollowersHear(t)
+			})
+			for _, id := range rolledBack {
+				check(t, c.RollBackDisk(c.ctx, id))
+			}
+			up := append([]lab.NodeID{4, 5}, rolledBack...)
+			c.startAll(t, up...)
+			c.expectWait(t, rolledBack...)
+			if out, err := c.runCLI("range", "split", "--timeout", "2s", "east/{00000002}"); err == nil {
+				t.Fatalf("a second history has begun: %s", out)
+			}
+			c.startAll(t, c.IDs(up...)...)
+			c.awaitRaiseEverywhere(t)
+		})
+	}
+}
+
+// The operator vouches for a disk that was restored after all, and that node is gone before the witnesses return.
+func TestAWrongConfirmationDestroysNeitherHistory(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	c.raiseOnThree(t, func() {
+		check(t, c.CopyDisk(c.ctx, 3))
+		c.letFollowersHear(t)
+	})
+	check(t, c.RollBackDisk(c.ctx, 3))
+	c.startAll(t, 3, 4, 5)
+	must(c.runCLI(c.expectWait(t, 3)...))(t)
+	c.awaitValue(t, raisedKey, "100")
+	must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
+	c.killAll(t, 3)
+	c.startAll(t, 1, 2)
+	c.awaitBothBalances(t)
 }
 
 // The machine stays up, so its marker shows by itself that the disk has gone back.
@@ -98,11 +188,50 @@ func TestAClusterThatIsMovedByCopyServesOnceItIsConfirmed(t *testing.T) {
 	}
 }
 
+func TestARebootBesideTwoDeadNodesWaitsUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	c.raiseOnThree(t, func() {})
+	c.startAll(t, 1, 2, 3)
+	c.awaitValue(t, raisedKey, "1000") // A restart of every process has cost nothing.
+	c.cutPower(t, 3)
+	c.startAll(t, 3)
+	confirm := c.expectWait(t, 3)
+
+	c.expectRefused(t, "no node was confirmed", append(slices.Clone(confirm), c.firstID(t, c.Nodes[3]))...)
+	c.killAll(t, 3)
+	c.startAll(t, 3)
+	c.expectWait(t, 3) // Neither the refusal nor another restart has ended the wait.
+	must(c.runCLI(confirm...))(t)
+	c.awaitValue(t, raisedKey, "1000")
+	must(c.runCLI("put", "east/{00000001}/later", "written"))(t)
+
+	c.startAll(t, 4, 5)
+	c.awaitRaiseEverywhere(t)
+	c.awaitValue(t, "east/{00000001}/later", "written")
+	expectNothingSetAside(t, c.Nodes...)
+}
+
 func TestARebootBesideTwoDeadNodesServesWithTrustDisk(t *testing.T) {
 	t.Parallel()
 	c := newTrustingEstate(t, 5, 3)
 	c.raiseOnThree(t, func() {})
 	c.cutPower(t, 1, 2, 3)
 	c.startAll(t, 1, 2, 3)
+	c.awaitValue(t, raisedKey, "1000")
+}
+
+func TestAfterABlackoutRangesWaitForTheLastMachine(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	must(c.runCLI("put", raisedKey, "1000"))(t)
+	c.cutPower(t, c.IDs()...)
+	c.startAll(t, 1, 2, 3, 4)
+	c.expectWait(t, 1, 2, 3, 4)
+	c.startAll(t, 5)
+	c.awaitRaiseEverywhere(t)
+	// They have now been proved, so two may fail again.
+	c.letFollowersHear(t)
+	c.killAll(t, 1, 2)
 	c.awaitValue(t, raisedKey, "1000")
 }
