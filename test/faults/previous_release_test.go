@@ -195,7 +195,7 @@ func (p *previousTraffic) finish(t *testing.T) (report workload.Report) {
 	if err := json.Unmarshal(p.report.Bytes(), &report); err != nil {
 		t.Fatalf("the workload ended with %v, and printed no report: %v\n%s", exit, err, &p.stderr)
 	}
-	t.Logf("seed %v: %d requests were answered, and the worst wait was %v", report.Seed, report.Answered, round(report.WorstWait.Duration()))
+	t.Logf("seed %v: %d requests were answered, and the worst wait was %v", report.Seed.N, report.Answered, round(report.WorstWait.Duration()))
 	if report.Wrong > 0 || report.Unfinished != "" {
 		t.Fatal(report.Err())
 	}

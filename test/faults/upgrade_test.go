@@ -21,10 +21,10 @@ import (
 // These run the real program of release 0.2 beside the present one. They fail when a change
 // stores or sends something new before the upgrade is final.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
+	t.Parallel()
 	previous := buildPrevious(t)
-	t.Run("roll forward, back and forward", func(t *testing.T) { rollAndFinalize(t, previous) })
-	t.Run("faults in a mixed cluster", func(t *testing.T) { verifyMixed(t, previous) })
 	for name, test := range map[string]func(*testing.T, string){
+		"roll forward, back and forward":   rollAndFinalize,
 		"go back after a crash":            goBackAfterACrash,
 		"crash while floors are raised":    crashWhileFloorsAreRaised,
 		"crash once the version is stored": crashOnceTheVersionIsStored,
@@ -88,7 +88,10 @@ func rollAndFinalize(t *testing.T, previous string) {
 }
 
 // The faults are those after which one release must read the other's entries, snapshots or histories.
-func verifyMixed(t *testing.T, previous string) {
+//
+//lanes:wide
+func TestAClusterOfTwoReleasesKeepsItsPromises(t *testing.T) {
+	previous := buildPrevious(t)
 	result := must(verify.Run(suite, verify.Options{
 		Duration: 45 * time.Second, Seed: uint64(rand.Uint32()), Nodes: nodes, Ranges: 300, RTT: rtt, Rate: min(*rate, 2000),
 		Faults: strings.Fields("kill restart stop pause isolate stall-disk power-loss empty-disk old-disk backup split-crash kill-all split transfer move"),
@@ -129,8 +132,8 @@ func (u upgrading) crashFinalizing(t *testing.T, text string) {
 	var finalizing sync.WaitGroup
 	defer finalizing.Wait()
 	finalizing.Go(func() {
-		out, err := u.runCLI("upgrade", "finalize")
-		t.Logf("the interrupted command gave %v: %s", err, out)
+		_, err := u.runCLI("upgrade", "finalize")
+		t.Logf("the interrupted command gave: %v", err)
 	})
 	for deadline := time.Now().Add(settleTimeout); time.Now().Before(deadline); u.hold(t, time.Millisecond) {
 		for _, n := range u.Nodes {
