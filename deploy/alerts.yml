@@ -214,6 +214,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is nearly out of disk space, and refuses writes that add data."
 
+      - alert: LeasekeeperUpgradeNotFinal
+        expr: leasekeeper_cluster_version < 3
+        for: 24h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has run release 0.3 for a day with the formats and guarantees of 0.2."
+
       - alert: LeasekeeperClockOffset
         expr: abs(leasekeeper_clock_offset_seconds) > 0.25
         for: 2m

@@ -338,6 +338,19 @@ tests:
           - exp_labels: {severity: page, instance: a}
             exp_annotations: {summary: "a is nearly out of disk space, and refuses writes that add data."}
 
+  - name: an upgrade is left unfinished for a day
+    interval: 5m
+    input_series:
+      - {series: 'leasekeeper_cluster_version{instance="a"}', values: '2x300'}
+      - {series: 'leasekeeper_cluster_version{instance="b"}', values: '2x200 3x100'}
+    alert_rule_test:
+      - {eval_time: 23h, alertname: LeasekeeperUpgradeNotFinal, exp_alerts: []}
+      - eval_time: 25h
+        alertname: LeasekeeperUpgradeNotFinal
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: a}
+            exp_annotations: {summary: "a has run release 0.3 for a day with the formats and guarantees of 0.2."}
+
   - name: a clock may be wrong either way
     interval: 1m
     input_series:

@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -63,6 +64,8 @@ type Status struct {
 	// CaughtUp means that no leader finds it behind, and its engine keeps up.
 	CaughtUp           bool
 	Draining, DiskFull bool
+	// Version is the cluster's, as far as the node knows.
+	Version version.Cluster
 	// WriteFailure is why the engine cannot write tables, or nil.
 	WriteFailure error
 	// DiskSlow, ClockAstray, Degraded and Clogged each make the node give its leases away.
@@ -170,6 +173,7 @@ func (s *Store) publishStatus() {
 			status.Forked++
 		}
 	}
+	status.Version = s.cfg.Version.Active()
 	status.Damaged, status.Stranded = s.countDamage()
 	status.Waiting = s.waitList.refresh(s.index.current, now)
 	status.Leftovers = s.leftovers.count()

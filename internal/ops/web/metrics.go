@@ -64,6 +64,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("caught_up", "1 if no leader finds this node behind.", truth(s.CaughtUp))
 	gauge("draining", "1 if the node is giving its leases away on request.", truth(s.Draining))
 	gauge("disk_full", "1 if free space is below the reserve.", truth(s.DiskFull))
+	gauge("cluster_version", "The cluster's version, as far as this node knows.", float64(s.Version))
 	gauge("degraded", "1 if most peers find the node slower than the rest of its region, or its link clogged.", truth(s.Degraded || s.Clogged))
 	gauge("disk_slow", "1 if the disk is too slow to hold leases.", truth(s.DiskSlow))
 	gauge("clock_astray", "1 if the wall clock disagrees with most peers'.", truth(s.ClockAstray))
