@@ -12,6 +12,8 @@ import (
 // A preferred node returns on a slow link, and needs a snapshot of every range. It
 // gets no lease early, no request waits long, and then the leases go home. The
 // benchmark makes the checks, here with a thirtieth of its data.
+//
+//lanes:disk
 func TestLaggingTransferee(t *testing.T) {
 	bench := t.TempDir() + "/fullsize"
 	if out, err := exec.CommandContext(suite, "go", "build", "-o", bench, "../bench/fullsize").CombinedOutput(); err != nil {

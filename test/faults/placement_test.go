@@ -200,8 +200,6 @@ func TestRepairOfAHugeGroupConvergesUnderWrites(t *testing.T) {
 }
 
 // Central has missed more of a group than the log keeps, and the majority needs it.
-//
-//lanes:disk
 func TestHugeGroupWithFourLiveReplicasHasALease(t *testing.T) {
 	const size = 256
 	c := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3, StartFlags: []string{"--log-retention=32MiB", "--range-size=1GiB"}})

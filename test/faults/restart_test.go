@@ -13,6 +13,8 @@ import (
 )
 
 // The second round crashes nodes whose state came from a recovery.
+//
+//lanes:disk
 func TestEveryAcknowledgedPostSurvivesKillingAllNodes(t *testing.T) {
 	c := newCluster(t)
 	var acknowledged bytes.Buffer

@@ -24,6 +24,8 @@ func (c cluster) groupBytes(t *testing.T, kv *client.Client, m ledger.Merchant) 
 }
 
 // About 100 MB are posted, so the archive's ranges split meanwhile.
+//
+//lanes:disk
 func TestABusyMerchantsGroupStaysSmallThroughFaults(t *testing.T) {
 	c := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3})
 	kv := c.connect(t)

@@ -31,6 +31,7 @@ func TestATestHasTheNeedsOfAllThatItCalls(t *testing.T) {
 	got, err := needsIn(t, `
 func TestPlain(t *testing.T) { options.Parallel = 2 }
 func TestDirect(t *testing.T) { t.Parallel() }
+func TestSubtests(t *testing.T) { t.Run("", func(t *testing.T) { t.Parallel() }) }
 func TestIndirect(t *testing.T) { first(t) }
 func first(t *testing.T) { c.second(t) }
 //lanes:wide
@@ -43,7 +44,9 @@ func TestBoth(t *testing.T) { first(t) }
 	if err != nil {
 		t.Fatal(err)
 	}
-	for test, want := range map[string]needs{"TestPlain": 0, "TestDirect": parallel, "TestIndirect": wide, "TestBoth": wide | machine} {
+	for test, want := range map[string]needs{
+		"TestPlain": 0, "TestDirect": parallel, "TestSubtests": wide, "TestIndirect": wide, "TestBoth": wide | machine,
+	} {
 		if got[test] != want {
 			t.Errorf("%s needs %04b, want %04b", test, got[test], want)
 		}

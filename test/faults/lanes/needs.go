@@ -6,6 +6,7 @@ import (
 	"go/parser"
 	"go/token"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -55,7 +56,7 @@ func readNeeds(dir string) (map[string]needs, error) {
 	if err != nil {
 		return nil, err
 	}
-	found, callees := map[string]needs{"Parallel": parallel}, map[string][]string{}
+	found, callees := map[string]needs{"Parallel": parallel, parallelSubtest: wide}, map[string][]string{}
 	for _, path := range paths {
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, parser.ParseComments)
 		if err != nil {
@@ -99,17 +100,30 @@ func declaredNeeds(fn *ast.FuncDecl) (declared needs, err error) {
 	return declared, nil
 }
 
+// parallelSubtest stands for a call of Parallel in a function literal. That leaves the test
+// itself to run alone, with several clusters at once.
+const parallelSubtest = "Parallel in a literal"
+
 func calledNames(fn *ast.FuncDecl) (names []string) {
-	ast.Inspect(fn, func(node ast.Node) bool {
+	ast.PreorderStack(fn, nil, func(node ast.Node, around []ast.Node) bool {
 		if call, ok := node.(*ast.CallExpr); ok {
 			switch callee := call.Fun.(type) {
 			case *ast.Ident:
 				names = append(names, callee.Name)
 			case *ast.SelectorExpr:
-				names = append(names, callee.Sel.Name)
+				if callee.Sel.Name == "Parallel" && slices.ContainsFunc(around, isLiteral) {
+					names = append(names, parallelSubtest)
+				} else {
+					names = append(names, callee.Sel.Name)
+				}
 			}
 		}
 		return true
 	})
 	return names
+}
+
+func isLiteral(node ast.Node) bool {
+	_, ok := node.(*ast.FuncLit)
+	return ok
 }
