@@ -1,0 +1,72 @@
+# A quicker run of the checks
+
+## The problem
+
+`.ci/run` took 56 minutes on 32 cores, and the aim was 30. No test could be dropped, and no fault test's limits, timing, workload or seed could change.
+
+## What the tests use
+
+The fault suite of 0.2 was run once in the old way, while its processes' CPU time and writes were sampled each second. A probe synced a small file 25 times
+a second. The machine was shared with other work, with a load of 10 to 85, so these times are long ones. The first 18 tests were not sampled.
+
+The 47 tests that run alone took 37 minutes. Their times are in `test/faults/lanes/seconds.txt`.
+
+| Test | Seconds | Cores: mean, most | Written: in all, most in a second |
+|---|---|---|---|
+| `TestGrowShrinkAndRestart` | 331 | 9.4, 17.2 | 92 GiB, 1,030 MiB |
+| `TestLostDisksAndDeadNodesAreRebuilt` | 248 | 6.7, 13.9 | 27 GiB, 450 MiB |
+| `TestLostRegionIsRebuiltOnlyOnCommand` | 147 | 8.0, 12.6 | 58 GiB, 860 MiB |
+| `TestFailoverUnderLoad` | 93 | 6.3, 12.0 | 3.4 GiB, 120 MiB |
+| `TestVerify` | 96 | 6.5, 12.0 | 4.3 GiB, 700 MiB |
+| `TestLaggingTransferee` | 73 | 1.8, 4.0 | 12 GiB, 770 MiB |
+| `TestOverload` | 117 | 2.8, 5.4 | 6.6 GiB, 290 MiB |
+
+No sampled test that now gets eight cores used more than 5.6.
+
+Two guesses were wrong. A cluster of full size was thought to use four to nine cores, but it uses 12 to 16 for a minute on end while replicas move. And the tests of large
+requests were thought to be the bulk writers, but the tests that move replicas write far more.
+
+Bulk writes hardly slowed the probe. In the first 11 minutes its worst sync of each second had a median of 4 ms when the disk took under 100 MiB a second, and of
+7 ms when it took over 800. The worst of all was 53 ms. Later it reached 379 ms, at a load of 85, and whether the disk or the CPU caused that is not known.
+
+## Options for the tests that run alone
+
+The minutes come from replaying the recorded times through the scheduler, with 2 s added to start each test.
+
+| Option | Minutes | Verdict |
+|---|---|---|
+| One lane, as before | 38 | Kept for fewer than 32 cores, and as `LANES=1` |
+| Fixed lanes of 12, 12 and 8 cores | Not replayed; at best 13 | Built first, and dropped. Twelve cores would leave none to spare while replicas move, which is when those tests judge waits. Two bulk writers would also overlap |
+| Two lanes of 16 | 19 | Kept as `LANES=2` |
+| One lane of 16 for the bulk writers, and two of 8 that join into one of 16 when the small tests are done | 17 | Chosen |
+| The same with three narrow lanes | 17 | No gain, since the bulk writers' lane is the longest |
+
+A test in the bulk writers' lane writes over about 100 MiB a second on average, or has little margin for a slow sync. Tests in the other lanes do run beside it.
+
+`taskset` alone would have made the tests easier, since ranges, rates and node threads follow the number of cores. Flags would not reach the labs that tests start in child
+processes, and nodes inherit `GOMAXPROCS`. So there is one new variable, `LEASEKEEPER_MACHINE_CORES`. With it, a node of five that was confined to one core still had its 12 threads.
+
+Three things do differ. A test's own process and the commands that it runs have a thread for each core of their lane. `TestOverload` and `TestRegionReturnsAtFullLoadToNewClients`
+each measure the capacity, where the second used the first's figure from minutes before. And the lanes share the processor's caches and the disk.
+
+A list of which tests are parallel would go stale, so the runner reads that from the source. It found the same 47 that ran alone in the old way. The list of tests itself comes from `go test -list`.
+
+## The other steps
+
+They run in two pairs of groups, on cores of their own. The plain unit tests get half the threads that they had: they used 520 s of CPU in all, and passed on three cores.
+The race detector's run keeps eight threads for each package, and so tests three at a time. On three busy cores, at low priority, two tests of `internal/node` failed under it because
+their nodes were too starved to finish a connection's handshake. Four packages of six threads would be quicker, and that was not risked.
+
+## Ports
+
+A reservation lapsed after five minutes, which the longest test outlasts, and left out nodes that a test adds. It now lasts as long as a context, and has room for six more nodes.
+The fixed ports of the stored clusters were suspected too, wrongly: tests only dial them, and listen on free ones.
+
+## Tests that were expected to fail at random
+
+| Test | Found | Done |
+|---|---|---|
+| The pace of a backup's copy | It allowed four times the least time. But a second node reads each range to confirm it, so it took 3.9 s of 7.6 s | The upper bound moved to a `synctest` test, at 4.8 s, which passed 1,000 runs |
+| `TestHandshakesTakeNoClientsPlaceAndAreBounded` | It took at most 16 ms of the 9 s allowed, in 200 runs on busy cores | Nothing. The endpoint peeks at real TCP sockets, so it cannot run in `synctest` |
+| 20 `rapid` checks | All passed 10,000 cases, or 1,500 in storage and the store. `rapid` prints the seed of a failure | Nothing |
+| Fault tests that draw at random | Three did not log their traffic's seed, and those of a backup's instant did not log when their faults fell | They do now |
