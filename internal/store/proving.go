@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
@@ -10,13 +12,33 @@ import (
 
 // proving is one replica's part in package proof's rules, beyond the roll in its state.
 type proving struct {
-	// pending has the names in a leader's log that it has not applied, in order.
+	// pending has the names in a leader's log that it has not applied, in order. A replica that
+	// knows no leader has them as of its last campaign, and any other has none.
 	pending []proof.Name
 	// overrideTerm is the term that the replica last stood for without hearing a quorum. In that term it
 	// counts the voters whose disks an operator has confirmed, until it has named them.
 	overrideTerm uint64
 	// awaitsEpoch means that it has won that term, and may not acquire the lease until a new recovery epoch has begun.
 	awaitsEpoch bool
+	// replied lists the voters that have answered a pre-vote, since a campaign first failed.
+	replied []ranges.ReplicaID
+}
+
+// fruitlessCampaigns take about three seconds, which is enough to send most absent voters a snapshot.
+const fruitlessCampaigns = 4
+
+// noteReply follows an answer to a pre-vote.
+func (r *localReplica) noteReply(from ranges.ReplicaID) {
+	if r.keeping.campaigns > 1 && !slices.Contains(r.proving.replied, from) {
+		r.proving.replied = append(r.proving.replied, from)
+	}
+}
+
+// mayVote reports whether a member can be expected to take part in an election. A node that is heard
+// may have no replica to vote with, and no room for one.
+func (r *localReplica) mayVote(member ranges.Replica) bool {
+	ignoresUs := r.keeping.campaigns >= fruitlessCampaigns && member.ID != r.self && !slices.Contains(r.proving.replied, member.ID)
+	return r.store.hears(member) && !ignoresUs
 }
 
 // Claim implements consensus.Owner.
@@ -80,23 +102,22 @@ func (r *localReplica) enrolled(member ranges.Replica) bool {
 // considerOverride runs before each campaign. An operator's word counts only as a last resort,
 // since the range must then start a new recovery epoch.
 func (r *localReplica) considerOverride() {
-	r.proving.overrideTerm = 0
-	if r.store.claims.naming && !r.doubtsIf(false).Quorum(r.state.Desc, r.store.hears) && r.hearsMajority() {
+	r.proving.pending, r.proving.overrideTerm = r.loggedNames(), 0
+	if desc := r.state.Desc; !r.doubtsIf(false).Quorum(desc, r.mayVote) && r.doubts().Quorum(desc, r.mayVote) {
 		r.proving.overrideTerm = r.group.Standing().Term + 1
 	}
 }
 
 // restartProving follows a change of term or leader.
 func (r *localReplica) restartProving() {
-	r.proving.pending, r.proving.awaitsEpoch = nil, false
-	switch standing := r.group.Standing(); {
+	switch {
 	case r.group.Leading():
-		r.proving.pending = r.loggedNames()
+		r.proving = proving{pending: r.loggedNames(), overrideTerm: r.proving.overrideTerm}
 		if r.overriding() {
 			r.fenceOverride()
 		}
-	case standing.Leader != 0:
-		r.proving.overrideTerm = 0
+	case r.group.Standing().Leader != 0:
+		r.proving = proving{}
 	}
 }
 
@@ -146,11 +167,9 @@ func (r *localReplica) proposeNames(c *replica.Command, names []proof.Name, hast
 
 // applyNames follows an entry that has changed the roll.
 func (r *localReplica) applyNames(e *consensus.Entry, names []proof.Name) {
-	if r.tenure != nil {
-		r.proving.pending = r.proving.pending[len(names):]
-		if e.Term == r.proving.overrideTerm {
-			r.proving.overrideTerm = 0
-		}
+	r.proving.pending = r.proving.pending[min(len(names), len(r.proving.pending)):]
+	if e.Term == r.proving.overrideTerm {
+		r.proving.overrideTerm = 0
 	}
 	// A process that restarts applies only what it knows to be committed.
 	r.group.SaveCommit()

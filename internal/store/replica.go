@@ -125,6 +125,9 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		r.yielded = true
 		r.poke()
 	}
+	if m.Kind == consensus.PreVoteReply {
+		r.noteReply(m.From)
+	}
 	r.receiveTakeover(m)
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.group.Standing().Term &&

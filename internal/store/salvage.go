@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 const (
@@ -67,7 +68,7 @@ func (r *localReplica) tendSalvage() {
 	// A leader has applied all that is committed once it is past Elected. A candidate that
 	// keeps failing may need to send a snapshot before anybody can lead, and so may a leader
 	// whose first entry does not commit.
-	leads := r.tenure != nil && (r.tenure.phase != keeper.Elected || s.now.Mono.Sub(r.since) > salvageRetry)
+	leads := r.tenure != nil && (r.tenure.phase != keeper.Elected || s.now.Mono.Sub(r.since) > salvageRetry || r.commitNeedsSnapshot())
 	needed := leads || r.leader().ID == 0 && r.keeping.campaigns > 1
 	switch {
 	case d.salvage != nil:
@@ -80,6 +81,14 @@ func (r *localReplica) tendSalvage() {
 		v.copy = s.track(&incoming{Incoming: s.cfg.Engine.Assemble(r.state, r.self)})
 		v.own = r.pinAt(r.state.Applied.Index, v.then(v.readOwn))
 	}
+}
+
+// commitNeedsSnapshot reports whether a leader has no quorum without the followers that its log cannot reach.
+func (r *localReplica) commitNeedsSnapshot() bool {
+	followers := r.followerStates()
+	return !r.doubts().Quorum(r.state.Desc, func(member ranges.Replica) bool {
+		return !slices.ContainsFunc(followers, func(f consensus.Follower) bool { return f.Replica == member.ID && f.NeedsSnapshot })
+	})
 }
 
 // then returns a continuation that runs next, unless it is given an error.

@@ -16,7 +16,7 @@ import (
 type Waiting struct {
 	Range  ranges.ID
 	System bool
-	// Unproved lists the voters that are heard and do not count, and Silent those that are not heard.
+	// Unproved lists the voters that are heard and do not count, and Silent those that take no part.
 	Unproved, Silent []ranges.NodeID
 }
 
@@ -35,13 +35,20 @@ func (w *waitList) refresh(replicas entries, now clock.Mono) []Waiting {
 	}
 	w.ranges, w.at = nil, now
 	for _, e := range replicas {
-		// The keeper looks again whenever a voter comes or goes, so its reason rules out most replicas cheaply.
-		if r := e.replica; r.keeping.reason == keeper.AwaitingProof {
-			w.ranges = append(w.ranges, r.describeWait())
+		if e.replica.awaitsProof() {
+			w.ranges = append(w.ranges, e.replica.describeWait())
 		}
 	}
 	w.ranges = slices.Clip(w.ranges)
 	return w.ranges
+}
+
+func (r *localReplica) awaitsProof() bool {
+	// The keeper looks again whenever a voter comes or goes, so it rules out most replicas cheaply.
+	if r.keeping.reason != keeper.AwaitingProof && r.keeping.campaigns < fruitlessCampaigns {
+		return false
+	}
+	return r.state.Desc.Majority(r.mayVote) && !r.doubts().Quorum(r.state.Desc, r.mayVote)
 }
 
 func (r *localReplica) describeWait() Waiting {
@@ -50,7 +57,7 @@ func (r *localReplica) describeWait() Waiting {
 	for _, member := range desc.Replicas {
 		switch {
 		case !member.Votes():
-		case !r.store.hears(member):
+		case !r.mayVote(member):
 			w.Silent = append(w.Silent, member.Node)
 		case doubts.Of(member.ID) != proof.Proved:
 			w.Unproved = append(w.Unproved, member.Node)
