@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
@@ -30,7 +31,7 @@ type chaos struct {
 // uses only some kinds of fault, so that rare ones get to meet.
 func (w *world) rage(length time.Duration) {
 	c := &chaos{world: w, wild: pick(w, w.machines...)}
-	kinds := []func() *fault{c.crash, c.crash, c.hold, c.freeze, c.partition, c.partition, c.noise, c.badDisk, c.badClock, c.giveWay, c.loseDisk, c.damageRange, c.besideSplit}
+	kinds := []func() *fault{c.crash, c.crash, c.hold, c.freeze, c.partition, c.partition, c.noise, c.badDisk, c.badClock, c.giveWay, c.loseDisk, c.rollBackUnseen, c.damageRange, c.besideSplit}
 	w.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:2+w.random.IntN(len(kinds)-1)]
 
@@ -42,6 +43,9 @@ func (w *world) rage(length time.Duration) {
 	})
 	for _, change := range []change{splitRange, moveLease, moveReplica} {
 		c.repeat(pick(w, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second), func() { w.operator.meddle(change) })
+	}
+	if w.layout.version == version.V2 {
+		w.upgrade(length)
 	}
 	w.clients.begin(pick(w, 5, 30, 60))
 	w.advance(length)

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
@@ -59,5 +61,46 @@ func (o *operator) endWaits() {
 				o.gaps.excuse(groupsOf(report.Desc))
 			}
 		}
+	}
+}
+
+// rollBackUnseen restores an image of one voter's disk while the only nodes that saw its later
+// writes are out of reach. Together with the voters that missed those writes, it is a majority.
+func (c *chaos) rollBackUnseen() *fault {
+	// A cluster is safe from this only once its upgrade is final and its ranges have named every voter.
+	if c.layout.version == version.V2 || c.lostDisks+slices.Max(c.damaged[:]) >= maxLostDisks {
+		return nil
+	}
+	c.lostDisks++
+	var three []*machine
+	for _, member := range pick(c.world, c.operator.all()...).Replicas {
+		if member.Votes() && !c.lost(member.Node) && len(three) < 3 {
+			three = append(three, c.nodes[member.Node-1])
+		}
+	}
+	c.random.Shuffle(len(three), func(i, j int) { three[i], three[j] = three[j], three[i] })
+	m, witnesses := three[0], three[1:]
+	apart := c.impair(cut, bothWays, three, c.allBut(three))
+	node, image := m.node, m.disk.synced()
+	c.after(c.between(time.Second, 4*time.Second), func() {
+		if c.lift(apart); c.over || m.node != node {
+			return
+		}
+		away := c.impair(cut, bothWays, witnesses, c.allBut(witnesses))
+		c.after(c.between(2*time.Second, 8*time.Second), func() { c.lift(away) })
+		m.restore(image, false)
+	})
+	return nil
+}
+
+// upgrade has each node learn, at some moment of the given time, that the upgrade is final.
+func (w *world) upgrade(within time.Duration) {
+	first := w.between(0, within)
+	spread := min(pick(w, 100*time.Millisecond, 5*time.Second), within-first)
+	for _, m := range w.machines {
+		w.after(first+w.between(0, spread), func() {
+			m.note(0, "%v learns that the upgrade is final", m)
+			m.gate.Raise(version.V3)
+		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store"
 )
 
@@ -69,6 +70,7 @@ func Run(seed uint64, verbose bool) Result {
 			machines: 5 + w.random.IntN(maxMachines-4), rangesPerRegion: 2 + w.random.IntN(7), systemRanges: 2 + w.random.IntN(2),
 			delay:      pick(w, time.Millisecond, 15*time.Millisecond, 35*time.Millisecond),
 			logEntries: pick(w, 40, 150, 600), ballast: w.chance(0.05),
+			version: pick(w, version.V2, version.V3, version.V3, version.V3, version.V3),
 		})
 		w.advance(w.between(0, 4*time.Second))
 		w.rage(w.between(10*time.Second, 40*time.Second))
