@@ -65,11 +65,11 @@ func (l *link) transit(now clock.Mono, self ranges.ProcessID, busy bool) health.
 	if now.Sub(d.reportedAt) < 2*health.Beat {
 		wait = max(wait, d.requestsWait)
 	}
-	return health.Transit{Wait: wait - min(l.bestTrip, health.UsableTrip), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil}
+	return health.Transit{Wait: wait - l.heartbeats.RoundTrip(), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil}
 }
 
 // blame runs on each beat. It finds the peers that are clogged, which their next frames tell them.
-// ownFault means that this node is clogged itself.
+// ownFault means that this node is clogged or degraded itself.
 func (ls links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool) {
 	alive, clogged := 0, 0
 	for _, l := range ls {
@@ -91,7 +91,7 @@ func (s *Store) judgeDelivery() {
 		c.busyUntil = now.Add(busyExcuse)
 	}
 	busy := now < c.busyUntil
-	s.links.blame(now, s.cfg.Process, busy, c.Degraded(now))
+	s.links.blame(now, s.cfg.Process, busy, c.Degraded(now) || s.self.degradation.Degraded(now))
 
 	var accusers []string
 	alive, behind := 0, false

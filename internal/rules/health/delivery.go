@@ -22,7 +22,7 @@ type Delivery struct {
 // Transit is what one beat shows of the way to a peer.
 type Transit struct {
 	// Wait is the age of the oldest frame or request whose arrival the peer has yet to confirm,
-	// less the link's round trip with no queue. Time spent on serving a request is no part of it.
+	// less a heartbeat's round trip. Time spent on serving a request is no part of it.
 	Wait time.Duration
 	// Alive means that the peer's heartbeats are timely. The work of a dead peer waits too, and
 	// that must not be held against it when it returns.

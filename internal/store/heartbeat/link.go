@@ -44,6 +44,8 @@ type Link struct {
 	detector health.Detector
 	// given is the length of the peer's latest promise, and so about its timeout for this node.
 	given time.Duration
+	// trip is the round trip of the latest heartbeat that counted.
+	trip time.Duration
 	// latest is when the peer sent its latest heartbeat, and arrived when that came. workedAt
 	// is when the peer was last shown to work and to hear us.
 	latest, arrived, workedAt clock.Mono
@@ -92,6 +94,13 @@ func (l *Link) Timeout() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.detector.Timeout()
+}
+
+// RoundTrip returns that of the latest heartbeat that counted, which is under health.UsableTrip.
+func (l *Link) RoundTrip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.trip
 }
 
 // Late reports whether the peer's heartbeats, which must still be coming, are often overdue.
@@ -157,7 +166,7 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 		age := max(unheard, m.stalled-l.set.excuse(now.Mono))
 		l.set.touch(&l.detector, awake.Add(-unheard), awake)
 		l.detector.Hear(awake.Add(-age), awake, m.overloaded)
-		l.workedAt = max(l.workedAt, now.Mono.Add(-age))
+		l.workedAt, l.trip = max(l.workedAt, now.Mono.Add(-age)), max(trip, 0)
 		// The holder times a promise from when it sent the heartbeat, so a round trip and two
 		// quick beats of it are gone before the next arrives.
 		length := max(l.detector.Timeout(), 2*trip)

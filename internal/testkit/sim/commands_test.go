@@ -103,6 +103,8 @@ var commands = map[string]func(s *script, args []string){
 	"holder": (*script).holder,
 	"leases": (*script).leasesAt,
 	"status": (*script).status,
+	// clogged lists the nodes that take themselves to be.
+	"clogged": (*script).clogged,
 	// changes says whether any lease has been acquired since mark, and elections the
 	// most that any range has had.
 	"mark":      func(s *script, _ []string) { s.sequences, s.terms = s.sumSequences(), s.latestTerms() },
@@ -328,6 +330,20 @@ func (s *script) status(args []string) {
 		s.say("%s: its clock is astray", args[0])
 	default:
 		s.say("%s is ready", args[0])
+	}
+}
+
+func (s *script) clogged([]string) {
+	var names []string
+	for _, p := range s.running() {
+		if p.store.Status().Clogged {
+			names = append(names, s.nameOf(p.machine))
+		}
+	}
+	if len(names) == 0 {
+		s.say("no node is clogged")
+	} else {
+		s.say("clogged: %v", names)
 	}
 }
 
