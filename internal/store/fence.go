@@ -26,6 +26,9 @@ import (
 // outlives the log and fences the ranges of another cluster.
 const epochsName = "epochs"
 
+// epochsFormat is the first byte of that file.
+const epochsFormat = 1
+
 // A client's word can stop a range, so it is taken only for an epoch that some override can have
 // started: a time in microseconds, which is neither decades ago nor more than clientsLead ahead.
 const (
@@ -291,7 +294,8 @@ func (s *Store) loadEpochs() {
 }
 
 // EncodeEpochs returns spans as they are stored, with a checksum at the end.
-func EncodeEpochs(all []ranges.EpochSpan) (data []byte) {
+func EncodeEpochs(all []ranges.EpochSpan) []byte {
+	data := []byte{epochsFormat}
 	for _, e := range all {
 		data = appendEpoch(data, e)
 	}
@@ -300,10 +304,13 @@ func EncodeEpochs(all []ranges.EpochSpan) (data []byte) {
 
 func decodeEpochs(data []byte) (all []ranges.EpochSpan, _ error) {
 	end := len(data) - crc32.Size
-	if end < 0 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
+	if end < 1 || binary.BigEndian.Uint32(data[end:]) != crc32.ChecksumIEEE(data[:end]) {
 		return nil, wire.ErrMalformed
 	}
-	r := wire.NewReader(data[:end])
+	if data[0] != epochsFormat {
+		return nil, fmt.Errorf("it is in format %d, and this program reads format %d", data[0], epochsFormat)
+	}
+	r := wire.NewReader(data[1:end])
 	for r.More() && r.Err() == nil {
 		all = append(all, readEpoch(&r))
 	}

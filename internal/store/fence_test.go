@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 // someEpoch is a little before the time at which a test's cluster begins.
@@ -181,32 +182,96 @@ func (c *site) startEpoch(leader *node) {
 }
 
 // The disk that went back is taken at an operator's word. Only the first holder knew the write to be committed.
-func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatReturns(t *testing.T) {
-	c, first := newTrustingSite(t, version.Latest, voters(5)...)
-	c.result(first.write("balance", "100"))
-	c.advance(time.Second)
-	witness, forgetful, absent := c.around(first)[0], c.around(first)[1], c.around(first)[2:]
-	c.halt(absent...)
-	rolledBack := c.image(forgetful)
-	c.result(first.write("balance", "1000"))
-	c.halt(first, witness)
-	c.boot(forgetful, rolledBack)
-	forgetful.SetDraining(true)
-	for _, n := range absent {
+func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *testing.T) {
+	for name, early := range map[string]bool{"they return after the epoch has begun": false, "one returns just before": true} {
+		t.Run(name, func(t *testing.T) {
+			c, _ := newSite(t, voters(5)...)
+			for _, n := range c.nodes {
+				n.cfg.Incarnation = proof.NewIncarnation(uint64(n.cfg.Node)<<8, false)
+				c.boot(n, c.image(n))
+			}
+			c.advance(5 * time.Second)
+			first := c.holderAmong(c.nodes...)
+			c.result(first.write("balance", "100"))
+			c.advance(time.Second)
+			witness, forgetful, absent := c.around(first)[0], c.around(first)[1], c.around(first)[2:]
+			c.halt(absent...)
+			rolledBack := c.image(forgetful)
+			c.result(first.write("balance", "1000"))
+			c.halt(first, witness)
+
+			forgetful.cfg.Incarnation = proof.NewIncarnation(1<<20, false)
+			c.boot(forgetful, rolledBack)
+			forgetful.SetDraining(true)
+			for _, n := range absent {
+				c.boot(n, c.image(n))
+			}
+			c.advance(3 * time.Second)
+			forgetful.replicas[theRange].keeping.restraint = c.now.Mono.Add(time.Minute)
+			forgetful.Confirm()
+			if early {
+				// It does not reach the old disk, which it would prove old. Until it is back, that disk's answers are lost.
+				witness.cfg.Network, forgetful.cfg.Network = notTo{courier{witness}, forgetful}, notTo{courier{forgetful}, witness}
+				c.boot(witness, c.image(witness))
+				witness.muted = true
+				c.await("a leader", func() bool {
+					return slices.ContainsFunc(absent, func(n *node) bool { return n.replicas[theRange].group.Leading() })
+				})
+				witness.muted, forgetful.muted = false, true
+				c.advance(1500 * time.Millisecond)
+				forgetful.muted = false
+			}
+			c.result(c.holderAmong(absent...).write("balance", "150"))
+
+			c.halt(forgetful)
+			witness.cfg.Network = courier{witness}
+			c.boot(first, c.image(first))
+			c.boot(witness, c.image(witness))
+			c.advance(15 * time.Second)
+			c.result(c.holderAmong(first, witness, absent[0], absent[1]).write("other", "a majority again"))
+			for _, n := range []*node{first, witness} {
+				if got := c.copiesOf("balance", n); !slices.Equal(got, []string{"1000", "150"}) || n.Status().Forked > 0 {
+					t.Errorf("node %d has the balances %v, and %d stopped replicas", n.cfg.Node, got, n.Status().Forked)
+				}
+			}
+		})
+	}
+}
+
+// notTo is a network that does not reach one peer.
+type notTo struct {
+	courier
+	peer *node
+}
+
+func (n notTo) Send(to ranges.NodeID, frame []byte) {
+	if to != n.peer.cfg.Node {
+		n.courier.Send(to, frame)
+	}
+}
+
+func (n notTo) SendHeartbeat(to ranges.NodeID, frame []byte) { n.Send(to, frame) }
+
+// The split was never committed, or only where the recovery did not look. So its half has no range to say what became of it.
+func TestAHalfThatOnlyAnOlderEpochHasLeavesNothingBehind(t *testing.T) {
+	c, unknown, survivors, rebuilt := recoveredWithout(t)
+	c.halt(survivors...)
+	for _, n := range unknown {
 		c.boot(n, c.image(n))
 	}
-	c.advance(3 * time.Second)
-	c.startEpoch(c.holderAmong(absent...))
-	c.result(c.holderAmong(absent...).write("balance", "150"))
-
-	c.halt(forgetful)
-	c.boot(first, c.image(first))
-	c.boot(witness, c.image(witness))
-	c.advance(15 * time.Second)
-	c.result(c.holderAmong(first, witness, absent[0], absent[1]).write("other", "a majority again"))
-	for _, n := range []*node{first, witness} {
-		if got := c.copiesOf("balance", n); !slices.Equal(got, []string{"1000", "150"}) || n.Status().Forked > 0 {
-			t.Errorf("node %d has the balances %v, and %d stopped replicas", n.cfg.Node, got, n.Status().Forked)
+	holder := c.holderAmong(unknown...)
+	c.call(func(context.Context) error {
+		done := make(chan error, 1)
+		holder.Split(theRange, []byte("b"), theRange+1, func(err error) { done <- err })
+		return <-done
+	})
+	for _, n := range unknown {
+		for range 3 {
+			n.Forget(rebuilt)
+			c.advance(time.Second)
+		}
+		if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || len(n.replicas)+n.leftovers.count() > 0 {
+			t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.cfg.Node, kept, len(n.replicas), n.leftovers.count())
 		}
 	}
 }

@@ -61,9 +61,10 @@ func (r *localReplica) forked(m *consensus.Message) bool {
 	// Only a term's leader acquires in it, so this is a second leader of that term.
 	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
 		m.Term >= r.group.Standing().Term
-	// A write may have been acknowledged although its commit is not known here.
+	// A write may have been acknowledged although its commit is not known here. A leader that an
+	// operator's word has elected may lack it, unless this replica's vote shows its log to be as late.
 	var lastWrite uint64
-	if m.Kind == consensus.Append && r.doubted() {
+	if m.Kind == consensus.Append && (r.doubted() || m.Overriding && !r.group.VotedFor(m)) {
 		lastWrite = r.outlook().state.Applied.Index
 	}
 	if rival || r.group.Contradicts(m, lastWrite) || r.bringsForeignEntries(m) {

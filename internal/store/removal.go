@@ -15,7 +15,7 @@ import (
 // leftovers owns the keys and logs on this disk that no replica does.
 //
 // Keys go only when a snapshot replaces them, or when the range that now has them is proved
-// to have removed this node. A log goes only when its own range is. A proof is a descriptor
+// to have removed this node. A log goes only when its own range is, or is proved not to exist. A proof is a descriptor
 // that the range has committed, and says nothing of keys outside its span: after a split,
 // each half decides for itself. Keys with writes that a later recovery epoch lacks are saved first.
 type leftovers struct {
@@ -158,6 +158,12 @@ func (s *Store) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remnant
 		return
 	}
 	s.leftovers.remnants = append(s.leftovers.remnants, made...)
+	for _, m := range gone {
+		// A range keeps its first key. So this one was split off in an older epoch alone, and no proof will ever name it.
+		if was := m.State.Desc; was.ID != desc.ID && was.RecoveryEpoch() < desc.RecoveryEpoch() && desc.Span.Contains(was.Span.Start) {
+			s.buryLogs(desc, s.leftovers.logsOf(was.ID))
+		}
+	}
 	s.edit(desc, func(w *state.Writer) {
 		for _, m := range gone {
 			w.DeleteRemnant(m)
@@ -180,7 +186,7 @@ func (s *Store) release(proof *ranges.Descriptor, births state.Births) {
 }
 
 // bury deletes the leftovers that proof shows to have been removed. It is the only way
-// that keys are deleted without being replaced, and the only way that a log is.
+// that keys are deleted without being replaced.
 func (s *Store) bury(proof *ranges.Descriptor) {
 	if s.snapshots.installingOver(proof) || s.awaitsOverride(proof) || s.keepLaterWrites(proof) {
 		return
@@ -207,6 +213,10 @@ func (s *Store) bury(proof *ranges.Descriptor) {
 		s.edit(proof, func(w *state.Writer) { w.Clear(proof.Space, span) })
 	}
 	s.takeRemnants(proof, removed)
+	s.buryLogs(proof, logs)
+}
+
+func (s *Store) buryLogs(proof *ranges.Descriptor, logs []raftlog.Key) {
 	for _, key := range logs {
 		// The tombstone keeps a late snapshot from bringing the replica back without its votes.
 		through := max(key.Replica, s.tombstones[key.Range])

@@ -83,7 +83,7 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 		r.holdBack()
 	}
 	r.askWithVote(m)
-	m.RecoveryEpoch = r.state.Desc.RecoveryEpoch()
+	m.RecoveryEpoch, m.Overriding = r.state.Desc.RecoveryEpoch(), m.Kind == consensus.Append && r.proving.awaitsEpoch
 	link := r.store.links.find(r.member(m.To).Node)
 	if link == nil {
 		return false

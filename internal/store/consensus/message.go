@@ -95,6 +95,8 @@ type Message struct {
 	Claim proof.Claim
 	// RecoveryEpoch is that of the sender's applied state. Only messages from a group have it.
 	RecoveryEpoch ranges.RecoveryEpoch
+	// Overriding means that the sender leads by an operator's word, and has yet to apply the epoch which that starts.
+	Overriding bool
 
 	reject                       bool
 	index, logTerm, commit, hint uint64
@@ -150,14 +152,14 @@ const (
 	kindMask              = 0x1f
 	hasteShift, hasteMask = 5, 0x03
 	rejectFlag            = 0x80
-	// epochPrefix is no kind. It and a recovery epoch come before a message whose epoch is not zero.
+	// epochPrefix is no kind. It comes before a message that has a RecoveryEpoch or is Overriding, with those two.
 	epochPrefix = kindMask
 )
 
 // Encode appends m to buf.
 func (m *Message) Encode(buf []byte) []byte {
-	if m.RecoveryEpoch != 0 {
-		buf = wire.Append(append(buf, epochPrefix), m.RecoveryEpoch)
+	if m.RecoveryEpoch != 0 || m.Overriding {
+		buf = wire.AppendBool(wire.Append(append(buf, epochPrefix), m.RecoveryEpoch), m.Overriding)
 	}
 	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
 	if m.reject {
@@ -204,11 +206,14 @@ func readable(e *pb.Entry) bool {
 func (m *Message) Decode(r *wire.Reader) error {
 	var head uint8
 	var epoch ranges.RecoveryEpoch
+	var overriding bool
 	if wire.Read(r, &head); head == epochPrefix {
 		wire.Read(r, &epoch)
+		overriding = r.Bool()
 		wire.Read(r, &head)
 	}
-	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0, RecoveryEpoch: epoch}
+	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
+	m.RecoveryEpoch, m.Overriding = epoch, overriding
 	wire.Read(r, &m.Range)
 	wire.Read(r, &m.From)
 	wire.Read(r, &m.To)

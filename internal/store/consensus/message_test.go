@@ -65,6 +65,7 @@ func FuzzMessage(f *testing.F) {
 		default:
 		}
 		for _, m.RecoveryEpoch = range []ranges.RecoveryEpoch{0, 1 << 50} {
+			m.Overriding = kind == Append
 			check(f, m)
 			f.Add(m.Encode(nil))
 		}
