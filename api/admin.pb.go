@@ -2531,7 +2531,7 @@ type RemainingResponse struct {
 	Unknown bool `protobuf:"varint,7,opt,name=unknown,proto3" json:"unknown,omitempty"`
 	// The node that has taken this one's place and is to keep replicas, or 0.
 	Successor uint32 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
-	// The histories that lost a conflict, and whose files the node or its leaving
+	// The copies that may have writes which the cluster lacks, and whose files the node or its leaving
 	// successor keeps. It is unset if that did not answer.
 	Conflicts     *uint64 `protobuf:"varint,9,opt,name=conflicts,proto3,oneof" json:"conflicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3223,7 +3223,7 @@ type SurveyResponse struct {
 	Unheard []uint32 `protobuf:"varint,7,rep,packed,name=unheard,proto3" json:"unheard,omitempty"`
 	// The node answers, and can do no work, as with a stalled disk.
 	Unable bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
-	// The histories that lost a conflict, and whose files the node keeps.
+	// The copies that may have writes which the cluster lacks, and whose files the node keeps.
 	Conflicts uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// With SURVEY_QUESTION_STATUS, one for each range that waits as this node sees it.
 	Waiting []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`

@@ -146,7 +146,7 @@ groups:
         expr: leasekeeper_conflicts > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} keeps {{ $value }} histories that lost a conflict. Run: leasekeeper recover"
+          summary: "{{ $labels.instance }} keeps {{ $value }} copies that may have writes which the cluster lacks. Run: leasekeeper recover"
 
       - alert: LeasekeeperRepairStuck
         expr: leasekeeper_damaged_replicas > 0 and increase(leasekeeper_refills_total[10m]) == 0

@@ -466,7 +466,7 @@ tests:
         alertname: LeasekeeperHistoriesConflicted
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
-            exp_annotations: {summary: "a keeps 2 histories that lost a conflict. Run: leasekeeper recover"}
+            exp_annotations: {summary: "a keeps 2 copies that may have writes which the cluster lacks. Run: leasekeeper recover"}
       - {eval_time: 3m, alertname: LeasekeeperHistoriesConflicted, exp_alerts: []}
 
   - name: a long repair is fine while it makes progress

@@ -219,7 +219,7 @@ func newDecommissionCommand() *cobra.Command {
 		Use:   "decommission NODE",
 		Short: "Move a live or dead node's replicas away for good",
 		Long: `Move a live or dead node's replicas to other nodes, and wait until no range
-needs it or its set-aside files, and it keeps no history that lost a conflict.
+needs it or its set-aside files, and its conflicts/ is empty.
 It is refused if too few nodes would be left. If the cluster could then not lose
 a region it says so first, and on a terminal asks whether to go on.
 'node recommission' calls it off.`,

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
-// keptKey is one key of a history that lost a conflict.
+// keptKey is one key of a copy that a node has kept.
 type keptKey struct {
 	Key         blob  `json:"key"`
 	Value       blob  `json:"value"`
@@ -23,9 +23,9 @@ func (k keptKey) String() string { return fmt.Sprintf("%v\t%v", k.Key, k.Value) 
 func newConflictCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "show FILE",
-		Short: "Print the keys of a history that lost a conflict",
+		Short: "Print the keys of a copy that a node keeps in conflicts/",
 		Long: `Print every key and value of a file in a node's conflicts directory. A node writes
-one when its replica's history differs from the one that its range has gone on with.
+one when its copy of a range may have writes that the range has gone on without.
 Compare it with 'leasekeeper scan', put right what matters, and delete the file.`,
 		Example: `  leasekeeper recover show /var/lib/leasekeeper/conflicts/range-17-term-4-entry-92.history`,
 		Args:    arguments(1, 1),

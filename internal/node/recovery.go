@@ -172,7 +172,7 @@ func (m *member) barLost(ctx context.Context) {
 
 // countConflicts keeps the number of kept histories in the node's status current.
 func (m *member) countConflicts(ctx context.Context) {
-	system.Repeat(ctx, m.log, "listing the histories that lost a conflict", conflictsEvery, func(context.Context) error {
+	system.Repeat(ctx, m.log, "listing the copies that have been kept", conflictsEvery, func(context.Context) error {
 		_, err := m.store.Conflicts()
 		return err
 	})

@@ -1,6 +1,6 @@
 # Two histories that have each moved replicas both go on serving
 
-**Found by** an independent test of rollbacks, by a model. It is fixed, apart from the cases under "What is left", which keep the name `histories-that-moved-apart`.
+**Found by** an independent test of rollbacks, by a model. It is fixed, apart from the cases under "What is left", which kept the name `histories-that-moved-apart`. Release 0.3 [deleted this arbitration](../recovery-epochs.md), so the files and tests below are those of 0.2.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # A recovery uses an older copy if no survivor has heard of the node with the newest
 
-**Found by** the model that fixed [an earlier form of it](recover-misses-newer-nodes.md), which left this case open. It is now fixed for nodes that are running, and open for those that are down.
+**Found by** the model that fixed [an earlier form of it](recover-misses-newer-nodes.md), which left this case open. It was fixed here for nodes that are running. Since 0.3, those that are down are [fenced when they return, and their writes are kept](../recovery-epochs.md).
 
 ## How it showed
 
