@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -74,6 +75,8 @@ type Group struct {
 	proposals []pb.Entry
 	// announce is the latest entry whose commit followers must hear of at once.
 	announce uint64
+	// skipped lists the followers for which an append has been dropped since they were last pinged.
+	skipped []ranges.ReplicaID
 	// transferring means that Raft would drop proposals.
 	transferring bool
 	// heir is the target of a transfer that began in this turn.
@@ -286,7 +289,7 @@ func (g *Group) observe() {
 	if now == was {
 		return
 	}
-	g.standing, g.transferring, g.tally = now, false, tally{}
+	g.standing, g.transferring, g.tally, g.skipped = now, false, tally{}, nil
 	if g.Leading() {
 		g.node.WithProgress(g.noteFirstEntry)
 		if g.storage.desc.Joint() {
@@ -363,9 +366,8 @@ func (g *Group) send(m *pb.Message, haste Haste) {
 	}
 	out := &g.host.outgoing
 	*out = fromRaft(g.key.Range, m, haste)
-	if !g.owner.Send(out) && m.Type == pb.MsgApp {
-		// Raft then stops streaming entries to it, until it answers a ping.
-		g.step(pb.Message{Type: pb.MsgUnreachable, From: m.To}, Lazy)
+	if to := out.To; !g.owner.Send(out) && m.Type == pb.MsgApp && !slices.Contains(g.skipped, to) {
+		g.skipped = append(g.skipped, to)
 	}
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -87,6 +88,12 @@ func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progres
 func (g *Group) Ping(follower ranges.ReplicaID) {
 	if !g.Leading() {
 		return
+	}
+	if i := slices.Index(g.skipped, follower); i >= 0 {
+		// Raft goes back to what the follower has acknowledged. Otherwise it would learn of the gap
+		// only from a refusal, which waits for the follower's next sync.
+		g.skipped = slices.Delete(g.skipped, i, i+1)
+		g.node.ReportUnreachable(uint64(follower))
 	}
 	var scratch [8]Follower
 	for _, f := range g.Followers(scratch[:0]) {

@@ -128,3 +128,16 @@ func TestFollowerBehindTheLogGoesOnFromASnapshot(t *testing.T) {
 	c.settle()
 	c.wantApplied(3, "b")
 }
+
+// A refusal waits for the follower's next sync, which takes most of a system lease on a slow disk.
+func TestAPingAfterADroppedAppendNeedsNoRefusal(t *testing.T) {
+	c, leader := ledByOne(t, 3)
+	leader.refusing = true
+	leader.write("a", Urgent)
+	leader.refusing = false
+	leader.ping()
+	c.wantApplied(1, "a")
+	if slices.ContainsFunc(c.sent, func(m Message) bool { return m.reject }) {
+		t.Error("a follower had to refuse an append")
+	}
+}
