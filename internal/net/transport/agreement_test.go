@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -27,7 +28,7 @@ command 46010203040511030f100172, decodes true
 command 4701020304050a0b0c1a01, decodes true
 command 4801020304051a, decodes true
 command 49010203040511, decodes true
-command 4a0102030405, decodes false
+later kinds wait for cluster version 3
 `}
 
 func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
@@ -43,10 +44,11 @@ func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
 		Over: replica.Position{Index: 10, Term: 11}, Revision: 12, Growth: 13, Import: true, Right: 14,
 		Step: ranges.Step{Kind: ranges.EnterJoint, Node: 15, Outgoing: 16, Region: "r"}, Generation: 17,
 	}
-	for c.Kind = replica.Acquire; c.Kind <= replica.Outbid+1; c.Kind++ {
+	for c.Kind = replica.Acquire; c.Least() == version.V2; c.Kind++ {
 		_, err := replica.DecodeCommand(c.Encode())
 		fmt.Fprintf(&got, "command %x, decodes %t\n", c.Encode(), err == nil)
 	}
+	fmt.Fprintln(&got, "later kinds wait for cluster version", c.Least())
 	if want := agreed[int(supported.oldest)]; got.String() != want {
 		t.Errorf("this build has%s\nand wire version %d has%s", &got, supported.oldest, want)
 	}
