@@ -227,6 +227,11 @@ func (s *Store) hearAskPiece(a *aside) {
 	}
 	var piece state.Piece
 	reply := func() { a.sender.send(pieceTopic, serial, piece.Encode()) }
+	if r != nil && r.tenure != nil && r.damaged() && r.group.Committed().Index < at.Index {
+		// A leader takes nobody's word for a commit. If it needs a snapshot to commit anything itself,
+		// it and the asker would each wait for keys that the other has at a different entry.
+		r.resign()
+	}
 	if r != nil && r.group.CommitThrough(at) {
 		s.host.Process()
 		if r.state.Applied.Index < at.Index {
