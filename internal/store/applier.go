@@ -22,9 +22,10 @@ const (
 // saved with its next write, or at the next checkpoint.
 type applier struct {
 	// writer belongs to the worker while busy.
-	writer *state.Writer
-	busy   bool
-	queues [2]queue
+	writer    taskWriter
+	busy      bool
+	borrowers borrowers
+	queues    [2]queue
 	// bytes counts what is queued or being applied.
 	bytes int
 	// batch is reused for each commit.
@@ -92,6 +93,8 @@ type task struct {
 	run func(*state.Writer)
 	// alone runs between two commits, when the engine has exactly the tasks before it.
 	alone func()
+	// onStops, if set, is all that the task does. It never waits behind a stop.
+	onStops func(*taskWriter) error
 }
 
 func (t *task) size() int { return len(t.effects) + len(t.request) + writeOverhead/8 }
@@ -148,6 +151,8 @@ func (a *applier) next() (taken [2]uint64, bytes int) {
 	a.commits++
 	for i := len(a.batch) - 1; i >= 0; i-- {
 		switch t := &a.batch[i]; {
+		case t.request != nil:
+			a.commits++ // It may come to a stop, so the task before it must save its own progress.
 		case t.endsCommit():
 			a.commits++
 			fallthrough
@@ -173,6 +178,7 @@ func (s *Store) startApply() {
 		clear(batch)
 		a.busy, a.bytes = false, a.bytes-bytes
 		s.self.disk.Applying(0)
+		a.borrowers.follow(s, a.writer.stops)
 		for space := range a.queues {
 			a.queues[space].finish(taken[space])
 		}
@@ -196,7 +202,7 @@ func (q *queue) finish(n uint64) {
 
 // commit runs on a worker. It answers the writes itself, to save them a turn.
 func (s *Store) commit(tasks []task) error {
-	if err := write(s.applier.writer, tasks); err != nil {
+	if err := s.applier.writer.write(tasks); err != nil {
 		for i := range tasks {
 			tasks[i].abandon(err)
 		}
@@ -217,32 +223,31 @@ func (s *Store) commit(tasks []task) error {
 	return nil
 }
 
-func write(w *state.Writer, tasks []task) error {
-	for i := range tasks {
-		t := &tasks[i]
-		switch {
-		case t.request != nil:
-			if err := w.Replay(t.request, &t.state); err != nil {
-				return err
-			}
-		case t.run != nil:
-			t.run(w)
-		default:
-			w.Store(t.effects)
+// run does one task, and has replay run its request if it has one.
+func (w *taskWriter) run(t *task, replay func(*state.Writer, []byte, *replica.State) error) error {
+	switch {
+	case t.request != nil:
+		if err := replay(w.Writer, t.request, &t.state); err != nil {
+			return err
 		}
-		if t.replica != nil && !t.superseded {
-			w.SaveProgress(&t.state)
-		}
-		if t.endsCommit() {
-			if err := w.Commit(); err != nil {
-				return err
-			}
-		}
-		if t.alone != nil {
-			t.alone()
+	case t.run != nil:
+		t.run(w.Writer)
+	default:
+		w.Store(t.effects)
+	}
+	// Ending a stop commits, which can come between t and the task that was to save its progress.
+	if t.replica != nil && (!t.superseded || len(w.stops) > 0) {
+		w.SaveProgress(&t.state)
+	}
+	if t.endsCommit() {
+		if err := w.Commit(); err != nil {
+			return err
 		}
 	}
-	return w.Commit()
+	if t.alone != nil {
+		t.alone()
+	}
+	return nil
 }
 
 func (t *task) abandon(why error) {

@@ -32,6 +32,10 @@ const (
 	epochTopic topic = 16
 )
 
+// askLoanTopic asks for records that an entry of format 1 needs, and loanTopic answers. Release 0.2 counts
+// them as bad frames, and does nothing else.
+const askLoanTopic, loanTopic topic = 12, 13
+
 // correspondent is another replica, with what it takes to address an aside to it.
 type correspondent struct {
 	store  *Store
@@ -105,6 +109,10 @@ func (s *Store) receiveAside(m *consensus.Message, from *link) {
 		// It may have been removed since it was asked, so only its answers count.
 	case about == damagedTopic:
 		r.hearDamaged(m.From)
+	case about == askLoanTopic:
+		r.hearAskLoan(a)
+	case about == loanTopic:
+		s.applier.borrowers.hearLoan(r, a)
 	case about == holdTopic:
 		r.hearHold(a)
 	case about == agreedTopic:

@@ -122,6 +122,11 @@ func (s *Store) startCheckpoint() {
 		return s.cfg.Engine.Flush()
 	}
 	s.applier.afterAll(func() {
+		for i, e := range all {
+			if s.applier.borrowers.holdBack(e.desc) {
+				saved[i] = e.replica.durable // Its log is all that has the entries that wait.
+			}
+		}
 		s.countBurial(buried, func() {
 			s.work(ChoreLane, flush, func() {
 				for i, e := range all {

@@ -115,6 +115,9 @@ func (r *localReplica) markDamaged() {
 // tendDamaged runs on each beat.
 func (s *Store) tendDamaged() {
 	s.repairs.damaged = slices.DeleteFunc(s.repairs.damaged, func(r *localReplica) bool { return r.closed })
+	for _, b := range s.applier.borrowers.all {
+		b.tend()
+	}
 	for _, r := range s.repairs.damaged {
 		d, leader := r.upkeep.damage, r.leader()
 		if r.tenure == nil && leader.ID != 0 && (leader.ID != d.pleadedTo || s.now.Mono.Sub(d.pleadedAt) >= pleaEvery) {

@@ -66,6 +66,7 @@ func (s *Store) restoreRecords() {
 	mend := s.cfg.Engine.MendingRecords()
 	for _, e := range s.index.all() {
 		desc, births := e.replica.state.Desc, e.replica.upkeep.births
+		s.applier.forceStops(desc)
 		e.replica.enqueue(task{run: func(w *state.Writer) {
 			w.SaveDescriptor(desc)
 			w.SaveBirths(desc.ID, births)

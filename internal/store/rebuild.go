@@ -141,6 +141,7 @@ func (s *Store) prepare(b *Rebuilding) error {
 	if _, err := s.copyOf(b); err != nil {
 		return err
 	}
+	s.applier.forceStops(b.Desc)
 	if b.Source == nil {
 		s.edit(b.Desc, func(w *state.Writer) { w.Clear(b.Desc.Space, b.Desc.Span) })
 	}

@@ -73,7 +73,7 @@ func (r *localReplica) tendSalvage() {
 	switch {
 	case d.salvage != nil:
 		d.salvage.advance()
-	case s.repairs.unnoted > 0:
+	case s.repairs.unnoted > 0, s.applier.borrowers.holdBack(r.state.Desc):
 	case needed && s.now.Mono >= d.salvageAt && (s.repairs.salvages < maxSalvages || r.state.Desc.System()):
 		s.repairs.salvages++
 		v := &salvage{replica: r, version: r.version()}
@@ -245,6 +245,14 @@ func (s *Store) hearAskPiece(a *aside) {
 	if s.repairs.unnoted > 0 || s.repairs.pieceReads == maxPieceReads || s.links.find(a.sender.node).out.congested() {
 		return
 	}
+	if stopped := &s.applier.borrowers; stopped.holdBack(r.state.Desc) && state.KeysFrom(r.state.Desc, from).From != nil {
+		stopped.lendToSalvage(r, from, func(lent state.Piece) {
+			piece = lent
+			reply()
+		})
+		return
+	}
+	s.applier.forceStops(r.state.Desc) // A replica that has stopped lacks the IDs of the requests that it holds.
 	s.repairs.pieceReads++
 	var p *pin
 	finish := func(error) {

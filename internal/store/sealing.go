@@ -205,7 +205,8 @@ func (r *localReplica) seal(done func(error)) {
 	var err error
 	r.enqueue(task{alone: func() { next, err = s.applier.writer.Seal(desc, from, sealBytes) }})
 	s.applier.after(r.ticket, func() {
-		if r.noteReadError(err); err == nil {
+		// The task of a damaged replica may be waiting behind a stop.
+		if r.noteReadError(err); err == nil && !r.damaged() {
 			if place.from = next; next == nil {
 				place.endedAt = r.state.Applied.Index
 			}

@@ -210,7 +210,7 @@ func New(cfg Config) (*Store, error) {
 	s.claims.own = proof.Claim{Incarnation: cfg.Incarnation, Trusted: cfg.TrustDisk, Copy: cfg.Copied}
 	s.pulse.round = minRound
 	s.elections = elections{allowance: firstElections, left: firstElections}
-	s.applier.writer = cfg.Engine.NewWriter()
+	s.applier.writer.Writer = cfg.Engine.NewWriter()
 	s.schedule.nodes = s.node
 	s.host.SetTime(s.now.Mono)
 	s.checkpoints.burials = burials

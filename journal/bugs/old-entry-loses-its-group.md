@@ -28,9 +28,9 @@ failed a request, a retry of that request is told that its outcome is unknown, t
 
 ## What is left
 
-If every replica fails some entry that can change one and the same key, such as a balance, none knows its value. That is still `damage-in-a-crashed-upgrade`.
+If every replica fails some entry that can change one and the same key, such as a balance, none knows its value. That was the known issue `damage-in-a-crashed-upgrade` of 0.2.
 No shorter list helps, since the value depends on what each could not read. Stopping each replica before its entry does not help either: they would stand at five
-different entries, and a salvage joins only copies with the same writes. It would take a replay across nodes, which has not been built.
+different entries, and a salvage joins only copies with the same writes. It would take a replay across nodes, which 0.3 has: see [stopping before an old entry](../stopping-before-an-old-entry.md).
 
 ## Tests
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"errors"
 	"fmt"
 
 	"tallybrook.example/leasekeeper/api"
@@ -15,16 +16,34 @@ import (
 // since the range's other records may have been rewritten with theirs already.
 
 // Replay runs the request in the entry at.Applied of its range, unless its ID shows that it
-// has already run. An error is the disk's, and Commit reports it too.
+// has already run. After an *UnreadableError nothing has changed. Any other error is the
+// disk's, and Commit reports it too.
 func (w *Writer) Replay(request []byte, at *replica.State) error {
-	if w.err != nil || w.fail(w.replay(request, at)) {
+	return w.replayOrFail(request, at, false)
+}
+
+// ForceReplay is Replay, but goes past an entry that depends on damaged records. It then lists as
+// lost every key that the entry can change.
+func (w *Writer) ForceReplay(request []byte, at *replica.State) error {
+	return w.replayOrFail(request, at, true)
+}
+
+func (w *Writer) replayOrFail(request []byte, at *replica.State, force bool) error {
+	err := w.err
+	if err == nil {
+		err = w.replay(request, at, force)
+	}
+	if _, stopped := errors.AsType[*UnreadableError](err); stopped {
+		return err
+	}
+	if w.fail(err) {
 		w.closeCursor() // No Commit follows, and Pebble panics if it is closed with one open.
 		return fmt.Errorf("applying entry %d of range %d: %w", at.Applied.Index, at.Desc.ID, w.err)
 	}
 	return nil
 }
 
-func (w *Writer) replay(request []byte, at *replica.State) error {
+func (w *Writer) replay(request []byte, at *replica.State, force bool) error {
 	req := new(api.Request)
 	if err := req.UnmarshalVTUnsafe(request); err != nil {
 		return fmt.Errorf("the logged request: %w", err)
@@ -52,6 +71,9 @@ func (w *Writer) replay(request []byte, at *replica.State) error {
 	resp, err := w.runFormat1(req, id, shape, at)
 	if IsDamage(err) {
 		_ = w.view.close() // It would report the same damage again.
+		if !force {
+			return w.engine.unreadable(at.Desc, err)
+		}
 		// Whether it ran now or before, the sound replicas have its ID, and skip any repeat.
 		resp, err = lostAnswer, w.loseTargets(req.Batch, shape, at.Desc)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // An entry of format 1 is evaluated by every replica, damaged or not. One that cannot do so
-// must lose as little as it can: the others may be damaged too, and need the rest of its copy.
+// stops: see format1_loan.go. If it must go on all the same, it loses as little as it can, since the
+// others may be damaged too, and need the rest of its copy.
 
 // maxTargetsLost bounds the spans that a Writer lists one by one. After that it lists whole key
 // groups, since each addition rewrites and syncs the list, and a log can hold 100,000 requests.
@@ -31,12 +32,12 @@ type checkedView struct {
 
 func (v checkedView) Get(key []byte) (batch.Record, error) {
 	record, err := v.view.Get(key)
-	return record, cmp.Or(err, v.intact(keys.Span{Start: key, End: keys.Next(key)}))
+	return record, cmp.Or(v.intact(keys.Span{Start: key, End: keys.Next(key)}), err)
 }
 
 func (v checkedView) Scan(span keys.Span, reverse bool, visit func([]byte, batch.Record) bool) error {
 	err := v.view.Scan(span, reverse, visit)
-	return cmp.Or(err, v.intact(span))
+	return cmp.Or(v.intact(span), err)
 }
 
 func (v checkedView) intact(span keys.Span) error {
@@ -59,11 +60,21 @@ func (v checkedView) hasID(id []byte, group keys.Span) (bool, error) {
 func (l *lossList) readable(x extent) error {
 	for lost := range l.ofContent() {
 		if lost.overlaps(x) {
-			return fmt.Errorf("%w: this node has lost its records from %q to %q", ErrCorrupt, lost.lo, lost.hi)
+			from, _ := lost.within(x)
+			return lostRecordsError{extent{from.lo, lost.hi}}
 		}
 	}
 	return nil
 }
+
+// lostRecordsError has a listed loss, from the first record of it that was read.
+type lostRecordsError struct{ extent }
+
+func (e lostRecordsError) Error() string {
+	return fmt.Sprintf("%v: this node has lost its records from %q to %q", ErrCorrupt, e.lo, e.hi)
+}
+
+func (lostRecordsError) Unwrap() error { return ErrCorrupt }
 
 // loseTargets lists as lost all the keys that a request might have changed.
 func (w *Writer) loseTargets(b *api.Batch, shape batch.Shape, desc *ranges.Descriptor) error {

@@ -3,20 +3,21 @@ package state
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func (s *shop) replay(i int, req *api.Request) {
 	data, err := req.MarshalVT()
-	must(s.t, errors.Join(err, s.w.Replay(data, s.states[i]), s.w.Commit()))
+	must(s.t, errors.Join(err, s.w.ForceReplay(data, s.states[i]), s.w.Commit()))
 }
 
 func (s *shop) stores(key string) bool {
@@ -87,7 +88,7 @@ func loseOwnKey(c copyOf, i int) { c.lose(groupKey(i)) }
 func (c copyOf) replay(req *api.Request) {
 	c.st.Applied.Index++
 	data, err := req.MarshalVT()
-	must(c.t, errors.Join(err, c.w.Replay(data, c.st), c.w.Commit()))
+	must(c.t, errors.Join(err, c.w.ForceReplay(data, c.st), c.w.Commit()))
 }
 
 func TestAGroupIsSalvagedThoughEachReplicaFailedAnOldEntry(t *testing.T) {
@@ -136,14 +137,94 @@ func TestOldEntriesListWholeGroupsOnceTheyHaveListedManyKeys(t *testing.T) {
 	}
 }
 
-func TestAKeyIsSalvagedThoughEachReplicaFailedAnOldEntryThatWritesIt(t *testing.T) {
-	var log []*api.Request
+// replayUntilStopped returns the rest of the log, from the entry before which c has stopped.
+func (c copyOf) replayUntilStopped(log [][]byte) ([][]byte, *UnreadableError) {
+	for i, request := range log {
+		at := *c.st
+		at.Applied.Index++
+		err := c.w.Replay(request, &at)
+		if why, stopped := errors.AsType[*UnreadableError](err); stopped {
+			return log[i:], why
+		}
+		must(c.t, errors.Join(err, c.w.Commit()))
+		*c.st = at
+	}
+	return nil, nil
+}
+
+func encoded(t *testing.T, requests ...*api.Request) (log [][]byte) {
+	for _, req := range requests {
+		data, err := req.MarshalVT()
+		must(t, err)
+		log = append(log, data)
+	}
+	return log
+}
+
+func TestAReplicaThatBorrowsEndsUpAsASoundOneDoes(t *testing.T) {
+	var requests []*api.Request
 	for k := range 5 {
-		log = append(log, request(id(now, 10+k), add(groupKey(k), 1), add("g}total", 1)))
+		requests = append(requests, request(id(now, 10+k), add(groupKey(k), 1), add("g}total", 1)))
 	}
-	var err error
-	if copies := upgraded(t, loseOwnKey, log...); !copies[0].salvage(copies...) {
-		err = errors.New("no replica has the total")
+	// The last is a repeat of a request from before the crash.
+	requests = append(requests, request(id(now, 3), put(groupKey(3), "repeated")))
+	log := encoded(t, requests...)
+	for name, harm := range map[string]func(copyOf, int){
+		"it has lost a key":  loseOwnKey,
+		"it has a bad value": func(c copyOf, i int) { c.rot(groupKey(i)) },
+		"it has lost every ID": func(c copyOf, i int) {
+			if i == 0 {
+				loseOwnKey(c, i)
+				return
+			}
+			must(t, c.db.DeleteRange([]byte{idPrefix}, []byte{idPrefix + 1}, pebble.NoSync))
+			c.commits.Add(1)
+			must(t, c.losses.add(owed(prefixExtent(idPrefix))...))
+		},
+	} {
+		copies, sound := upgraded(t, harm), upgraded(t, func(copyOf, int) {})[0]
+		lender, furthest := copies[0], copies[4]
+		if _, why := sound.replayUntilStopped(log); why != nil {
+			t.Fatal(why)
+		}
+		for rest, why := furthest.replayUntilStopped(log); why != nil; rest, why = furthest.replayUntilStopped(rest) {
+			if why.Need.From == nil {
+				continue // The bad value has only now been listed.
+			}
+			piece, err := lender.w.Lend(lender.st.Desc, why.Need, log[:len(log)-len(rest)])
+			must(t, err)
+			if taken, err := furthest.w.Borrow(why.Need, piece); !taken || err != nil {
+				t.Fatalf("%s: borrowing %q gave %v and %v", name, why.Need, piece, err)
+			}
+		}
+		if got, want := furthest.dump(dataPrefix), sound.dump(dataPrefix); !maps.Equal(got, want) {
+			t.Errorf("%s: it has %q, want %q", name, got, want)
+		}
 	}
-	known.Failure(t, "damage-in-a-crashed-upgrade", err)
+}
+
+func TestALoanEndsBeforeAnyRecordThatMayBeWrong(t *testing.T) {
+	stored := func(i int) []byte { return dataKey(nil, api.Space_SPACE_USER, []byte(groupKey(i))) }
+	need := Need{stored(1), stored(4)}
+	for name, c := range map[string]struct {
+		lost    int
+		between []*api.Request
+		// through is the key before which the loan ends.
+		through int
+	}{
+		"nothing is in between":          {lost: 0, through: 4},
+		"an entry only reads a key":      {between: []*api.Request{request(nil, get(groupKey(2)), put("g}other", ""))}, through: 4},
+		"an entry changes a later key":   {between: []*api.Request{request(nil, add(groupKey(3), 1))}, through: 3},
+		"an entry changes the first key": {between: []*api.Request{request(nil, add(groupKey(1), 1))}, through: 1},
+		"the lender has lost a key":      {lost: 2, through: 2},
+	} {
+		copies := upgraded(t, loseOwnKey)
+		piece, err := copies[c.lost].w.Lend(copies[0].st.Desc, need, encoded(t, c.between...))
+		if must(t, err); piece.Empty() != (c.through == 1) || !piece.Empty() && string(piece.Next) != string(stored(c.through)) {
+			t.Errorf("when %s, the loan is from %q to %q", name, piece.From, piece.Next)
+		}
+		if taken, err := copies[1].w.Borrow(Need{stored(1), stored(2)}, piece); taken != (c.through == 2) || err != nil {
+			t.Errorf("when %s, a replica that needs one key took the loan: %v, %v", name, taken, err)
+		}
+	}
 }
