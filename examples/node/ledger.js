@@ -15,8 +15,8 @@ const proto = path.join(__dirname, '../../proto/leasekeeper/v1/ledger.proto');
 const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, oneofs: true });
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
-// No repeat can change these errors.
-const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten']);
+// No repeat can change these errors, but for keys-lost once an operator has restored the keys.
+const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // No node reads a longer request.
