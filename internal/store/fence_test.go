@@ -28,6 +28,16 @@ const someEpoch = 9e14
 func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ranges.Descriptor) {
 	epoch := ranges.NextRecoveryEpoch(c.now.Wall.Time(), 0)
 	c.await("the end of the lease", func() bool { return !source.serving() })
+	var firstReplica ranges.ReplicaID
+	for _, n := range append([]*node{source}, others...) {
+		for _, e := range n.index.current {
+			firstReplica = max(firstReplica, e.desc.NextReplica+100)
+		}
+		for _, m := range n.leftovers.remnants {
+			firstReplica = max(firstReplica, m.State.Desc.NextReplica+100)
+		}
+		firstReplica = max(firstReplica, n.tombstones[theRange]+100)
+	}
 	rebuild := func(ctx context.Context) error {
 		found, err := source.Inventory(ctx)
 		if err != nil {
@@ -38,7 +48,7 @@ func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ra
 		if forked {
 			from = nil
 		}
-		desc = &ranges.Descriptor{ID: theRange, Span: keys.Span{End: held.Span.End}, NextReplica: ranges.ReplicaID(held.Range.NextReplicaId + 100)}
+		desc = &ranges.Descriptor{ID: theRange, Span: keys.Span{End: held.Span.End}, NextReplica: firstReplica}
 		desc.StartEpoch(epoch, ranges.FromProto(held.Range), from.GetTerm(), from.GetIndex())
 		for _, n := range append([]*node{source}, others...) {
 			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: n.cfg.Node})
