@@ -90,5 +90,5 @@ pings its followers, and learns of its successor before a new streak reaches it.
   read's goroutine and the loop are for the race detector and the lab.
 - At most two disks are lost in a run, and one clock is far off. That node is never also frozen: no lease is safe when
   both of its holder's clocks fail at once.
-- Random runs restore old disks only as marked copies. An unmarked image is in a script, with a witness in reach.
+- Random runs restore an unmarked image only in a cluster that began at version 3. Their operator never confirms a disk that was restored.
 - No disk fills up, returns errors or corrupts what it synced.
