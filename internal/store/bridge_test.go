@@ -14,7 +14,7 @@ func TestATargetThatHearsOnlyTheHolderIgnoresAHandover(t *testing.T) {
 	r := target.replicas[theRange]
 	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
 	c.overhear = func(from, _ ranges.NodeID, _ []byte) { target.deaf = from != holder.cfg.Node }
-	c.await("the target to miss the others", func() bool { return !r.hearsMajority() })
+	c.await("the target to miss the others", func() bool { return !r.hearsQuorum() })
 	term := r.group.Standing().Term
 	holder.Transfer(theRange, target.cfg.Node, func(error) {})
 	c.await("the move to end", func() bool { return holder.counters.FailedMoves == 1 || r.group.Standing().Term > term })

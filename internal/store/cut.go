@@ -280,7 +280,7 @@ func (r *localReplica) announceMark() bool {
 	switch {
 	case t == nil:
 		return true // The next holder's acquisition will be the mark.
-	case !r.holding() || r.store.self.condition == health.Silent || !r.hearsMajority():
+	case !r.holding() || r.store.self.condition == health.Silent || !r.hearsQuorum():
 		return false
 	}
 	// The regular renewals stay spread out as they were.

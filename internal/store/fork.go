@@ -124,7 +124,7 @@ func (in *incoming) checkForks() error {
 			forked = true
 		}
 		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
-		if r := e.replica; e.desc.ID != desc.ID && e.desc.Generation < desc.Generation && r.group.Leading() && r.hearsMajority() {
+		if r := e.replica; e.desc.ID != desc.ID && e.desc.Generation < desc.Generation && r.group.Leading() && r.hearsQuorum() {
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.desc.ID, desc.ID)
 		}
 	}

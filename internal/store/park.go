@@ -31,7 +31,7 @@ func (r *localReplica) park(q request) {
 		r.door.requests.Add(1)
 	}
 	switch {
-	case s.now.Mono >= q.deadline || !r.hearsMajority():
+	case s.now.Mono >= q.deadline || !r.hearsQuorum():
 		q.done(refusal(api.Code_CODE_UNAVAILABLE, desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.cfg.Node, desc.ID, r.keeping.reason)))
 	default:
 		if !r.waiting {
@@ -46,8 +46,8 @@ func (r *localReplica) park(q request) {
 	}
 }
 
-// hearsMajority reports whether the voters that the node hears would make a quorum.
-func (r *localReplica) hearsMajority() bool { return r.doubts().Quorum(r.state.Desc, r.store.hears) }
+// hearsQuorum reports whether the voters that the node hears would make a quorum.
+func (r *localReplica) hearsQuorum() bool { return r.doubts().Quorum(r.state.Desc, r.store.hears) }
 
 func (s *Store) hears(member ranges.Replica) bool {
 	return s.node(member.Node).Condition >= health.Healthy
@@ -57,7 +57,7 @@ func (s *Store) hears(member ranges.Replica) bool {
 // them again. Finding that out for each of 25,000 would take the loop's whole beat.
 func (r *localReplica) stillVacant() bool {
 	_, elsewhere := r.leaderElsewhere()
-	return !elsewhere && !r.closed && !r.acquiring() && r.parkedUnder == r.state.Desc && !r.door.grant.Load().valid(r.store.now) && r.hearsMajority()
+	return !elsewhere && !r.closed && !r.acquiring() && r.parkedUnder == r.state.Desc && !r.door.grant.Load().valid(r.store.now) && r.hearsQuorum()
 }
 
 // unpark routes afresh those of the parked requests that can be answered.

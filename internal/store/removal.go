@@ -238,7 +238,7 @@ func (s *Store) owns(desc *ranges.Descriptor) bool {
 func (r *localReplica) tellRemoved(gone ranges.Replica) {
 	body := r.upkeep.births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(r.state.Desc)))
 	_, follows := r.leaderElsewhere()
-	body = wire.AppendBool(body, follows || r.group.Leading() && r.hearsMajority())
+	body = wire.AppendBool(body, follows || r.group.Leading() && r.hearsQuorum())
 	for _, peer := range r.store.forks.oldDisks {
 		body = wire.Append(body, peer)
 	}

@@ -134,7 +134,7 @@ func (r *localReplica) receive(m *consensus.Message, from *link) {
 		keeper.Shuns(r.keeping.restraint, from.Quiet(s.now.Mono), s.now.Mono):
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
-	case m.Kind == consensus.TakeOver && (!r.hearsMajority() || r.damaged()):
+	case m.Kind == consensus.TakeOver && (!r.hearsQuorum() || r.damaged()):
 		// Its campaign would depose the holder to no purpose. The holder will call the move off.
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.now.Mono):
 		r.doubtLeader()
