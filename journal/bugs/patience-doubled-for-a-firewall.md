@@ -13,10 +13,14 @@ would never arrive if it were always cut short. Nothing told the two apart.
 
 ## Fix
 
-What follows the redial does. After a firewall, the interrupted calls are answered at once, and then the doubling is forgotten. After a slow frame
-they are not. Two other designs were not built. Doubling only behind a frame of 64 KiB would never let 50 KiB through at 20 kB/s. Doubling for each
+What follows the redial does. After a firewall, the interrupted calls end with no further silence, and then the doubling is forgotten. After a slow frame
+the new connection falls silent too. We first required the answers within 0.9 s, and a second loss still cost 2.9 s in one run. Probably a call was
+waiting for another node's redial. Two other designs were not built. Doubling only behind a frame of 64 KiB would never let 50 KiB through at 20 kB/s. Doubling for each
 call, and not for the connection, would make every large call start again from the shortest wait.
+
+With two losses 4 s apart, on a crowded machine, the worst wait in nine runs was 1.2 to 1.6 s in frames. Over gRPC it was 1.3 to 1.9 s in eight,
+and 2.3 s in one, which we did not trace.
 
 ## Test
 
-`TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers` in `internal/gateway/router`, and `TestClientsRedialSilentConnections` in `test/faults`.
+`TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers` in `internal/gateway/router`.

@@ -14,8 +14,8 @@ const (
 	redialAfter = 1800 * time.Millisecond
 	// A long frame on a slow link is just as silent, and would never arrive if it were always
 	// cut short. So the wait doubles with each redial of a connection that had worked, up to
-	// maxDoublings times, until there has been none for redialsForgotten. A redial that promptly
-	// brings the answers shows that the connection was at fault, and does not count.
+	// maxDoublings times, until there has been none for redialsForgotten. If the calls that a redial
+	// interrupted end with no further silence, the connection was at fault, and the wait is short again.
 	maxDoublings     = 5
 	redialsForgotten = time.Minute
 	// A client closes a connection that it has not used for between idleAfter and twice that.
@@ -55,27 +55,24 @@ func (c *connection) hear(now clock.Mono) (first bool) {
 	return first
 }
 
-// reviewRedial follows each frame's answers.
-func (c *connection) reviewRedial(now clock.Mono) {
-	if !c.redialled {
-		return
-	}
-	for len(c.interrupted) > 0 && c.interrupted[0].resp != nil {
+// reviewRedial forgets the doubling once the calls that the last redial interrupted have ended.
+func (c *connection) reviewRedial() {
+	for len(c.interrupted) > 0 && c.interrupted[0].finished {
 		c.interrupted = c.interrupted[1:]
 	}
-	switch {
-	case now.Sub(c.lastRedial) > redialAfter/2:
-	case len(c.interrupted) > 0:
-		return
-	default:
-		c.redials = 0
+	if c.redialled && len(c.interrupted) == 0 {
+		c.redials, c.interrupted, c.redialled = 0, nil, false
 	}
-	c.interrupted, c.redialled = nil, false
 }
 
 // checkSilence is told since when the node has owed a frame, and the attempts that it has yet to answer.
 func (c *connection) checkSilence(owed, now clock.Mono, pending map[uint64]*attempt) {
 	silent := now.Sub(max(owed, c.active))
+	if c.established && silent > redialAfter/2 {
+		// If any of those calls is still waiting, the new connection has done no better.
+		c.reviewRedial()
+		c.interrupted, c.redialled = nil, false
+	}
 	if silent <= c.patience {
 		return
 	}
@@ -87,7 +84,7 @@ func (c *connection) checkSilence(owed, now clock.Mono, pending map[uint64]*atte
 			return
 		}
 		c.redials, c.lastRedial = min(c.redials+1, maxDoublings), now
-		c.interrupted, c.redialled = nil, true
+		c.redialled = true
 		for _, a := range pending {
 			c.interrupted = append(c.interrupted, a.call)
 		}

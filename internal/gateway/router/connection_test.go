@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
@@ -24,7 +23,7 @@ func TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
 			hungUp = false
 			c.begin(func(error) { hungUp = true }, now)
 			c.hear(now)
-			c.reviewRedial(now)
+			c.reviewRedial()
 		}
 		// outlast returns how long the connection is kept while it owes the call an answer.
 		outlast := func(waiting *call) time.Duration {
@@ -39,9 +38,12 @@ func TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
 		first := &call{}
 		outlast(first)
 		dial()
-		now, first.resp = now.Add(tc.answeredIn), &api.Response{}
+		owed := now
+		now = now.Add(tc.answeredIn)
+		c.checkSilence(owed, now, map[uint64]*attempt{1: {call: first}})
+		first.finished = true
 		c.hear(now)
-		c.reviewRedial(now)
+		c.reviewRedial()
 		if kept := outlast(&call{}); kept >= 2*c.patience != tc.doubles {
 			t.Errorf("%s: the next silence lasted %v, where the first could last %v", tc.name, kept, c.patience)
 		}

@@ -263,7 +263,7 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 			r.answered(a, resp, now)
 		}
 	}
-	dest.connection.reviewRedial(now)
+	dest.connection.reviewRedial()
 	if dest.gathering {
 		r.rouse(dest)
 	}
