@@ -111,6 +111,23 @@ func TestPreloadOutlastsTheDirectory(t *testing.T) {
 	want(t, "went direct", wentDirect(t, c, kv, key(1099)), true)
 }
 
+// Its second lookup is then exactly the one with which the client of 0.1 dials.
+func TestPreloadOverGRPCSucceedsIfTheNodesCachesFillBetweenItsLookups(t *testing.T) {
+	c, key := manyRanges(t, 1100)
+	asIfCold := func(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+		err := invoke(ctx, method, req, reply, conn, opts...)
+		if lookup, is := req.(*api.LocateRequest); is && lookup.Cached && len(lookup.Key) == 0 {
+			reply.(*api.LocateResponse).Routes = nil
+		}
+		return err
+	}
+	kv := c.dialWith(client.Options{Lazy: true, DialOptions: []grpc.DialOption{grpc.WithUnaryInterceptor(asIfCold)}})
+	defer kv.Close()
+	wantError(t, kv.Preload(t.Context(), client.Span{}), nil)
+	c.change(func() { c.directory = nil })
+	want(t, "went direct", wentDirect(t, c, kv, key(0)), true)
+}
+
 func TestPreloadStopsAtTheEndOfItsSpan(t *testing.T) {
 	c, key := manyRanges(t, 2000)
 	kv := c.dialWith(client.Options{Lazy: true})

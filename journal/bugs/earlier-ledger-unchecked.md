@@ -56,8 +56,10 @@ No release states a version, and the client of 0.2 and callers in other language
 | **Refuse the lookup with which 0.1 dials** | It costs other requests nothing, but does not stop a program that dialled before the upgrade |
 
 That lookup asks for 512 ranges from the first key, with the content type and metadata of our own Go client. `Preload` in 0.2 can send the same, over gRPC, but only after it has learned its cluster and been told that the route is not cached.
-So a lookup that names a cluster is refused only by a node that has the route. Should the cache fill between the two lookups, that `Preload` fails once with `ErrUnavailable`.
+At first a lookup that names a cluster was refused by any node that had the route. A review showed that this fails `Preload` if the nodes' caches fill between its two lookups.
+Letting every such lookup through would admit each program of 0.1 that sets `Options.Cluster`. It now gets the cached routes in place of ranges. Later clients read either, and 0.1 fails to dial, though with a less clear error.
+A node that has yet to cache the first route still answers it in full.
 
-Two ways in remain, and the upgrade steps name both: a program of 0.1 that is never restarted, and a copy of the old package that is compiled against a later client. Neither can post to a merchant of format 2.
+Two other ways in remain, and the upgrade steps name both: a program of 0.1 that is never restarted, and a copy of the old package that is compiled against a later client. Neither can post to a merchant of format 2.
 
 The old package wrote `ledger/testdata/format-1` before it was deleted. The tests are `TestOnlyTheGoClientOfTheFirstReleaseIsRefused` and `ledger/format1_test.go`, and those named above are gone.

@@ -20,25 +20,28 @@ var errFirstRelease = status.Error(codes.FailedPrecondition,
 // firstReleasePage is how many ranges the client of 0.1 asks for when it dials.
 const firstReleasePage = 512
 
-// isFirstReleaseDial reports whether a lookup is the one with which the Go client of 0.1 dials. No
-// release states its version, so it goes by three things that no other caller has together:
+// excludeFirstRelease returns the lookup to answer for req, or an error. It keeps the Go client of 0.1 from
+// dialling. No release states its version, so it goes by two things:
 //
-//   - It asks for the directory's first page. Later clients dial by asking for cached routes.
+//   - That client asks for the directory's first page. Later ones dial by asking for cached routes.
 //   - It has the headers of our own Go client, which a generated stub does not.
-//   - It names no cluster, or this node has the first route cached. A later client asks for that
-//     page only once it knows its cluster, and has been told that the route is not cached.
-func (s *Server) isFirstReleaseDial(ctx context.Context, req *api.LocateRequest) bool {
+//
+// A later client can ask for the same page in Preload, but by then it always names its cluster. So a lookup
+// that names one is never refused. It gets cached routes if there are any, which only 0.1 cannot read.
+func (s *Server) excludeFirstRelease(ctx context.Context, req *api.LocateRequest) (*api.LocateRequest, error) {
 	if s.cfg.System || req.Cached || req.Before || len(req.Key) > 0 || req.Limit != firstReleasePage {
-		return false
+		return req, nil
 	}
 	header := func(name string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, name), "") }
 	clusters := rpc.MeantClusters(ctx)
 	if len(clusters) == 0 || header("content-type") != "application/grpc+proto" || !strings.Contains(header("user-agent"), "grpc-go/") {
-		return false
+		return req, nil
 	}
 	if slices.Contains(clusters, "") {
-		return true
+		return nil, errFirstRelease
 	}
-	cached, err := s.cfg.Locate(ctx, &api.LocateRequest{Cached: true, End: []byte{0}, Limit: 1})
-	return err == nil && len(cached.Routes) > 0
+	if first, err := s.cfg.Locate(ctx, &api.LocateRequest{Cached: true, End: []byte{0}}); err == nil && len(first.Routes) > 0 {
+		return &api.LocateRequest{Cached: true}, nil
+	}
+	return req, nil
 }

@@ -26,10 +26,12 @@ func TestOnlyTheGoClientOfTheFirstReleaseIsRefused(t *testing.T) {
 		options        []grpc.CallOption
 		cold, forNodes bool
 		refused        bool
+		// onlyRoutes means that it gets cached routes, with which 0.1 cannot dial.
+		onlyRoutes bool
 	}{
 		"0.1 dials":                          {req: firstPage, cluster: new(""), refused: true},
 		"0.1 dials a node that just started": {req: firstPage, cluster: new(""), cold: true, refused: true},
-		"0.1 dials a cluster by its ID":      {req: firstPage, cluster: new("ours"), refused: true},
+		"0.1 dials a cluster by its ID":      {req: firstPage, cluster: new("ours"), onlyRoutes: true},
 		"0.2 dials":                          {req: &api.LocateRequest{End: []byte{0}, Cached: true, Limit: 1}, cluster: new("")},
 		"0.2 loads routes":                   {req: &api.LocateRequest{Cached: true, Limit: 512}, cluster: new("ours")},
 		"0.2 preloads what is not cached":    {req: firstPage, cluster: new("ours"), cold: true},
@@ -39,18 +41,24 @@ func TestOnlyTheGoClientOfTheFirstReleaseIsRefused(t *testing.T) {
 		"a node asks":                        {req: firstPage, cluster: new(""), forNodes: true},
 	} {
 		locate := func(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
-			if req.Cached && !test.cold {
-				return &api.LocateResponse{Routes: []byte("a route")}, nil
+			switch {
+			case !req.Cached:
+				return &api.LocateResponse{Ranges: []*api.LocatedRange{{}}}, nil
+			case test.cold:
+				return new(api.LocateResponse), nil
 			}
-			return new(api.LocateResponse), nil
+			return &api.LocateResponse{Routes: []byte("a route")}, nil
 		}
 		kv, ctx := serve(t, server.Config{Cluster: "ours", Store: &store{submit: succeed}, Locate: locate, System: test.forNodes}), t.Context()
 		if test.cluster != nil {
 			ctx = rpc.ForCluster(ctx, *test.cluster)
 		}
-		_, err := kv.Locate(ctx, test.req, test.options...)
+		page, err := kv.Locate(ctx, test.req, test.options...)
 		if (err != nil) != test.refused || err != nil && !strings.Contains(err.Error(), "rebuild it") {
 			t.Errorf("%s: got %v", name, err)
+		}
+		if hasRanges := len(page.GetRanges()) > 0; err == nil && !test.req.Cached && hasRanges == test.onlyRoutes {
+			t.Errorf("%s: got %v", name, page)
 		}
 	}
 }

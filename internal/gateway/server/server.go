@@ -201,8 +201,9 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	if !s.serves(req.Space) {
 		return nil, status.Error(codes.InvalidArgument, usersOnly)
 	}
-	if s.isFirstReleaseDial(ctx, req) {
-		return nil, errFirstRelease
+	req, err := s.excludeFirstRelease(ctx, req)
+	if err != nil {
+		return nil, err
 	}
 	if req.Limit == 0 || req.Limit > maxPage {
 		req.Limit = maxPage
