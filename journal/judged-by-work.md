@@ -64,5 +64,7 @@ catching up and returning regions. That included 18 nodes on four cores that wer
 
 - A link that is too slow for a holder and quick enough for a follower looks sound once the leases have left. They return after 15 s, then 30 s and so on,
   and each return costs a few slow seconds. A trial at the holder's full rate would find it, and would itself clog the link.
+- A holder that sends slowly can be timed out before it is found clogged, as in two runs of the last six. No request failed, but `status` did not name it.
+- Behind a link that drops large packets, a node that holds no busy lease may be accused by one peer only, and go unnamed. It is named if it wins one.
 - A node that is busy all the time is never found clogged, and neither is one whose peers all are. A steady flow of values over 256 KiB hides a queue of requests, though not of frames.
 - Nodes of 0.2 neither accuse nor give way.

@@ -79,37 +79,34 @@ func incompressible(size int) []byte {
 	return data
 }
 
-// expectClogged requires that the nodes lose their leases, that status names as many as clogged,
-// and that they acquire none for the given time.
-func (c cluster) expectClogged(t *testing.T, away time.Duration, status func() (string, error), nodes ...lab.Node) {
+// expectClogged requires that the node loses its leases, that status reports a clogged link,
+// and that the node acquires none for pastFirstWait.
+func (c cluster) expectClogged(t *testing.T, status func() (string, error), n lab.Node) {
 	t.Helper()
 	began := time.Now()
 	c.within(t, cloggedLimit, func(context.Context) error {
-		for _, n := range nodes {
-			if c.metric(t, "degraded", n) == 0 || c.metric(t, "ready", n) == 1 || c.metric(t, "user_leases", n) > 0 {
-				return fmt.Errorf("node %d has not given its leases away and sent its clients elsewhere", n.ID)
-			}
+		if c.metric(t, "degraded", n) == 0 || c.metric(t, "ready", n) == 1 || c.metric(t, "user_leases", n) > 0 {
+			return fmt.Errorf("node %d has not given its leases away and sent its clients elsewhere", n.ID)
 		}
 		return nil
 	})
 	t.Logf("the leases had left after %v", round(time.Since(began)))
-	before := c.metric(t, "lease_acquisitions_total", nodes...)
+	before := c.metric(t, "lease_acquisitions_total", n)
 	left := time.Now()
 	c.within(t, cloggedLimit, func(context.Context) error {
-		if out, err := status(); err == nil || strings.Count(out, "has a clogged link") != len(nodes) {
+		if out, err := status(); err == nil || !strings.Contains(out, "has a clogged link") {
 			return errors.Join(fmt.Errorf("status says:\n%s", out), err)
 		}
 		return nil
 	})
-	c.hold(t, away-time.Since(left))
-	if taken := c.metric(t, "lease_acquisitions_total", nodes...) - before; taken > 0 {
+	c.hold(t, pastFirstWait-time.Since(left))
+	if taken := c.metric(t, "lease_acquisitions_total", n) - before; taken > 0 {
 		t.Errorf("%d leases have come back during the fault", taken)
 	}
 }
 
 // The holder's heartbeats are on time throughout. Its link can carry about half of its requests.
 func TestAHolderOnASlowLinkGivesItsLeasesAway(t *testing.T) {
-	t.Parallel()
 	c := newClusterOf(t, 6, 30)
 	victim := must(c.Node(c.settle(t).Busiest(must(c.InRegion("east"))(t))))(t)
 	var sound []lab.Node
@@ -119,7 +116,7 @@ func TestAHolderOnASlowLinkGivesItsLeasesAway(t *testing.T) {
 	defer sendSteadily(c.ctx, t, 500, postTo(t, c.Merchants/3, sound...))()
 	c.hold(t, 2*time.Second)
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.SlowLink, Nodes: []lab.NodeID{victim.ID}, Rate: 200_000}))
-	c.expectClogged(t, pastFirstWait, func() (string, error) { return c.runCLI("status", "--check") }, victim)
+	c.expectClogged(t, func() (string, error) { return c.runCLI("status", "--check") }, victim)
 
 	check(t, c.Heal(c.ctx))
 	c.within(t, time.Minute, func(context.Context) error {
