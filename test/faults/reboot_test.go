@@ -88,9 +88,12 @@ func TestRolledBackDisksWaitForTheNodesThatKnowBetter(t *testing.T) {
 			t.Parallel()
 			c := newEstate(t, 5, 3)
 			c.raiseOnThree(t, func() {
+				// The copies are of one instant. Otherwise the later could prove the earlier old.
+				check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Pause, Nodes: rolledBack}))
 				for _, id := range rolledBack {
 					check(t, c.CopyDisk(c.ctx, id))
 				}
+				check(t, c.Heal(c.ctx))
 				c.letFollowersHear(t)
 			})
 			for _, id := range rolledBack {
