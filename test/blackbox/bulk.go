@@ -40,7 +40,7 @@ func bulkPuts(ctx context.Context, r *run) func(context.Context) {
 			_, _ = r.client.at(anyNode()).admin.Split(call, &api.SplitRequest{Key: keyAt(random.IntN(keys))})
 			cancel()
 		}
-		at, req := now(), r.client.write(batch(&api.Op{Op: &api.Op_PutMany{PutMany: &api.PutMany{Pairs: pairs}}}))
+		at, req := now(), r.client.write(batch(&api.Op{Op: &api.Op_PutMany{PutMany: &api.PutMany{Pairs: pairs, FirstRangeOnly: true}}}))
 		resp := r.client.settle(ctx, req)
 		counted := resp.Result != nil && resp.Result.Results[0].Number >= 1 && resp.Result.Results[0].Number <= int64(len(pairs))
 		if !r.putMany.check(counted, resp.String) {
