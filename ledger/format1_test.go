@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/google/go-cmp/cmp"
+	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -119,5 +120,27 @@ func TestReconcileFindsAnIDThatFormat1UsedTwice(t *testing.T) {
 		if _, err := New(kv).Reconcile(t.Context(), shop); err == nil || !strings.Contains(err.Error(), "used twice: for entries 1 and 4") {
 			t.Errorf("%s: got %v", name, err)
 		}
+	}
+}
+
+// A post, an import and an archiver each find format 1, and all upgrade the merchant at once.
+func TestCallersThatRaceToUpgradeLoseNothing(t *testing.T) {
+	const posts = 20
+	for writes := range archiveWrites + 1 {
+		kv := newOneRange(t).kv
+		putKeys(t, kv, storedKeys(t, fmt.Sprint("archive-write-", writes)))
+		var callers errgroup.Group
+		callers.Go(func() error { return postInOrder(t.Context(), New(kv), posts) })
+		callers.Go(func() error {
+			_, err := New(kv).PostAll(t.Context(), shop, firstPosts(posts))
+			return err
+		})
+		callers.Go(func() error {
+			_, err := hasty(kv).Archive(t.Context(), shop, 1)
+			return err
+		})
+		check(t, callers.Wait())
+		wantEntriesAfter(t, New(kv), 5, posts)
+		wantStatement(t, New(kv), Statement{Entries: posts, Balance: posts * (posts + 1) / 2})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,8 +34,8 @@ func TestPostAllKeepsItsOrderThroughFailuresAndArchiving(t *testing.T) {
 	const count = 1300
 	s := newOneRange(t)
 	fillFormat1(t, s.kv, 3)
-	var writes atomic.Int64
-	s.intercept.Store(new(func(*api.Request) bool { return writes.Add(1) == 10 }))
+	refused, _ := nth(450)
+	s.intercept.Store(new(func(req *api.Request) bool { return strings.Contains(req.String(), refused.ID) }))
 	l := New(shuffling{s.kv})
 	_, err := l.PostAll(t.Context(), shop, firstPosts(700))
 	wantError(t, err, client.ErrDiskFull)
@@ -44,7 +43,9 @@ func TestPostAllKeepsItsOrderThroughFailuresAndArchiving(t *testing.T) {
 	_, err = New(s.kv).Archive(t.Context(), shop, 50)
 	check(t, err)
 	before, err := l.Reconcile(t.Context(), shop)
-	check(t, err)
+	if check(t, err); before.Entries < postsPerBatch || before.Entries >= 450 {
+		t.Fatalf("the failed import left %d entries, and was meant to stop part way", before.Entries)
+	}
 
 	answers, err := l.PostAll(t.Context(), shop, firstPosts(count))
 	check(t, err)
