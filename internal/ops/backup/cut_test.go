@@ -177,6 +177,13 @@ func TestTheCopyIsCompressedAndKeepsToEachNodesPace(t *testing.T) {
 	if took < least*9/10 {
 		t.Errorf("the copy took %v, and five nodes at their pace take %v", took, least)
 	}
+	workers := map[int]bool{} // Each has a file of its own.
+	for _, piece := range m.Pieces {
+		workers[piece.File] = true
+	}
+	if len(workers) < len(c.addrs) {
+		t.Errorf("%d workers made the copy, which cannot keep %d nodes busy", len(workers), len(c.addrs))
+	}
 	if _, stored := m.Size(); stored > ranges*valueBytes/10 {
 		t.Errorf("%d bytes that repeat take %d", ranges*valueBytes, stored)
 	}
