@@ -71,16 +71,16 @@ func (l *link) transit(now clock.Mono, self ranges.ProcessID, busy bool) health.
 // blame runs on each beat. It finds the peers that are clogged, which their next frames tell them.
 // ownFault means that this node is clogged or degraded itself.
 func (ls links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool) {
-	alive, clogged := 0, 0
+	alive, suspect := 0, 0
 	for _, l := range ls {
 		if l.delivery.Sample(l.transit(now, self, busy)); l.alive() {
-			if alive++; l.delivery.Clogged() {
-				clogged++
+			if alive++; l.delivery.Suspect() {
+				suspect++
 			}
 		}
 	}
 	for _, l := range ls {
-		l.Clogged = l.delivery.Clogged() && !ownFault && health.MayBlame(clogged, alive)
+		l.Clogged = l.delivery.Clogged() && !ownFault && health.MayBlame(suspect, alive)
 	}
 }
 

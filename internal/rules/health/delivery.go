@@ -48,9 +48,13 @@ func (d *Delivery) Sample(t Transit) {
 // Clogged reports whether work has lately been overdue for much of the time.
 func (d *Delivery) Clogged() bool { return d.clogged }
 
-// MayBlame reports whether a node that finds so many of its live peers clogged may say so. If
-// that is most of them, the fault is its own or everybody's.
-func MayBlame(clogged, peers int) bool { return 2*clogged <= peers }
+// Suspect reports whether the peer is clogged, or is on its way to that. A fault that every link
+// has does not show on all of them in the same beat.
+func (d *Delivery) Suspect() bool { return d.overdue > clearShare }
+
+// MayBlame reports whether a node that finds so many of its live peers suspect may say which are
+// clogged. If that is most of them, the fault is its own or everybody's.
+func MayBlame(suspect, peers int) bool { return 2*suspect <= peers }
 
 // Blamed reports whether a node in the given region should take itself for clogged. accusers has
 // the region of each of its live peers that says so.
