@@ -17,6 +17,7 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
 | [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |
 | [bad-nodes](bad-nodes.md) | Taking leases from a node that is throttled or keeps crashing |
+| [judged-by-work](judged-by-work.md) | Timing work in transit, since heartbeats pass links that requests cannot |
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
 | [admission](admission.md) | One fair queue, metered work, and a limit on writes in flight |
@@ -48,6 +49,8 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [split-owners](split-owners.md) | Keeping both halves of a split through crashes, snapshots and removals |
 | [bad-blocks](bad-blocks.md) | Keeping Pebble working around a bad block, without giving up good data |
 | [scrub](scrub.md) | Looking for damage in cold data, and keeping the scrub's place |
+| [surplus-space](surplus-space.md) | Finding the space of deleted and replaced values, which Pebble misjudges |
+| [stopping-before-an-old-entry](stopping-before-an-old-entry.md) | A damaged replica stops before an entry of 0.1, and borrows what it cannot read |
 | [threads](threads.md) | Running more threads than a small machine has cores |
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |
 
@@ -69,6 +72,12 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [lost-log](lost-log.md) | A log that shows its own loss, and two histories when it cannot |
 | [lost-majority](lost-majority.md) | Rebuilding a range from its newest surviving copy |
 | [old-disks](old-disks.md) | Noticing a directory that was put back from a copy |
+| [reboot-marker](reboot-marker.md) | Telling a restart from a reboot with a file in tmpfs, and what `--moved` and `node confirm` say |
+| [proved-replicas](proved-replicas.md) | Counting a rebooted voter only once its range has named it, with Raft's library unchanged |
+| [recovery-epochs](recovery-epochs.md) | Fencing what an operator's override overlooked, keeping its writes, and why nothing arbitrates forks |
+| [giving-a-node-up](giving-a-node-up.md) | When `recover` may give a node up |
+| [lost-keys](lost-keys.md) | Why lost keys are unavailable, and never absent |
+| [rolling-upgrades](rolling-upgrades.md) | Two numbers on each node let 0.2 and 0.3 serve together, and make finalizing safe at any crash |
 | [identities](identities.md) | Who is calling, and which cluster answers |
 
 ## Clients and operators
@@ -79,7 +88,9 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [ledger-format](ledger-format.md) | Final declines, one key for a merchant's counters, and shutting out old copies of the package |
 | [ledger-bounded-group](ledger-bounded-group.md) | History leaves a busy merchant's group by itself, in bulk |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
+| [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
+| [etcd-snapshots](etcd-snapshots.md) | Making etcd's `Range` a snapshot across ranges |
 | [cold-clients](cold-clients.md) | Why no request waits for the directory, and how routes are kept and sent |
 | [client-frames](client-frames.md) | The client's own protocol, its CPU, and its connections |
 | [etcd-cost](etcd-cost.md) | What a call costs through etcd's client, and serving busy connections in rounds |
@@ -95,6 +106,7 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 |---|---|
 | [lease-model](lease-model.md) | An exhaustive model of leases and vouching |
 | [simulation](simulation.md) | Running the real store from a seed |
+| [ci-schedule](ci-schedule.md) | What the fault tests use of the machine, and how the checks came to run in lanes |
 | [bugs-found](bugs-found.md) | The bugs that the simulation and other checks found |
 | [last-gaps](last-gaps.md) | The last known ways to a loss: backups, old records, copies that vouch for each other, old splits, bad descriptors and recovery |
 | [library-review](library-review.md) | Reading our use of Raft, Pebble and gRPC against their source |
