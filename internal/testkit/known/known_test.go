@@ -28,9 +28,9 @@ func TestTheREADMENamesExactlyTheMarkedBugs(t *testing.T) {
 		return err
 	}
 	listed, marked := map[string]bool{}, map[string]bool{}
-	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
-		case path == "bin", path == ".git":
+		case (path == "bin" || path == ".git") && entry.IsDir():
 			return fs.SkipDir
 		case err != nil || !strings.HasSuffix(path, "_test.go"):
 			return err
