@@ -92,7 +92,7 @@ func (s *Store) enforceEpochs() {
 
 func (r *localReplica) fenceIfSuperseded() {
 	s := r.store
-	if r.closed || slices.Contains(s.forks.leaving, r) || !s.fences.known.Supersedes(r.state.Desc) {
+	if r.closed || r.leaving() || !s.fences.known.Supersedes(r.state.Desc) {
 		return
 	}
 	// The log may have the entry that starts the epoch, or a split that gives those keys to a half,
@@ -110,8 +110,14 @@ func (r *localReplica) fenceIfSuperseded() {
 			r.correspondent(member).sendEpoch(higher)
 		}
 	}
-	s.forks.leaving = append(s.forks.leaving, r)
+	r.startLeaving((*localReplica).fenceHalf)
 	r.afterWholeLog(func() { s.retire(r) })
+}
+
+// fenceHalf takes effect in a later turn, since the half's parent is in the middle of applying entries.
+func (r *localReplica) fenceHalf() {
+	r.startLeaving((*localReplica).fenceHalf)
+	r.store.inbox.post(func() { r.afterWholeLog(func() { r.store.retire(r) }) }, nil)
 }
 
 // commitEpoch commits the log through the entry that starts an epoch which is known to have begun.

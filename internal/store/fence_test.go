@@ -286,6 +286,22 @@ func TestAHalfThatOnlyAnOlderEpochHasLeavesNothingBehind(t *testing.T) {
 	}
 }
 
+func TestASplitThatNeverCommittedLeavesNoLiveHalf(t *testing.T) {
+	for name, leave := range map[string]func(*node){
+		"its replica stops": func(n *node) { n.replicas[theRange].stopForked() },
+		"it is fenced, and knows the epoch of only its first key": func(n *node) { n.learnEpoch(epochOfKey(api.Space_SPACE_USER, nil, someEpoch)) },
+	} {
+		c, holder := newSite(t, voters(3)...)
+		c.halt(c.around(holder)...)
+		holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+		c.advance(5 * step)
+		leave(holder)
+		if c.advance(time.Second); len(holder.replicas) > 0 || len(holder.leftovers.remnants) != 2 {
+			t.Errorf("%s: the node has %d replicas and %d remnants", name, len(holder.replicas), len(holder.leftovers.remnants))
+		}
+	}
+}
+
 func TestAnEpochThatLosesNoWriteLeavesNoFile(t *testing.T) {
 	c, holder := newSite(t, voters(5)...)
 	c.result(holder.write("balance", "100"))

@@ -21,7 +21,8 @@ import (
 // a file and stops, and takes no snapshot until an operator has overridden the range.
 type forks struct {
 	// leaving has the replicas that heed no message, because they are about to stop or be fenced.
-	leaving []*localReplica
+	// Each has the method that it is leaving by.
+	leaving map[*localReplica]func(*localReplica)
 	// oldDisks has the peers that are known to have been trusted after losing writes.
 	oldDisks []ranges.NodeID
 }
@@ -70,7 +71,7 @@ func (r *localReplica) forked(m *consensus.Message) bool {
 	if rival || r.group.Contradicts(m, lastWrite) || r.bringsForeignEntries(m) {
 		r.stopForked()
 	}
-	return slices.Contains(r.store.forks.leaving, r)
+	return r.leaving()
 }
 
 func (r *localReplica) signature() replica.Signature {
@@ -166,10 +167,10 @@ func (s *Store) stopRemoved(proof *ranges.Descriptor) (some bool) {
 // stopForked takes effect in a later turn, since the caller may be in the middle of applying entries.
 func (r *localReplica) stopForked() {
 	s := r.store
-	if slices.Contains(s.forks.leaving, r) {
+	if r.leaving() {
 		return
 	}
-	s.forks.leaving = append(s.forks.leaving, r)
+	r.startLeaving((*localReplica).stopForked)
 	s.inbox.post(func() {
 		r.afterWholeLog(func() {
 			desc := r.state.Desc
@@ -183,6 +184,24 @@ func (r *localReplica) stopForked() {
 	}, nil)
 }
 
+func (r *localReplica) leaving() bool { return r.store.forks.leaving[r] != nil }
+
+func (r *localReplica) startLeaving(by func(*localReplica)) {
+	f := &r.store.forks
+	if f.leaving == nil {
+		f.leaving = map[*localReplica]func(*localReplica){}
+	}
+	f.leaving[r] = by
+}
+
+// passLeaving follows a split. A replica that is leaving applies splits that may never have
+// committed, so their halves must leave too, before they take any part.
+func (r *localReplica) passLeaving(half *localReplica) {
+	if leave := r.store.forks.leaving[r]; leave != nil {
+		leave(half)
+	}
+}
+
 // afterWholeLog has a replica that is leaving give up its lease and apply every write in its log.
 // It then calls then, at once if the log is synced, unless the replica has been closed meanwhile.
 func (r *localReplica) afterWholeLog(then func()) {
@@ -194,7 +213,7 @@ func (r *localReplica) afterWholeLog(then func()) {
 		s.host.WhenSynced(func() { s.inbox.post(func() { r.afterWholeLog(then) }, nil) })
 		return
 	}
-	s.forks.leaving = slices.DeleteFunc(s.forks.leaving, func(other *localReplica) bool { return other == r })
+	delete(s.forks.leaving, r)
 	if !r.closed {
 		r.enqueue(task{})
 		then()

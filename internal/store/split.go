@@ -42,6 +42,7 @@ func (r *localReplica) applySplit(right *replica.State) {
 	// It must not serve before its parent's writes have reached the engine.
 	born.ticket = r.ticket
 	born.cause = causeSplit
+	r.passLeaving(born)
 	if r.damaged() {
 		born.markDamaged()
 	}
