@@ -35,10 +35,10 @@ func (r *localReplica) noteReply(from ranges.ReplicaID) {
 }
 
 // mayVote reports whether a member can be expected to take part in an election. A node that is heard
-// may have no replica to vote with, and no room for one.
+// may have no replica to vote with, and no room for one. A straggler's vote would elect a leader to no purpose.
 func (r *localReplica) mayVote(member ranges.Replica) bool {
 	ignoresUs := r.keeping.campaigns >= fruitlessCampaigns && member.ID != r.self && !slices.Contains(r.proving.replied, member.ID)
-	return r.store.hears(member) && !ignoresUs
+	return r.store.hears(member) && !ignoresUs && !slices.Contains(r.stragglers(), member.ID)
 }
 
 // Claim implements consensus.Owner.

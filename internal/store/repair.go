@@ -149,6 +149,7 @@ func (s *Store) checkFollowers() {
 			continue
 		}
 		r.tenure.followers.watched = false
+		r.noteStragglers()
 		if r.findBehind(w.index) || r.group.Last() > w.index {
 			r.watchFollowers()
 		}

@@ -58,6 +58,7 @@ type localReplica struct {
 	departure departure
 	takeover  takeover
 	proving   proving
+	holdup    holdup
 	keeping   keeping
 	upkeep    upkeep
 	gap       gap

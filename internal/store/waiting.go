@@ -45,7 +45,7 @@ func (w *waitList) refresh(replicas entries, now clock.Mono) []Waiting {
 
 func (r *localReplica) awaitsProof() bool {
 	// The keeper looks again whenever a voter comes or goes, so it rules out most replicas cheaply.
-	if r.keeping.reason != keeper.AwaitingProof && r.keeping.campaigns < fruitlessCampaigns {
+	if r.keeping.reason != keeper.AwaitingProof && r.keeping.campaigns < fruitlessCampaigns && len(r.stragglers()) == 0 {
 		return false
 	}
 	return r.state.Desc.Majority(r.mayVote) && !r.doubts().Quorum(r.state.Desc, r.mayVote)
