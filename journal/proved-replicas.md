@@ -96,6 +96,11 @@ most of them because two nodes serve under one lease. With the rule, it found th
 ## Wrong guesses
 
 - That a range waits only while some node is silent. A node can be heard and have no replica to vote with. After four failed campaigns such a voter now counts as silent, so that the wait is reported and can be ended.
+- That a voter which votes also takes entries. One that needed a snapshot and could not take it left each new leader unable to commit. Nothing reported a wait, and a confirmation changed nothing, since the
+  election needed none. A leader that has committed nothing for 1 s now remembers the followers that have not answered, and treats them as silent until it applies an entry. Counting confirmed disks in the same term
+  would be quicker, but that leader may have logged names already, and the epoch must come first.
+- That elections need only allow for the quickest majority's disks. After a power cut they need the slowest. In the simulation, one node with syncs of 2 s kept every range of five nodes unserved, and nothing was reported.
+  Elections now go by the quickest quorum. In one run each, those ranges served within 10 s with syncs of 0.7 s, 20 s with 1.2 s, and 30 s with 2 s. With 3 s or more the node is often taken for silent, so the wait is reported and can be ended.
 - That the first script of a rollback hid it from every witness. Frames that were still in flight gave it away twice, and the script tested nothing until the nodes were down for a second first.
 
 ## What remains

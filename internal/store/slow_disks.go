@@ -7,17 +7,21 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// pace returns how long a sync takes on the quickest majority of the range's voters that is heard.
-// It is zero unless every such majority has a slow disk.
+// pace returns how long a sync takes on the quickest quorum of the range's voters that is heard.
+// It is zero unless every such quorum has a slow disk. After a power cut, one slow disk is enough for that.
 func (r *localReplica) pace() time.Duration {
 	s, desc := r.store, r.state.Desc
 	if !s.self.slowDisks {
 		return 0
 	}
+	doubts := r.doubtsIf(false)
+	if !doubts.Quorum(desc, s.hears) {
+		doubts = r.doubts() // The range can go on only with the disks that an operator has confirmed.
+	}
 	var least time.Duration
 	for _, member := range desc.Replicas {
 		limit, _ := s.paceOf(member.Node)
-		enough := desc.Majority(func(other ranges.Replica) bool {
+		enough := doubts.Quorum(desc, func(other ranges.Replica) bool {
 			pace, heard := s.paceOf(other.Node)
 			return heard && pace <= limit
 		})
