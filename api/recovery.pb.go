@@ -425,6 +425,8 @@ type RangeCopy struct {
 	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The copy has had no write but a restore's, so it may not have had all of those.
 	Importing bool `protobuf:"varint,16,opt,name=importing,proto3" json:"importing,omitempty"`
+	// The rebooted nodes that keep the replica's range from a quorum, although it hears a majority.
+	UnprovedVoters []uint32 `protobuf:"varint,45,rep,packed,name=unproved_voters,json=unprovedVoters,proto3" json:"unproved_voters,omitempty"`
 	// The copy is of a replica that met another history of its keys, saved them and stopped.
 	Forked        bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -571,6 +573,13 @@ func (x *RangeCopy) GetImporting() bool {
 		return x.Importing
 	}
 	return false
+}
+
+func (x *RangeCopy) GetUnprovedVoters() []uint32 {
+	if x != nil {
+		return x.UnprovedVoters
+	}
+	return nil
 }
 
 func (x *RangeCopy) GetForked() bool {
@@ -1196,7 +1205,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xa8\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd1\x05\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1214,7 +1223,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12(\n" +
 	"\x10lost_request_ids\x18\x0e \x01(\bR\x0elostRequestIds\x12#\n" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
-	"\timporting\x18\x10 \x01(\bR\timporting\x12\x16\n" +
+	"\timporting\x18\x10 \x01(\bR\timporting\x12'\n" +
+	"\x0funproved_voters\x18- \x03(\rR\x0eunprovedVoters\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\"7\n" +
 	"\bOldFiles\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +

@@ -67,7 +67,7 @@ keep copies that may have writes which the cluster lacks.`,
 		if err != nil {
 			return err
 		}
-		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices) > 0 || plan.Begun())
+		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices) > 0 || plan.Begun() || plan.Unconfirmed() != nil)
 		if recovering {
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
@@ -98,6 +98,8 @@ type recoveryResult struct {
 	MarksLostKeys bool `json:"marks_lost_keys"`
 	// Obstacle is what must be put right before any node is given up.
 	Obstacle string `json:"obstacle,omitempty"`
+	// Unconfirmed says how to end the wait of the ranges that need no rebuilding, but have rebooted voters.
+	Unconfirmed string `json:"unconfirmed,omitempty"`
 }
 
 type silentNode struct {
@@ -208,6 +210,9 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 	if err := p.Obstacle(); err != nil {
 		result.Obstacle = err.Error()
 	}
+	if err := p.Unconfirmed(); err != nil {
+		result.Unconfirmed = err.Error()
+	}
 	if n := len(p.View.Nodes); n > 0 && p.FromCaches() {
 		result.LastKnown = p.View.Nodes[n-1].ID
 	}
@@ -307,6 +312,9 @@ func (r recoveryResult) write(w io.Writer) {
 	lost = slices.DeleteFunc(lost, func(id ranges.NodeID) bool { return slices.Contains(r.Running, id) })
 	for _, id := range r.Running {
 		fmt.Fprintf(w, "Node %d is running, so it is not lost.\n", id)
+	}
+	if r.Unconfirmed != "" {
+		fmt.Fprintf(w, "Note that %s.\n", r.Unconfirmed)
 	}
 	switch ids := join(lost, ",", func(id ranges.NodeID) string { return nodeName(uint32(id)) }); {
 	case r.Recovered:

@@ -147,6 +147,7 @@ func (r *localReplica) copies() (copies []*api.RangeCopy) {
 		held.AppliedIndex = r.state.Applied.Index
 		if st.Desc.ID == r.state.Desc.ID {
 			held.Last, held.HeardUnixMilli = positionProto(o.final.Applied), heardAt(&o.final)
+			held.UnprovedVoters = r.unprovedVoters()
 		}
 		if r.damaged() {
 			held.Stranded = r.upkeep.damage.stranded

@@ -65,3 +65,13 @@ func (r *localReplica) describeWait() Waiting {
 	}
 	return w
 }
+
+// unprovedVoters returns the nodes whose confirmation would end the range's wait, or nil if it does not wait.
+func (r *localReplica) unprovedVoters() (nodes []uint32) {
+	if r.awaitsProof() {
+		for _, node := range r.describeWait().Unproved {
+			nodes = append(nodes, uint32(node))
+		}
+	}
+	return nodes
+}

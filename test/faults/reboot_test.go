@@ -201,6 +201,8 @@ func TestARebootBesideTwoDeadNodesWaitsUntilItIsConfirmed(t *testing.T) {
 	c.startAll(t, 3)
 	confirm := c.expectWait(t, 3)
 
+	// No range needs rebuilding, but recover must not let an operator think that all is well.
+	c.expectRefused(t, strings.Join(confirm, " "), "recover", "--lost", c.firstID(t, c.Nodes[3])+","+c.firstID(t, c.Nodes[4]), "--confirm")
 	c.expectRefused(t, "no node was confirmed", append(slices.Clone(confirm), c.firstID(t, c.Nodes[3]))...)
 	c.killAll(t, 3)
 	c.startAll(t, 3)

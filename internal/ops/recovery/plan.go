@@ -42,6 +42,8 @@ type Plan struct {
 	Choices []*Choice
 	// Missing lists users' keys that have no copy, unless they are among Ranges.
 	Missing []keys.Span
+	// Unproved lists the rebooted nodes for which ranges wait that have kept a majority.
+	Unproved []uint32
 
 	// healthy has the descriptors of all other ranges, and starting counts those among
 	// them that were rebuilt and have no holder yet.
@@ -110,6 +112,7 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 			if desc := s.current(); p.works(&s, desc) {
 				p.keep(&s, desc)
 				p.choose(&s, desc)
+				p.noteUnproved(&s, desc)
 			} else {
 				p.lose(&s, opts.CreateEmpty)
 			}
@@ -315,7 +318,7 @@ func (p *Plan) Refusal() error {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
 			"run 'leasekeeper node confirm %[1]d' if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
 	}
-	return nil
+	return p.Unconfirmed()
 }
 
 func (p *Plan) adviseOn(silent membership.Node) error {

@@ -313,6 +313,34 @@ func TestACopyThatWaitsForLostNodesIsNoVoterAndIsNamed(t *testing.T) {
 	}
 }
 
+func TestARangeThatWaitsForRebootedVotersHoldsARecoveryUp(t *testing.T) {
+	for _, c := range []struct {
+		name      string
+		answering []uint32
+		lost      []ranges.NodeID
+		serving   bool
+		refused   bool
+	}{
+		{name: "its other voters are lost", answering: []uint32{3, 4, 5, 6}, lost: []ranges.NodeID{1, 2}, refused: true},
+		{name: "they answer, so the wait is about to end", answering: []uint32{1, 2, 3, 4, 5}, lost: []ranges.NodeID{6}},
+		{name: "it is served, and the replica that waits is out of date", answering: []uint32{3, 4, 5, 6}, lost: []ranges.NodeID{1, 2}, serving: true},
+	} {
+		copies := []held{
+			{node: 3, id: 9, generation: 1, edit: func(held *api.RangeCopy) { held.UnprovedVoters = []uint32{4, 3} }},
+			{node: 4, id: 9, generation: 1, edit: func(held *api.RangeCopy) { held.UnprovedVoters = []uint32{3} }},
+			{node: 5, id: 9, generation: 1, edit: func(held *api.RangeCopy) { held.Serving = c.serving }},
+		}
+		plan, err := NewPlan(censusOf(c.answering, copies), Options{Lost: c.lost})
+		if err != nil {
+			t.Fatal(err)
+		}
+		refusal := plan.Refusal()
+		if c.refused != (refusal != nil) || c.refused && !strings.Contains(refusal.Error(), "'leasekeeper node confirm 3 4'") {
+			t.Errorf("%s: the refusal is %v", c.name, refusal)
+		}
+	}
+}
+
 func TestADecommissionedNodeVotesOnlyIfItMust(t *testing.T) {
 	// Node 1 has left the range, and node 6 has taken its place.
 	moved := func(node uint32) held {
