@@ -105,7 +105,8 @@ most of them because two nodes serve under one lease. With the rule, it found th
 
 ## What remains
 
-- A range that needs every voter also needs each to take entries. If one is behind the log and its disk is too full for a snapshot, the range elects a leader and commits nothing, and does not say that it waits for proof.
-  Stopping that node turns this into an ordinary wait. This was reasoned, and not run.
 - If a holder dies between the commit of a name and the news of it, its followers do not count that replica.
 - After an upgrade, a voter that has not been sent a range's first names still counts as 0.2 did.
+  That can fork a range long after the upgrade. In the simulation, W fails at the moment of finalizing, and is not named. A minute later M and N fail, and W returns, is named and acknowledges a write. The other two then fail,
+  and W's disk goes back to before its return. M and N have no name for W, so they count it and elect a second holder. Making the roll strict at its first name would close this, but the first entry
+  often names only the holder, and the range would then need every voter. The roll should become strict in a later entry, once the holder has named every voter that it hears. That is not built.
