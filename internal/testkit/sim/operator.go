@@ -40,20 +40,6 @@ func (o *operator) learn(desc *ranges.Descriptor) {
 	case *known == nil || (*known).Generation < desc.Generation:
 		*known = desc
 		o.note(desc.ID, "is %s %v", describe(desc), desc.Span)
-		o.forgetOverridden()
-	}
-}
-
-// forgetOverridden drops each range whose first key another has in a later recovery epoch. Such a range
-// comes from a split that the epoch went on without, which a replica applies only to save its keys.
-func (o *operator) forgetOverridden() {
-	all := o.all()
-	for _, desc := range all {
-		if slices.ContainsFunc(all, func(other *ranges.Descriptor) bool {
-			return other.RecoveryEpoch() > desc.RecoveryEpoch() && other.Space == desc.Space && other.Span.Contains(desc.Span.Start)
-		}) {
-			o.directory[desc.ID-1] = nil
-		}
 	}
 }
 
