@@ -1147,7 +1147,10 @@ func (x *LastLoadedResponse) GetKey() []byte {
 }
 
 type FinishRestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The caller has marked as lost every key that its backup lacks. Release 0.2 does not, and
+	// a node cannot tell such a gap from an empty range.
+	GapsMarked    bool `protobuf:"varint,1,opt,name=gaps_marked,json=gapsMarked,proto3" json:"gaps_marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1180,6 +1183,13 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FinishRestoreRequest) GetGapsMarked() bool {
+	if x != nil {
+		return x.GapsMarked
+	}
+	return false
 }
 
 type FinishRestoreResponse struct {
@@ -1290,8 +1300,10 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"&\n" +
 	"\x12LastLoadedResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\x16\n" +
-	"\x14FinishRestoreRequest\"\x17\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"7\n" +
+	"\x14FinishRestoreRequest\x12\x1f\n" +
+	"\vgaps_marked\x18\x01 \x01(\bR\n" +
+	"gapsMarked\"\x17\n" +
 	"\x15FinishRestoreResponse2\xfd\a\n" +
 	"\x06Backup\x12M\n" +
 	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12M\n" +

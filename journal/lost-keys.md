@@ -38,6 +38,12 @@ One trap: a replica's state runs ahead of its engine. A read that saw the loss e
 
 Before an upgrade from 0.2 is final, nothing is marked: 0.2 would ignore the field, answer "absent", and fail the scrub's comparison. Refusing to recover would be worse than 0.2, and a cluster that has lost its majority cannot finalize. The plan says which applies.
 
+## The earlier command
+
+An independent test, by a model, ran 0.2's `restore --partial` against nodes of 0.3. That command marks nothing, so the gap read as absent and a ledger there paid old posts again.
+The first response was a warning in the docs, since a node cannot tell a gap from an empty range. Now the call that opens a restored cluster must say that its gaps are marked.
+So 0.2's command cannot finish any restore on new nodes, whole ones included. The new command goes on from where it stopped.
+
 ## Cost
 
 A range with no lost keys stores the same bytes as before, and a read or write pays one comparison with nil. In five alternating runs of `BenchmarkLedger/balance/zipf` with 20,000 merchants, on four cores of a busy machine,

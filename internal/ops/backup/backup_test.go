@@ -91,6 +91,11 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 		t.Fatal("an interrupted restore succeeded")
 	}
 
+	// This is how 0.2's command would open the cluster, with any gaps reading as absent.
+	if _, err := api.NewBackupClient(conn).FinishRestore(ctx, &api.FinishRestoreRequest{}); !strings.Contains(fmt.Sprint(err), "older than the nodes") {
+		t.Errorf("a caller that marks no gaps got %v", err)
+	}
+
 	const partial = "only part of"
 	fresh.expect(1, partial, "get", "--timeout=1s", "a")
 	fresh.expect(1, partial, "put", "--timeout=1s", "a", "too soon")

@@ -137,7 +137,11 @@ func (s *Service) LastLoaded(ctx context.Context, req *api.LastLoadedRequest) (*
 }
 
 // FinishRestore opens this node to clients at once, and the others within a second.
-func (s *Service) FinishRestore(ctx context.Context, _ *api.FinishRestoreRequest) (*api.FinishRestoreResponse, error) {
+func (s *Service) FinishRestore(ctx context.Context, req *api.FinishRestoreRequest) (*api.FinishRestoreResponse, error) {
+	if !req.GapsMarked && s.node.Version.Allows(version.LostKeys) {
+		return nil, status.Error(codes.FailedPrecondition,
+			"this restore command is older than the nodes, and would let keys that its backup lacks read as absent: finish with the nodes' own program")
+	}
 	rules, err := s.rules(ctx)
 	if err == nil && rules.Restore.Unfinished {
 		if err = coded(membership.FinishRestore(ctx, s.node.Do, rules.Restore)); err == nil {
