@@ -17,6 +17,28 @@ func (r *localReplica) proposeEpoch(forked bool, done func(error)) {
 	r.addProposal(proposal{position: r.append(&c, consensus.Announced), done: done})
 }
 
+// pendingOverride looks through a new leader's log. It returns the index of the last entry that starts an
+// epoch and has yet to be applied, or zero. It also returns where the log ended before the term of the first
+// such entry, or else before the leader's own term. Entries of those terms win an election, but
+// do not show that the log has every acknowledged write.
+func (r *localReplica) pendingOverride() (inherited uint64, before replica.Position) {
+	term, entries := r.group.Standing().Term, []replica.Position{replica.Origin, r.state.Head, r.state.Applied}
+	r.group.Unapplied(func(e consensus.Entry) bool {
+		// Apply panics on an entry that cannot be decoded.
+		if c, _ := replica.DecodeCommand(e.Data); c.Kind == replica.NewEpoch {
+			inherited, term = e.Index, min(term, e.Term)
+		}
+		entries = append(entries, e.Position)
+		return true
+	})
+	for _, at := range entries {
+		if at.Term < term && before.Before(at) {
+			before = at
+		}
+	}
+	return inherited, before
+}
+
 // applyEpoch follows the start of a recovery epoch, which has ended the lease.
 func (r *localReplica) applyEpoch() {
 	if r.holding() {

@@ -191,34 +191,40 @@ func (c *site) startEpoch(leader *node) {
 	c.must(outcome[0])
 }
 
-// The disk that went back is taken at an operator's word. Only the first holder knew the write to be committed.
+// wronglyConfirmed has an operator vouch for a disk that has forgotten a balance of 1000, which the absent nodes
+// missed. The first holder and the witness have it, and are halted. Only the holder knew it to be committed.
+func wronglyConfirmed(t *testing.T) (c *site, first, witness, forgetful *node, absent []*node) {
+	c, _ = newSite(t, voters(5)...)
+	for _, n := range c.nodes {
+		n.cfg.Incarnation = proof.NewIncarnation(uint64(n.cfg.Node)<<8, false)
+		c.boot(n, c.image(n))
+	}
+	c.advance(5 * time.Second)
+	first = c.holderAmong(c.nodes...)
+	c.result(first.write("balance", "100"))
+	c.advance(time.Second)
+	witness, forgetful, absent = c.around(first)[0], c.around(first)[1], c.around(first)[2:]
+	c.halt(absent...)
+	rolledBack := c.image(forgetful)
+	c.result(first.write("balance", "1000"))
+	c.halt(first, witness)
+
+	forgetful.cfg.Incarnation = proof.NewIncarnation(1<<20, false)
+	c.boot(forgetful, rolledBack)
+	forgetful.SetDraining(true)
+	for _, n := range absent {
+		c.boot(n, c.image(n))
+	}
+	c.advance(3 * time.Second)
+	forgetful.replicas[theRange].keeping.restraint = c.now.Mono.Add(time.Minute)
+	forgetful.Confirm()
+	return c, first, witness, forgetful, absent
+}
+
 func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *testing.T) {
 	for name, early := range map[string]bool{"they return after the epoch has begun": false, "one returns just before": true} {
 		t.Run(name, func(t *testing.T) {
-			c, _ := newSite(t, voters(5)...)
-			for _, n := range c.nodes {
-				n.cfg.Incarnation = proof.NewIncarnation(uint64(n.cfg.Node)<<8, false)
-				c.boot(n, c.image(n))
-			}
-			c.advance(5 * time.Second)
-			first := c.holderAmong(c.nodes...)
-			c.result(first.write("balance", "100"))
-			c.advance(time.Second)
-			witness, forgetful, absent := c.around(first)[0], c.around(first)[1], c.around(first)[2:]
-			c.halt(absent...)
-			rolledBack := c.image(forgetful)
-			c.result(first.write("balance", "1000"))
-			c.halt(first, witness)
-
-			forgetful.cfg.Incarnation = proof.NewIncarnation(1<<20, false)
-			c.boot(forgetful, rolledBack)
-			forgetful.SetDraining(true)
-			for _, n := range absent {
-				c.boot(n, c.image(n))
-			}
-			c.advance(3 * time.Second)
-			forgetful.replicas[theRange].keeping.restraint = c.now.Mono.Add(time.Minute)
-			forgetful.Confirm()
+			c, first, witness, forgetful, absent := wronglyConfirmed(t)
 			if early {
 				// It does not reach the old disk, which it would prove old. Until it is back, that disk's answers are lost.
 				witness.cfg.Network, forgetful.cfg.Network = notTo{courier{witness}, forgetful}, notTo{courier{forgetful}, witness}
@@ -246,6 +252,29 @@ func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *te
 			}
 		})
 	}
+}
+
+// The confirmed disk elects a leader and dies, so the entry that starts the epoch is logged and not committed.
+// The replicas with the write then return, and elect a successor by the ordinary rules.
+func TestAWriteIsKeptWhenASuccessorInheritsAnEpochThatHasNotBegun(t *testing.T) {
+	c, first, witness, forgetful, absent := wronglyConfirmed(t)
+	c.await("a leader", func() bool {
+		return slices.ContainsFunc(absent, func(n *node) bool { return n.replicas[theRange].group.Leading() })
+	})
+	c.halt(forgetful)
+	c.advance(10 * time.Second)
+
+	c.boot(first, c.image(first))
+	c.boot(witness, c.image(witness))
+	c.advance(20 * time.Second)
+	for _, n := range []*node{first, witness} {
+		if got := c.copiesOf("balance", n); !slices.Contains(got, "1000") {
+			t.Errorf("node %d has only the balances %v", n.cfg.Node, got)
+		}
+	}
+	c.recoverFrom(absent[0], true, absent[1], first, witness)
+	c.advance(15 * time.Second)
+	c.result(c.holderAmong(first, witness, absent[0], absent[1]).write("balance", "150"))
 }
 
 // notTo is a network that does not reach one peer.

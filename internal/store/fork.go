@@ -62,11 +62,13 @@ func (r *localReplica) forked(m *consensus.Message) bool {
 	// Only a term's leader acquires in it, so this is a second leader of that term.
 	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
 		m.Term >= r.group.Standing().Term
-	// A write may have been acknowledged although its commit is not known here. A leader that an
-	// operator's word has elected may lack it, unless this replica's vote shows its log to be as late.
+	// A write may have been acknowledged although its commit is not known here. A leader that
+	// is starting a recovery epoch may lack it, unless its log was as late before the override.
 	var lastWrite uint64
-	if m.Kind == consensus.Append && (r.doubted() || m.Overriding && !r.group.VotedFor(m)) {
-		lastWrite = r.outlook().state.Applied.Index
+	if m.Kind == consensus.Append && (r.doubted() || m.Overrides.Index != 0) {
+		if last := r.outlook().state.Applied; r.doubted() || m.Overrides.Before(last) {
+			lastWrite = last.Index
+		}
 	}
 	if rival || r.group.Contradicts(m, lastWrite) || r.bringsForeignEntries(m) {
 		r.stopForked()

@@ -20,6 +20,9 @@ type proving struct {
 	overrideTerm uint64
 	// awaitsEpoch means that it has won that term, and may not acquire the lease until a new recovery epoch has begun.
 	awaitsEpoch bool
+	// inheritedEpoch and beforeOverride are what pendingOverride returned when the replica began to lead.
+	inheritedEpoch uint64
+	beforeOverride replica.Position
 	// replied lists the voters that have answered a pre-vote, since a campaign first failed.
 	replied []ranges.ReplicaID
 }
@@ -113,6 +116,7 @@ func (r *localReplica) restartProving() {
 	switch {
 	case r.group.Leading():
 		r.proving = proving{pending: r.loggedNames(), overrideTerm: r.proving.overrideTerm}
+		r.proving.inheritedEpoch, r.proving.beforeOverride = r.pendingOverride()
 		if r.overriding() {
 			r.fenceOverride()
 		}

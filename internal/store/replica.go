@@ -84,7 +84,10 @@ func (r *localReplica) Send(m *consensus.Message) bool {
 		r.holdBack()
 	}
 	r.askWithVote(m)
-	m.RecoveryEpoch, m.Overriding = r.state.Desc.RecoveryEpoch(), m.Kind == consensus.Append && r.proving.awaitsEpoch
+	m.RecoveryEpoch, m.Overrides = r.state.Desc.RecoveryEpoch(), replica.Position{}
+	if p := &r.proving; m.Kind == consensus.Append && (p.awaitsEpoch || r.state.Applied.Index < p.inheritedEpoch) {
+		m.Overrides = p.beforeOverride
+	}
 	link := r.store.links.find(r.member(m.To).Node)
 	if link == nil {
 		return false

@@ -30,11 +30,6 @@ func (g *Group) Contradicts(m *Message, precious uint64) bool {
 	return differs(m.index, m.logTerm)
 }
 
-// VotedFor reports whether this replica has voted for m's sender in m's term.
-func (g *Group) VotedFor(m *Message) bool {
-	return g.storage.hard.Term == m.Term && g.storage.hard.Vote == m.From
-}
-
 // Inherited visits the commands that m, an append from a current leader, carries from
 // earlier terms than that leader's, until visit returns false.
 func (g *Group) Inherited(m *Message, visit func(term uint64, data []byte) bool) {

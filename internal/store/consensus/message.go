@@ -95,8 +95,9 @@ type Message struct {
 	Claim proof.Claim
 	// RecoveryEpoch is that of the sender's applied state. Only messages from a group have it.
 	RecoveryEpoch ranges.RecoveryEpoch
-	// Overriding means that the sender leads by an operator's word, and has yet to apply the epoch which that starts.
-	Overriding bool
+	// Overrides is zero unless the sender has yet to apply the start of a recovery epoch. It is then the entry at
+	// which its log ended before the override. The sender may lack acknowledged writes after that.
+	Overrides replica.Position
 
 	reject                       bool
 	index, logTerm, commit, hint uint64
@@ -152,14 +153,15 @@ const (
 	kindMask              = 0x1f
 	hasteShift, hasteMask = 5, 0x03
 	rejectFlag            = 0x80
-	// epochPrefix is no kind. It comes before a message that has a RecoveryEpoch or is Overriding, with those two.
+	// epochPrefix is no kind. It comes before a message that has a RecoveryEpoch or Overrides, with those two.
 	epochPrefix = kindMask
 )
 
 // Encode appends m to buf.
 func (m *Message) Encode(buf []byte) []byte {
-	if m.RecoveryEpoch != 0 || m.Overriding {
-		buf = wire.AppendBool(wire.Append(append(buf, epochPrefix), m.RecoveryEpoch), m.Overriding)
+	if m.RecoveryEpoch != 0 || m.Overrides != (replica.Position{}) {
+		buf = wire.Append(append(buf, epochPrefix), m.RecoveryEpoch)
+		buf = wire.Append(wire.Append(buf, m.Overrides.Term), m.Overrides.Index)
 	}
 	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
 	if m.reject {
@@ -206,14 +208,15 @@ func readable(e *pb.Entry) bool {
 func (m *Message) Decode(r *wire.Reader) error {
 	var head uint8
 	var epoch ranges.RecoveryEpoch
-	var overriding bool
+	var overrides replica.Position
 	if wire.Read(r, &head); head == epochPrefix {
 		wire.Read(r, &epoch)
-		overriding = r.Bool()
+		wire.Read(r, &overrides.Term)
+		wire.Read(r, &overrides.Index)
 		wire.Read(r, &head)
 	}
 	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
-	m.RecoveryEpoch, m.Overriding = epoch, overriding
+	m.RecoveryEpoch, m.Overrides = epoch, overrides
 	wire.Read(r, &m.Range)
 	wire.Read(r, &m.From)
 	wire.Read(r, &m.To)

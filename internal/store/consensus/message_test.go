@@ -65,7 +65,9 @@ func FuzzMessage(f *testing.F) {
 		default:
 		}
 		for _, m.RecoveryEpoch = range []ranges.RecoveryEpoch{0, 1 << 50} {
-			m.Overriding = kind == Append
+			if kind == Append {
+				m.Overrides = replica.Position{Index: 8, Term: 3}
+			}
 			check(f, m)
 			f.Add(m.Encode(nil))
 		}
