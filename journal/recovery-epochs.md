@@ -52,6 +52,8 @@ System ranges are left out for the same reason: every node writes its report the
 | A replica that stops at a fork can leave its halves alone | In a test, a half that the stopped history had split off sent a snapshot to the other history's parent, which took itself for one that was behind. The write there was gone. Snapshots from a node with a stopped replica are now marked as doubted |
 | The epoch on each message covers a wrong `node confirm` | Not between the election and the commit of the epoch. A voter that returned just then lost its last write. Such a leader's appends now say that they override, and a follower that did not vote for it stops rather than drop a write |
 | Only the leader that a confirmed disk elected needs to say so | If that disk died before the commit, a successor inherited the entry, won the returning voters' votes with it, and overwrote an acknowledged write unsaved. Appends now carry where the log ended before the override, until the epoch is applied. A follower compares its last write with that, so its vote no longer matters |
+| Files in `set-aside/` show all that their node had | They were opened with the logs of the replicas in the engine. A half that was split off since the last flush is not there, so its writes were in no kept copy, and a recovery from those files would have missed them too. A split just before the crash showed it on real processes. The halves' logs are now read as well |
+| Only a copy from a lower epoch can need keeping | Two recoveries that give up each other's nodes are settled by the bar, which knows no epochs. The nodes of the higher one were set aside, and nothing reported their writes. A copy from any other epoch is now compared |
 | A replica that leaves can apply its whole log, as a recovery's source does | In the simulation it applied a split that had never committed, and the half campaigned. A half now leaves with its parent |
 | Doubts can go entirely | Before an upgrade is final, and under `--trust-disk`, forks happen as in 0.2, and word of an old disk is sometimes the only sign. What is left is a list of node IDs, which stops a replica and never chooses |
 

@@ -49,8 +49,9 @@ func (k *keptCopies) has(m *state.Remnant) bool {
 	})
 }
 
-// Lacks reports whether current's history may lack acknowledged writes of a copy from an older
-// recovery epoch. The system's own records do not count: the nodes' reports and the directory are
+// Lacks reports whether current's history may lack acknowledged writes of a copy from another
+// recovery epoch. That is a higher one if two recoveries gave up each other's nodes, and the copy's node was barred first.
+// The system's own records do not count: the nodes' reports and the directory are
 // written again, and a recovery takes the rest from the latest cache.
 func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	epoch := ranges.FromProto(held.GetRange()).RecoveryEpoch()
@@ -58,7 +59,7 @@ func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	if lastWrite.GetIndex() == 0 && held.GetRevision() > 1 && !held.GetImporting() {
 		lastWrite = held.GetLast() // Format 1 did not record its last write.
 	}
-	return !current.System() && current.RecoveryEpoch() > epoch && lastWrite.GetIndex() != 0 &&
+	return !current.System() && current.RecoveryEpoch() != epoch && lastWrite.GetIndex() != 0 &&
 		!current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex())
 }
 

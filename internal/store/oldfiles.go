@@ -61,12 +61,20 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) err
 	running, stop := context.WithCancel(ctx)
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.Run(running) }()
-	err = use(s)
+	// A half that has a log is born only once its parent has applied the split.
+	err = s.onLoop(ctx, func(done func(error)) {
+		s.host.Process()
+		s.index.publish()
+		done(nil)
+	})
+	if err == nil {
+		err = use(s)
+	}
 	stop()
 	return errors.Join(err, <-stopped)
 }
 
-// salvageLog gives cfg a log with the entries that follow each replica's state.
+// salvageLog gives cfg a log with the entries that follow each replica's state, and those of the halves that they split off.
 func (f OldFiles) salvageLog(cfg Config) error {
 	states, _, err := cfg.Engine.Load()
 	if err != nil {
@@ -78,6 +86,9 @@ func (f OldFiles) salvageLog(cfg Config) error {
 		applied[raftlog.Key{Range: st.Desc.ID, Replica: self.ID}] = st.Applied
 	}
 	runs, err := raftlog.Salvage(f.FS, f.LogDir, applied)
+	for err == nil && addHalves(applied, runs) {
+		runs, err = raftlog.Salvage(f.FS, f.LogDir, applied)
+	}
 	if err != nil {
 		return err
 	}
@@ -91,6 +102,22 @@ func (f OldFiles) salvageLog(cfg Config) error {
 		g.Append(raftlog.HardState{Term: run.Entries[len(run.Entries)-1].Term}, run.Entries)
 	}
 	return errors.Join(log.StartWrite().Run(), log.Close())
+}
+
+// addHalves adds to applied where the right half of each split in runs would begin, and reports whether
+// any is new. A half that was born since the engine's last flush has all its writes in its own log.
+func addHalves(applied map[raftlog.Key]replica.Position, runs map[raftlog.Key]raftlog.Run) (some bool) {
+	for parent, run := range runs {
+		for _, e := range run.Entries {
+			if c, err := replica.DecodeCommand(e.Data); !e.Conf && err == nil && c.Kind == replica.Split {
+				half := raftlog.Key{Range: c.Right, Replica: parent.Replica}
+				if _, known := applied[half]; !known {
+					applied[half], some = replica.Position{Index: e.Index, Term: e.Term}, true
+				}
+			}
+		}
+	}
+	return some
 }
 
 // nowhere is the network of a store that must reach nobody.
