@@ -156,6 +156,18 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 	}
 }
 
+// The parent does not lead, so it looks like one that is behind. Only the halves' sender has met the old disk.
+func TestAParentIsKeptWhenOnlyTheSenderOfItsHalvesKnowsOfAnOldDisk(t *testing.T) {
+	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
+	c.boot(second, c.image(second))
+	for _, n := range []*node{first, second} {
+		n.replicas[theRange].keeping.restraint = c.now.Mono.Add(3 * time.Second)
+	}
+	first.Doubt(c.oldDisk(first, second).cfg.Node)
+	c.advance(20 * time.Second)
+	c.expectNoWinner("z", []string{"first", "second"}, first, second)
+}
+
 // The witness stays away until the other history has removed it, so no append or snapshot shows the conflict.
 func TestAnotherHistorysRemovalDeletesNothing(t *testing.T) {
 	c, first, second := forkWithSplits(t, true, nil, "second")
