@@ -99,9 +99,12 @@ type UpgradeStage struct {
 	// The node refuses programs that do not speak this version, and so does its directory.
 	Floor uint32 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The cluster's version, as far as the node knows.
-	Active        uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Active uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
+	// In an answer at version 3: how many of the node's replicas have yet to learn the incarnation of
+	// each of their voters. Until they have, they would not notice that a voter's disk was restored.
+	UnnamedReplicas uint32 `protobuf:"varint,3,opt,name=unnamed_replicas,json=unnamedReplicas,proto3" json:"unnamed_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *UpgradeStage) Reset() {
@@ -148,6 +151,13 @@ func (x *UpgradeStage) GetActive() uint32 {
 	return 0
 }
 
+func (x *UpgradeStage) GetUnnamedReplicas() uint32 {
+	if x != nil {
+		return x.UnnamedReplicas
+	}
+	return 0
+}
+
 type UpgradeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster's version.
@@ -158,7 +168,8 @@ type UpgradeReport struct {
 	Begun bool `protobuf:"varint,3,opt,name=begun,proto3" json:"begun,omitempty"`
 	// Every node but those that have been replaced.
 	Nodes []*UpgradeNode `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// What keeps the upgrade from being finalized, in sentences.
+	// What keeps the upgrade from being final, in sentences. It is final once the version is the
+	// target and there are none.
 	Blockers      []string `protobuf:"bytes,5,rep,name=blockers,proto3" json:"blockers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -322,10 +333,11 @@ const file_leasekeeper_v1_upgrade_proto_rawDesc = "" +
 	"\n" +
 	"\x1cleasekeeper/v1/upgrade.proto\x12\x0eleasekeeper.v1\"\x16\n" +
 	"\x14UpgradeStatusRequest\"\x11\n" +
-	"\x0fFinalizeRequest\"<\n" +
+	"\x0fFinalizeRequest\"g\n" +
 	"\fUpgradeStage\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\rR\x05floor\x12\x16\n" +
-	"\x06active\x18\x02 \x01(\rR\x06active\"\xa6\x01\n" +
+	"\x06active\x18\x02 \x01(\rR\x06active\x12)\n" +
+	"\x10unnamed_replicas\x18\x03 \x01(\rR\x0funnamedReplicas\"\xa6\x01\n" +
 	"\rUpgradeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x14\n" +

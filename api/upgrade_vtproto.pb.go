@@ -115,6 +115,11 @@ func (m *UpgradeStage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnnamedReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedReplicas))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Active != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Active))
 		i--
@@ -312,6 +317,9 @@ func (m *UpgradeStage) SizeVT() (n int) {
 	}
 	if m.Active != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Active))
+	}
+	if m.UnnamedReplicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnnamedReplicas))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -545,6 +553,25 @@ func (m *UpgradeStage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Active |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedReplicas", wireType)
+			}
+			m.UnnamedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1133,6 +1160,25 @@ func (m *UpgradeStage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Active |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnnamedReplicas", wireType)
+			}
+			m.UnnamedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnnamedReplicas |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -109,4 +109,6 @@ most of them because two nodes serve under one lease. With the rule, it found th
 - After an upgrade, a voter that has not been sent a range's first names still counts as 0.2 did.
   That can fork a range long after the upgrade. In the simulation, W fails at the moment of finalizing, and is not named. A minute later M and N fail, and W returns, is named and acknowledges a write. The other two then fail,
   and W's disk goes back to before its return. M and N have no name for W, so they count it and elect a second holder. Making the roll strict at its first name would close this, but the first entry
-  often names only the holder, and the range would then need every voter. The roll should become strict in a later entry, once the holder has named every voter that it hears. That is not built.
+  often names only the holder, and the range would then need every voter. A later entry could make it strict, once the holder has named every voter that it hears. That would still leave M and N
+  trusting anybody if they had failed before any entry reached them. So `upgrade finalize` now succeeds only when no replica on any member lacks a voter's name, and the promise begins there.
+  Nothing alerts an operator who leaves that command unfinished. `upgrade status` shows it.

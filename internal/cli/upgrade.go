@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
@@ -15,6 +16,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -52,13 +54,14 @@ neither open a node's directory nor talk to a node. A new cluster needs none of 
 
 Every node must be running this release, or have been decommissioned. Otherwise the
 command names the nodes that block it, and exits with 3. The cluster serves
-throughout, and the command is safe to repeat.`,
+throughout, and the command is safe to repeat. The upgrade is final, and the new
+guarantees hold, once the command has succeeded.`,
 		Example: "  leasekeeper upgrade finalize --addr 127.0.0.1:7001",
 		Args:    arguments(0, 0),
 	}
 	cluster := addClusterFlags(cmd, certs.Admin)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		report, err := askUpgrade(cmd.Context(), cluster, api.UpgradeClient.Finalize, &api.FinalizeRequest{})
+		report, err := finalize(cmd.Context(), cluster)
 		if err != nil {
 			return err
 		}
@@ -68,6 +71,17 @@ throughout, and the command is safe to repeat.`,
 		return exitError{errors.New("the upgrade is not final: clear what blocks it, and repeat this command"), exitNo}
 	}
 	return cmd
+}
+
+// finalize gives the ranges the command's timeout to take the new version up.
+func finalize(ctx context.Context, c *cluster) (*upgradeReport, error) {
+	const askEvery = 500 * time.Millisecond
+	for deadline := time.Now().Add(c.timeout); ; {
+		report, err := askUpgrade(ctx, c, api.UpgradeClient.Finalize, &api.FinalizeRequest{})
+		if err != nil || report.Final || report.Version < report.Target || time.Now().After(deadline) || !system.Pause(ctx, askEvery) {
+			return report, err
+		}
+	}
 }
 
 // askUpgrade makes one call of the Upgrade service. It passes over the nodes of release 0.2, which lack that.
@@ -120,7 +134,7 @@ type upgradeNode struct {
 
 func newUpgradeReport(r *api.UpgradeReport) *upgradeReport {
 	report := &upgradeReport{
-		Version: r.GetVersion(), Target: r.GetTarget(), Final: r.GetVersion() >= r.GetTarget(), CanGoBack: !r.GetBegun(),
+		Version: r.GetVersion(), Target: r.GetTarget(), Final: r.GetVersion() >= r.GetTarget() && len(r.GetBlockers()) == 0, CanGoBack: !r.GetBegun(),
 		Blockers: append([]string{}, r.GetBlockers()...),
 	}
 	for _, n := range r.GetNodes() {
@@ -139,7 +153,7 @@ func (r *upgradeReport) print(w io.Writer) {
 		fmt.Fprintf(w, "%d\t%s\t%s\n", n.ID, safeLines(n.Addr), safeLines(program))
 	}
 	fmt.Fprintf(w, "\nThe cluster is at version %d. ", r.Version)
-	previous := version.Cluster(r.Version).Release()
+	previous := version.Cluster(r.Target - 1).Release()
 	switch {
 	case r.Final:
 		fmt.Fprintln(w, "There is nothing left to finalize.")

@@ -35,6 +35,8 @@ type Report struct {
 	Damaged bool
 	// Unproved means that its node has rebooted, and that the range has not yet named the new incarnation.
 	Unproved bool
+	// TrustsAny means that the replica is from release 0.2, and has yet to learn the name of some voter.
+	TrustsAny bool
 	// Reason explains the keeper's latest decision.
 	Reason keeper.Reason
 	// Load is in requests a second. A follower sees only writes.
@@ -131,8 +133,8 @@ func (r *localReplica) report() Report {
 		Term: r.group.Standing().Term, Applied: r.state.Applied.Index,
 		Serving: r.door.grant.Load().valid(s.now), Preferred: s.preferred(desc),
 		Reason: r.keeping.reason, Load: r.keeping.load.rate, Size: r.state.Size, Unmeasured: r.state.Unmeasured, Damaged: r.damaged(),
-		Unproved: !r.proved(r.member(r.self)),
-		Lost:     r.state.Lost,
+		Unproved: !r.proved(r.member(r.self)), TrustsAny: r.state.Roll.TrustsAny(desc),
+		Lost: r.state.Lost,
 	}
 	if r.state.Lease.Held() {
 		report.Holder = r.member(r.state.Lease.Holder.Replica).Node

@@ -9,6 +9,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/store"
 )
 
 // Local is a node's own part in an upgrade.
@@ -17,10 +18,12 @@ type Local struct {
 	Gate *version.Gate
 	// Raise makes a stage durable, and then merges it into Gate.
 	Raise func(version.Stage) error
+	// Reports is the store's.
+	Reports func(done func([]store.Report))
 }
 
 // Advance implements api.UpgradeLocalServer.
-func (l Local) Advance(_ context.Context, to *api.UpgradeStage) (*api.UpgradeStage, error) {
+func (l Local) Advance(ctx context.Context, to *api.UpgradeStage) (*api.UpgradeStage, error) {
 	// Merging would lower such a stage to this program's latest, which may not be final either.
 	if wanted := version.Cluster(max(to.GetFloor(), to.GetActive())); wanted > version.Latest {
 		return nil, status.Errorf(codes.FailedPrecondition, "it runs release %s, which does not speak version %d", version.Release, wanted)
@@ -28,7 +31,31 @@ func (l Local) Advance(_ context.Context, to *api.UpgradeStage) (*api.UpgradeSta
 	if err := l.Raise(version.Stage{Floor: version.Cluster(to.GetFloor()), Active: version.Cluster(to.GetActive())}); err != nil {
 		return nil, status.Errorf(codes.Unavailable, "it cannot write to its directory: %v", err)
 	}
-	return stageToProto(l.Gate.Stage()), nil
+	stage := stageToProto(l.Gate.Stage())
+	var err error
+	if l.Gate.Allows(version.IncarnationProofs) {
+		stage.UnnamedReplicas, err = l.countUnnamed(ctx)
+	}
+	return stage, err
+}
+
+func (l Local) countUnnamed(ctx context.Context) (count uint32, _ error) {
+	reported := make(chan []store.Report, 1)
+	l.Reports(func(reports []store.Report) { reported <- reports })
+	select {
+	case <-ctx.Done():
+		return 0, status.FromContextError(ctx.Err()).Err()
+	case reports := <-reported:
+		if reports == nil {
+			return 0, status.Error(codes.Unavailable, "it is stopping")
+		}
+		for _, r := range reports {
+			if r.TrustsAny {
+				count++
+			}
+		}
+		return count, nil
+	}
 }
 
 func stageToProto(s version.Stage) *api.UpgradeStage {

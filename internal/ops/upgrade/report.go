@@ -60,6 +60,24 @@ func summarize(answers []answer, stored version.Cluster) *api.UpgradeReport {
 	}
 	if report.Version >= report.Target {
 		report.Begun, report.Blockers = true, nil
+		for _, a := range answers {
+			if count := a.stage.GetUnnamedReplicas(); count > 0 {
+				report.Blockers = append(report.Blockers, fmt.Sprintf(
+					"%d replicas on node %d would not yet notice a restored disk: that ends once their leaseholders have heard from every voter", count, a.node.ID))
+			}
+		}
+	}
+	return report
+}
+
+// conclude is summarize for a call that has stored the new version. Such a call also needs to hear
+// from every member, since one that is silent may not have learned its voters' incarnations.
+func conclude(answers []answer) *api.UpgradeReport {
+	report := summarize(answers, version.Latest)
+	for _, a := range answers {
+		if a.stage == nil && a.blocker() != "" {
+			report.Blockers = append(report.Blockers, a.blocker())
+		}
 	}
 	return report
 }

@@ -1,6 +1,6 @@
 // Package upgrade finalizes a rolling upgrade, and reports how far one has come.
 //
-// Finalizing takes four steps. Each is safe to repeat, and a crash after any of them leaves
+// Finalizing takes five steps. Each is safe to repeat, and a crash after any of them leaves
 // a cluster that serves and that the same call can finish.
 //
 //  1. Check that every member runs this release. Nothing has changed if one does not.
@@ -9,6 +9,8 @@
 //  3. Store the new version, provided that the list of nodes is the one that was checked.
 //     This is the moment at which the cluster has the new version.
 //  4. Tell every member. One that misses this reads the version, or hears it from a peer.
+//  5. Check that every replica has learned the incarnation of each of its voters, which the
+//     leaseholders log by themselves. Only then is the cluster safe from a restored disk.
 package upgrade
 
 import (
@@ -73,7 +75,7 @@ func (s *Service) Finalize(ctx context.Context, _ *api.FinalizeRequest) (*api.Up
 			return nil, unfinished(err)
 		}
 		for _, stage := range []version.Stage{{}, {Floor: version.Latest}} {
-			if report := summarize(s.advanceAll(ctx, view, stage), stored); len(report.Blockers) > 0 {
+			if report := summarize(s.advanceAll(ctx, view, stage), stored); report.Version < report.Target && len(report.Blockers) > 0 {
 				return report, nil
 			}
 		}
@@ -81,7 +83,7 @@ func (s *Service) Finalize(ctx context.Context, _ *api.FinalizeRequest) (*api.Up
 		case err != nil:
 			return nil, unfinished(err)
 		case unchanged:
-			return summarize(s.advanceAll(ctx, view, version.At(version.Latest)), version.Latest), nil
+			return conclude(s.advanceAll(ctx, view, version.At(version.Latest))), nil
 		}
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/store"
 )
 
 var errCrashed = errors.New("the process has crashed")
@@ -26,6 +27,8 @@ type machine struct {
 	previous, down bool
 	replicas       uint64
 	gate           *version.Gate
+	// unnamed means that its replica lacks a voter's name.
+	unnamed bool
 }
 
 // cluster is the nodes and their liveness range.
@@ -115,7 +118,7 @@ func (c *cluster) reach(id ranges.NodeID) (Node, error) {
 			return nil
 		}
 		return c.write(func() { m.gate.Advance(to) })
-	}}
+	}, Reports: func(done func([]store.Report)) { done([]store.Report{{TrustsAny: m.unnamed}}) }}
 	node := Node{Advance: local.Advance, Pulse: func(context.Context, *api.PulseRequest) (*api.PulseResponse, error) {
 		return &api.PulseResponse{Vitals: &api.NodeVitals{Replicas: m.replicas, Version: "build"}}, nil
 	}}
@@ -213,4 +216,23 @@ func TestANodeRefusesAStageThatItDoesNotSpeak(t *testing.T) {
 	if got, err := node.Advance(t.Context(), &api.UpgradeStage{Floor: uint32(version.Latest) + 1}); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("got %v, %v", got, err)
 	}
+}
+
+// A voter that failed at the moment of finalizing could otherwise be restored unnoticed, however much later.
+func TestAnUpgradeIsNotFinalUntilEveryReplicaKnowsItsVoters(t *testing.T) {
+	c := newCluster(t)
+	c.machines[1].unnamed = true
+	c.beforeStore = func() { c.machines[4].down = true }
+	expect := func(want ...string) {
+		t.Helper()
+		report, err := c.finalize()
+		if err != nil || report.Version != 3 || !slices.EqualFunc(report.Blockers, want, strings.Contains) {
+			t.Errorf("the report is %v, %v", report, err)
+		}
+	}
+	expect("1 replicas on node 2", "node 5 does not answer")
+	c.machines[1].unnamed = false
+	expect("node 5 does not answer")
+	c.machines[4].down = false
+	expect()
 }

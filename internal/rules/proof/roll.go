@@ -124,6 +124,12 @@ func (r Roll) latest(id ranges.ReplicaID, pending []Name) Incarnation {
 	return r.Of(id)
 }
 
+// TrustsAny reports whether some voter of desc would count in any incarnation, as it did in release 0.2.
+// That voter's disk could then go back in time unnoticed.
+func (r Roll) TrustsAny(desc *ranges.Descriptor) bool {
+	return !r.Strict && slices.ContainsFunc(desc.Replicas, func(member ranges.Replica) bool { return member.Votes() && r.Of(member.ID) == 0 })
+}
+
 // Lacks reports whether the range has yet to log a name for a replica in the given
 // incarnation. pending has the names that are in the log and have not been applied.
 func (r Roll) Lacks(id ranges.ReplicaID, i Incarnation, pending []Name) bool {
