@@ -159,7 +159,7 @@ func (c estate) settleForks(t *testing.T) {
 	t.Helper()
 	c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
 	old := c.firstID(t, c.Nodes[2])
-	c.within(t, 2*time.Minute, func(context.Context) error {
+	c.within(t, time.Minute, func(context.Context) error {
 		if out, err := c.runCLI("recover", "--confirm", "--lost", old, "--max-wait", "20s"); err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}

@@ -110,7 +110,7 @@ func (c estate) forkAfterTheRaise(t *testing.T) {
 // Machine 3 has had an old disk, and the dead ones will not return.
 func (c estate) awaitBothBalances(t *testing.T, dead ...lab.NodeID) {
 	lost := c.lostIDs(t, append(dead, 3)...)
-	c.within(t, 2*time.Minute, func(context.Context) error {
+	c.within(t, 30*time.Second, func(context.Context) error {
 		// Until the histories have met there may be nothing to recover.
 		out, _ := c.runCLI("recover", "--confirm", "--lost", lost, "--abandon-old-files", "--max-wait", "20s")
 		both, err := c.runCLI("scan", "--timeout", "5s", "--prefix", raisedKey)
