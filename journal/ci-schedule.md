@@ -70,3 +70,17 @@ The fixed ports of the stored clusters were suspected too, wrongly: tests only d
 | `TestHandshakesTakeNoClientsPlaceAndAreBounded` | It took at most 16 ms of the 9 s allowed, in 200 runs on busy cores | Nothing. The endpoint peeks at real TCP sockets, so it cannot run in `synctest` |
 | 20 `rapid` checks | All passed 10,000 cases, or 1,500 in storage and the store. `rapid` prints the seed of a failure | Nothing |
 | Fault tests that draw at random | Three did not log their traffic's seed, and those of a backup's instant did not log when their faults fell | They do now |
+
+## The result
+
+The first run of the new schedule on 32 cores passed in 33.7 minutes, with 172 fault tests where 0.2 had 153. **That misses the aim of 30**, and the estimate of 28 to 31.
+
+| Phase | Minutes | Within it |
+|---|---|---|
+| The first pair of groups | 3.0 | Unit tests 153 s, simulation 62 s, lint 35 s |
+| The second pair | 7.6 | The race detector 456 s, beside compatibility 112 s and the demo 38 s |
+| Fault tests that run alone, in lanes | 18.2 | They took 37 minutes in turn, with fewer tests |
+| Parallel fault tests | 4.7 | |
+
+A quarter of the cores idle for the last five minutes of the race detector's run, so that is where to look next. The old schedule's steps were timed only on a busy machine,
+where its fault suite took 41.5 minutes.
