@@ -390,3 +390,27 @@ func TestChoosingARangesOnlyHistoryStopsNoReplica(t *testing.T) {
 		}
 	}
 }
+
+// Two histories can give out the same range and replica IDs, and the one that lost leaves a tombstone.
+func TestALearnerThatMeetsAnotherHistorysTombstoneIsReportedAndWorksUnderANewID(t *testing.T) {
+	c, holder := newSite(t, voters(4)...)
+	joiner := c.around(holder)[0]
+	c.remove(holder, joiner)
+	c.choose(holder)
+	holder = c.holderAmong(c.nodes...)
+	c.advance(5 * time.Second)
+	joiner.tombstones[theRange] = holder.replicas[theRange].state.Desc.NextReplica
+	refused := func() bool {
+		return slices.ContainsFunc(holder.replicas[theRange].report().Followers, func(f FollowerReport) bool { return f.Refused })
+	}
+
+	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
+	c.await("the refusal", refused)
+
+	c.reconfigure(holder, ranges.Step{Kind: ranges.RemoveLearner, Node: joiner.cfg.Node})
+	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
+	c.await("a snapshot", func() bool { return joiner.replicas[theRange] != nil })
+	if c.advance(time.Second); refused() {
+		t.Error("the new learner counts as refused")
+	}
+}

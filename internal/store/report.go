@@ -62,6 +62,8 @@ type FollowerReport struct {
 	Healthy, CaughtUp bool
 	// NeedsSnapshot includes one that is queued or on its way.
 	NeedsSnapshot bool
+	// Refused means that it is a learner which its node will never take under this replica ID.
+	Refused bool
 }
 
 // Reports describes every local replica, in key order, over a few turns of the loop. A leader
@@ -149,6 +151,7 @@ func (r *localReplica) report() Report {
 			Replica: member, Lag: r.group.Last() - f.Match,
 			Healthy: s.node(member.Node).Condition != health.Silent, CaughtUp: r.caughtUp(f),
 			NeedsSnapshot: f.NeedsSnapshot || s.snapshots.wanted[raftlog.Key{Range: desc.ID, Replica: f.Replica}],
+			Refused:       r.group.Refused(f.Replica),
 		})
 	}
 	return report

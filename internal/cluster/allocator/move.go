@@ -78,7 +78,7 @@ func planLearner(r *store.Report, c *cluster, f *flow, learner store.FollowerRep
 	drop := plan{action: takeStep, step: ranges.Step{Kind: ranges.RemoveLearner, Node: node}}
 	move, ok := next(r, c, f, node)
 	switch {
-	case !ok || move.Add.ID != node, w.unfit >= unfitPatience, w.inAll >= learnerPatience:
+	case !ok || move.Add.ID != node, learner.Refused, w.unfit >= unfitPatience, w.inAll >= learnerPatience:
 		return drop
 	case move.Reason == placement.Uneven && c.nodes[node].Replicas > c.nodes[move.Remove].Replicas:
 		return drop

@@ -137,6 +137,15 @@ func TestPlanMove(t *testing.T) {
 	}
 }
 
+func TestALearnerThatItsNodeRefusesIsDroppedAtOnce(t *testing.T) {
+	w, r := newWorld(9), held(1, "1 4 2 5 3 7L?")
+	leaving(4)(w)
+	r.Followers[len(r.Followers)-1].Refused = true
+	if got := planMove(&r, w.cluster(), &flow{}, waited{}).String(); got != "drop 7" {
+		t.Errorf("got %s", got)
+	}
+}
+
 func TestWeights(t *testing.T) {
 	// Every node has 100 replicas.
 	var reports []store.Report

@@ -83,6 +83,8 @@ type Group struct {
 	heir ranges.ReplicaID
 	// gone is an outgoing voter that is known to have been destroyed, or zero.
 	gone ranges.ReplicaID
+	// refused is a learner that its node will not take, or zero.
+	refused ranges.ReplicaID
 	// withdrawn means that a rival has had our backing since our last pre-vote began.
 	withdrawn bool
 	// committed is the furthest that a leader's ping has said the range has committed, with that leader's term.

@@ -45,10 +45,18 @@ func (g *Group) SetMembership(next *ranges.Descriptor) {
 // the old voters, who are now one short for good. A majority of the new ones is
 // all that safety needs, and Raft still requires that.
 func (g *Group) noteGone(id ranges.ReplicaID) {
-	if member, _ := g.storage.desc.Replica(id); member.Role == api.Role_ROLE_OUTGOING {
+	switch member, _ := g.storage.desc.Replica(id); member.Role {
+	case api.Role_ROLE_OUTGOING:
 		g.gone = id
+	case api.Role_ROLE_LEARNER:
+		g.refused = id
+	default:
 	}
 }
+
+// Refused reports whether the replica is a learner whose node has a tombstone for its ID, and so will
+// never take it. That happens if another history of a fork used the same range and replica IDs there.
+func (g *Group) Refused(id ranges.ReplicaID) bool { return id == g.refused }
 
 // answerForGone agrees to whatever m asks of that voter.
 func (g *Group) answerForGone(m *pb.Message) {
