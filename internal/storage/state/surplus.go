@@ -11,12 +11,17 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // maxEntryOverhead is the most that an entry of a table has beyond the user's key and value: the
 // key's prefix, Pebble's trailer, and the record's header, version and revisions. Taking the most
 // keeps a store of small values from looking as if it were mostly garbage.
 const maxEntryOverhead = dataPrefixLen + 8 + recordHeader + 24
+
+// maxBlockBytes is a block that ends with the largest value. Pebble counts whole blocks, so at each
+// end of an extent its estimate may include that much of a neighbour's live data.
+const maxBlockBytes = blockBytes + batch.MaxValueBytes
 
 // holdings compares what the tables hold with what the ranges say that they have. The difference
 // is the surplus: values that have been deleted or replaced, and that still take space.
@@ -69,7 +74,7 @@ func (h holdings) surplus(x extent) (uint64, error) {
 	if live.lo == nil {
 		return 0, nil
 	}
-	var onDisk, contents float64
+	var onDisk, contents, foreign float64
 	for level, tables := range h.levels {
 		if level > 0 {
 			tables = overlapping(tables, live.extent, tableExtent)
@@ -78,6 +83,9 @@ func (h holdings) surplus(x extent) (uint64, error) {
 			// The sizes are zero until Pebble has weighed the table.
 			if t := &tables[i]; tableExtent(t).overlaps(live.extent) && t.TableStats.NumEntries > 0 {
 				onDisk += float64(t.Size)
+				if !live.holds(tableExtent(t)) {
+					foreign += float64(min(t.Size, 2*maxBlockBytes))
+				}
 				contents += max(float64(t.TableStats.RawKeySize+t.TableStats.RawValueSize)-float64(t.TableStats.NumEntries*maxEntryOverhead), 0)
 			}
 		}
@@ -86,7 +94,7 @@ func (h holdings) surplus(x extent) (uint64, error) {
 		return 0, nil
 	}
 	stored, err := h.db.EstimateDiskUsage(live.lo, live.hi)
-	return uint64(max(float64(stored)-float64(live.bytes)*onDisk/contents, 0)), err
+	return uint64(max(float64(stored)-foreign-float64(live.bytes)*onDisk/contents, 0)), err
 }
 
 // unmerged returns the extents where a compaction can free a surplus. Those are covered by tables
