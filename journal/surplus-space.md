@@ -26,6 +26,10 @@ on the write path. It survives restarts, sees garbage that an earlier release le
 It errs low by design: each entry is charged the largest overhead that a record can have, about 20 bytes too many. So Pebble's estimate stays, for small values and for request IDs.
 Over a whole large store that error could hide a few hundred megabytes, so a full node also looks at each range by itself.
 
+**That it could only err low was a wrong guess.** Pebble counts whole blocks at the ends of an extent, so a neighbour's values of 1 MiB looked like surplus, and beside one small table that
+seemed worth a compaction. `TestNewHolderReadsNothingToLearnSizes` caught it: nodes with no garbage read 30 to 74 MB at their first `Tidy`. The estimate now allows for those blocks, and `Tidy` weighs
+a surplus against the whole of its ranges.
+
 ## Result
 
 Five real nodes, one run of each:

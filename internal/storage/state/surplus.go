@@ -113,6 +113,8 @@ func (e *Engine) tidySurplus(ctx context.Context, quiet bool, pinned func(pebble
 	}
 	for _, heap := range h.unmerged(pinned) {
 		if heap.bytes, err = h.surplus(heap.extent); err == nil {
+			// The surplus is that of whole ranges, and so must be a good part of all that they store.
+			heap.extent = heap.with(h.rangesIn(heap.extent).extent)
 			err = e.compactIfItPays(ctx, heap)
 		}
 		if err != nil {
