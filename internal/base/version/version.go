@@ -47,6 +47,8 @@ const (
 	CertificateRevocation
 	// StampsNameMachines trusts a read's stamp to be from another machine only if it says so.
 	StampsNameMachines
+	// Successions lets nodes tell each other their capacity, and holders name their heirs in the log.
+	Successions
 )
 
 var features = [...]struct {
@@ -58,6 +60,7 @@ var features = [...]struct {
 	LostKeys:              {"marking lost keys", V3},
 	CertificateRevocation: {"revoking certificates", V3},
 	StampsNameMachines:    {"stamps that name their machines", V3},
+	Successions:           {"naming the heirs of leases", V3},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -68,12 +68,8 @@ type Header struct {
 	Work   Work
 }
 
-// Work is how busy a node is.
-type Work struct {
-	Leases int
-	// Load is in requests a second.
-	Load int
-}
+// hasForecast is set in the encoded Strain of a header that ends with a Forecast.
+const hasForecast Strain = 0x40
 
 // Encode appends h to buf.
 func (h *Header) Encode(buf []byte) []byte {
@@ -82,8 +78,16 @@ func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
 	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
 	buf = wire.Append(wire.Append(buf, h.Witness.Process), h.Witness.Position)
-	buf = wire.Append(wire.Append(buf, h.Flags), h.Strain)
-	return wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
+	strain := h.Strain
+	if h.Work.Forecast != (Forecast{}) {
+		strain |= hasForecast
+	}
+	buf = wire.Append(wire.Append(buf, h.Flags), strain)
+	buf = wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
+	if strain&hasForecast != 0 {
+		buf = appendForecast(buf, h.Work.Forecast)
+	}
+	return buf
 }
 
 // Decode is the inverse of Encode.
@@ -104,6 +108,11 @@ func (h *Header) Decode(r *wire.Reader) error {
 	wire.Read(r, &h.Strain)
 	wire.Read(r, &h.Work.Leases)
 	wire.Read(r, &h.Work.Load)
+	h.Work.Forecast = Forecast{}
+	if h.Strain&hasForecast != 0 {
+		h.Strain &^= hasForecast
+		h.Work.Forecast = readForecast(r)
+	}
 	return r.Err()
 }
 

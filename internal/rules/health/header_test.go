@@ -40,6 +40,9 @@ func FuzzHeader(f *testing.F) {
 	}
 	check(f, seed)
 	f.Add(seed.Encode(nil))
+	seed.Work.Forecast = Forecast{Capacity: 14, Bequest: 15, Inheritance: 16}
+	check(f, seed)
+	f.Add(seed.Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var h Header
 		if r := wire.NewReader(data); h.Decode(&r) == nil {

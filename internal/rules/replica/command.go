@@ -39,6 +39,9 @@ const (
 // lossWrite is how a Write that has a Loss is logged, so that a program which would overlook the Loss cannot apply it.
 const lossWrite Kind = 12
 
+// successionPrefix is no kind. It comes before a command that has a Succession, with that.
+const successionPrefix Kind = 20
+
 // LossChange marks the keys in Span as lost, or as lost no longer.
 type LossChange struct {
 	Span keys.Span
@@ -59,6 +62,8 @@ type Command struct {
 	// Period, unless its length is zero, is an Acquire's period or an extension
 	// that rides on any other command.
 	Period lease.Period
+	// Succession goes with a Period. Applying ignores it.
+	Succession lease.Succession
 	// Epoch is the latest that the proposer knew of.
 	Epoch Epoch
 	// Signature is the proposer's, or zero. Applying ignores it.
@@ -98,6 +103,10 @@ type Command struct {
 // Encode returns c as it is logged.
 func (c *Command) Encode() []byte {
 	buf := make([]byte, 0, 48+len(c.Data))
+	if s := c.Succession; s != (lease.Succession{}) {
+		buf = wire.Append(wire.Append(buf, successionPrefix|format2), s.Load)
+		buf = wire.Append(wire.Append(buf, s.Heirs[0]), s.Heirs[1])
+	}
 	logged := c.Kind
 	if c.Loss != nil {
 		logged = lossWrite
@@ -140,7 +149,12 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		return c, nil
 	}
 	r := wire.NewReader(data)
-	wire.Read(&r, &c.Kind)
+	if wire.Read(&r, &c.Kind); c.Kind == successionPrefix|format2 {
+		wire.Read(&r, &c.Succession.Load)
+		wire.Read(&r, &c.Succession.Heirs[0])
+		wire.Read(&r, &c.Succession.Heirs[1])
+		wire.Read(&r, &c.Kind)
+	}
 	wire.Read(&r, &c.Sequence)
 	c.Period = readPeriod(&r)
 	if c.Format1 = c.Kind&format2 == 0; c.Format1 {

@@ -10,12 +10,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
 var commands = []Command{
 	{Kind: Acquire, Period: later, Epoch: 100, Seen: held.Release(2), Holder: rival},
 	{Kind: Renew, Sequence: 3, Period: later, Epoch: 1 << 63},
+	{Kind: Renew, Sequence: 3, Period: later, Succession: lease.Succession{Heirs: lease.Heirs{2, 5}, Load: 25_000}},
 	{Kind: Release, Sequence: 3, Target: 2},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}, Lost: true}},
