@@ -140,6 +140,11 @@ func (Comparison) EnumDescriptor() ([]byte, []int) {
 // PutMany may cross groups too.
 //
 // A key is never empty. A span that ends at or before its start has no keys.
+//
+// A batch that can write may use the store's clock, which is the time in Unix
+// milliseconds at which the leaseholder runs it. Each use replaces a constant, so
+// give your own clock's reading there. That constant stands in a batch that only
+// reads, and on a node of release 0.2.
 type Batch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
@@ -226,8 +231,10 @@ type Condition struct {
 	// The constant for the other targets.
 	Number int64 `protobuf:"varint,6,opt,name=number,proto3" json:"number,omitempty"`
 	// For TARGET_INTEGER, as in Add.
-	Field         uint32 `protobuf:"varint,7,opt,name=field,proto3" json:"field,omitempty"`
-	Fields        uint32 `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
+	Field  uint32 `protobuf:"varint,7,opt,name=field,proto3" json:"field,omitempty"`
+	Fields uint32 `protobuf:"varint,8,opt,name=fields,proto3" json:"fields,omitempty"`
+	// If set, number is replaced by the store's clock divided by this.
+	ClockUnit     uint32 `protobuf:"varint,14,opt,name=clock_unit,json=clockUnit,proto3" json:"clock_unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +321,13 @@ func (x *Condition) GetField() uint32 {
 func (x *Condition) GetFields() uint32 {
 	if x != nil {
 		return x.Fields
+	}
+	return 0
+}
+
+func (x *Condition) GetClockUnit() uint32 {
+	if x != nil {
+		return x.ClockUnit
 	}
 	return 0
 }
@@ -1056,7 +1070,10 @@ type Put struct {
 	ValueSplices   []*Splice              `protobuf:"bytes,4,rep,name=value_splices,json=valueSplices,proto3" json:"value_splices,omitempty"`
 	ReturnPrevious bool                   `protobuf:"varint,5,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
 	// Write the key's present value again. The key must exist.
-	KeepValue     bool `protobuf:"varint,6,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
+	KeepValue bool `protobuf:"varint,6,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
+	// If set, the 13 bytes of value that end at this offset, in the bytes as sent, are
+	// replaced by the store's clock in decimal. No splice may come after their start.
+	ClockEnd      uint32 `protobuf:"varint,14,opt,name=clock_end,json=clockEnd,proto3" json:"clock_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1148,13 @@ func (x *Put) GetKeepValue() bool {
 		return x.KeepValue
 	}
 	return false
+}
+
+func (x *Put) GetClockEnd() uint32 {
+	if x != nil {
+		return x.ClockEnd
+	}
+	return 0
 }
 
 type Delete struct {
@@ -1277,7 +1301,9 @@ type Add struct {
 	Fields uint32 `protobuf:"varint,6,opt,name=fields,proto3" json:"fields,omitempty"`
 	// A sum below this becomes this, before the bounds are tested. With a delta of
 	// 0 it keeps a running maximum.
-	RaiseTo       *int64 `protobuf:"varint,7,opt,name=raise_to,json=raiseTo,proto3,oneof" json:"raise_to,omitempty"`
+	RaiseTo *int64 `protobuf:"varint,7,opt,name=raise_to,json=raiseTo,proto3,oneof" json:"raise_to,omitempty"`
+	// If set, raise_to is replaced by the store's clock divided by this.
+	ClockUnit     uint32 `protobuf:"varint,14,opt,name=clock_unit,json=clockUnit,proto3" json:"clock_unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1357,6 +1383,13 @@ func (x *Add) GetFields() uint32 {
 func (x *Add) GetRaiseTo() int64 {
 	if x != nil && x.RaiseTo != nil {
 		return *x.RaiseTo
+	}
+	return 0
+}
+
+func (x *Add) GetClockUnit() uint32 {
+	if x != nil {
+		return x.ClockUnit
 	}
 	return 0
 }
@@ -1672,7 +1705,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"conditions\x12-\n" +
 	"\bthen_ops\x18\x02 \x03(\v2\x12.leasekeeper.v1.OpR\athenOps\x12-\n" +
 	"\belse_ops\x18\x03 \x03(\v2\x12.leasekeeper.v1.OpR\aelseOps\x12)\n" +
-	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\"\xf7\x01\n" +
+	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\"\x96\x02\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12.\n" +
@@ -1683,7 +1716,9 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05value\x18\x05 \x01(\fR\x05value\x12\x16\n" +
 	"\x06number\x18\x06 \x01(\x03R\x06number\x12\x14\n" +
 	"\x05field\x18\a \x01(\rR\x05field\x12\x16\n" +
-	"\x06fields\x18\b \x01(\rR\x06fields\"\xbc\x03\n" +
+	"\x06fields\x18\b \x01(\rR\x06fields\x12\x1d\n" +
+	"\n" +
+	"clock_unit\x18\x0e \x01(\rR\tclockUnit\"\xbc\x03\n" +
 	"\x02Op\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.leasekeeper.v1.GetH\x00R\x03get\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x14.leasekeeper.v1.ScanH\x00R\x04scan\x12'\n" +
@@ -1735,7 +1770,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"descending\x18\x06 \x01(\bR\n" +
 	"descendingB\n" +
 	"\n" +
-	"\b_sort_by\"\xeb\x01\n" +
+	"\b_sort_by\"\x88\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x127\n" +
@@ -1744,7 +1779,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\rvalue_splices\x18\x04 \x03(\v2\x16.leasekeeper.v1.SpliceR\fvalueSplices\x12'\n" +
 	"\x0freturn_previous\x18\x05 \x01(\bR\x0ereturnPrevious\x12\x1d\n" +
 	"\n" +
-	"keep_value\x18\x06 \x01(\bR\tkeepValue\"C\n" +
+	"keep_value\x18\x06 \x01(\bR\tkeepValue\x12\x1b\n" +
+	"\tclock_end\x18\x0e \x01(\rR\bclockEnd\"C\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0freturn_previous\x18\x02 \x01(\bR\x0ereturnPrevious\"t\n" +
@@ -1752,7 +1788,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
 	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\x12\x14\n" +
-	"\x05known\x18\x04 \x03(\x06R\x05known\"\xc6\x01\n" +
+	"\x05known\x18\x04 \x03(\x06R\x05known\"\xe5\x01\n" +
 	"\x03Add\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05delta\x18\x02 \x01(\x03R\x05delta\x12\x15\n" +
@@ -1760,7 +1796,9 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x03max\x18\x04 \x01(\x03H\x01R\x03max\x88\x01\x01\x12\x14\n" +
 	"\x05field\x18\x05 \x01(\rR\x05field\x12\x16\n" +
 	"\x06fields\x18\x06 \x01(\rR\x06fields\x12\x1e\n" +
-	"\braise_to\x18\a \x01(\x03H\x02R\araiseTo\x88\x01\x01B\x06\n" +
+	"\braise_to\x18\a \x01(\x03H\x02R\araiseTo\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"clock_unit\x18\x0e \x01(\rR\tclockUnitB\x06\n" +
 	"\x04_minB\x06\n" +
 	"\x04_maxB\v\n" +
 	"\t_raise_to\"F\n" +

@@ -128,6 +128,11 @@ func (m *Condition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockUnit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUnit))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.Fields != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Fields))
 		i--
@@ -938,6 +943,11 @@ func (m *Put) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockEnd))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.KeepValue {
 		i--
 		if m.KeepValue {
@@ -1144,6 +1154,11 @@ func (m *Add) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockUnit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockUnit))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.RaiseTo != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RaiseTo))
@@ -1513,6 +1528,9 @@ func (m *Condition) SizeVT() (n int) {
 	if m.Fields != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Fields))
 	}
+	if m.ClockUnit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUnit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1869,6 +1887,9 @@ func (m *Put) SizeVT() (n int) {
 	if m.KeepValue {
 		n += 2
 	}
+	if m.ClockEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockEnd))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1941,6 +1962,9 @@ func (m *Add) SizeVT() (n int) {
 	}
 	if m.RaiseTo != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RaiseTo))
+	}
+	if m.ClockUnit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockUnit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2447,6 +2471,25 @@ func (m *Condition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fields |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnit", wireType)
+			}
+			m.ClockUnit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4240,6 +4283,25 @@ func (m *Put) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepValue = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockEnd", wireType)
+			}
+			m.ClockEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockEnd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4738,6 +4800,25 @@ func (m *Add) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RaiseTo = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnit", wireType)
+			}
+			m.ClockUnit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5838,6 +5919,25 @@ func (m *Condition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Fields |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnit", wireType)
+			}
+			m.ClockUnit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnit |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7598,6 +7698,25 @@ func (m *Put) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepValue = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockEnd", wireType)
+			}
+			m.ClockEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockEnd |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8084,6 +8203,25 @@ func (m *Add) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RaiseTo = &v
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockUnit", wireType)
+			}
+			m.ClockUnit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClockUnit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

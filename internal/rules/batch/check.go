@@ -203,6 +203,9 @@ func (c *checker) put(put *api.Put, earlier []*api.Op) error {
 	if err := checkSpliced("value", put.Value, MaxValueBytes, put.ValueSplices, earlier); err != nil {
 		return err
 	}
+	if err := c.clock(put); err != nil {
+		return err
+	}
 	return c.key(put.Key, put.KeySplices, earlier)
 }
 

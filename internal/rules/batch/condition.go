@@ -58,20 +58,21 @@ func (e *Evaluator) test(cond *api.Condition) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	return satisfies(cond.Key, found.now, cond)
+	return e.satisfies(cond.Key, found.now, cond)
 }
 
 func (e *Evaluator) testSpan(cond *api.Condition) (bool, error) {
-	holds, unreadable := satisfies(cond.Key, Record{}, cond)
+	holds, unreadable := e.satisfies(cond.Key, Record{}, cond)
 	err := e.data.scan(keys.Span{Start: cond.Key, End: cond.End}, false, func(key []byte, r Record) bool {
-		holds, unreadable = satisfies(key, r, cond)
+		holds, unreadable = e.satisfies(key, r, cond)
 		return holds && !e.data.exhausted()
 	})
 	return holds, cmp.Or(err, unreadable)
 }
 
-func satisfies(key []byte, r Record, cond *api.Condition) (bool, error) {
+func (e *Evaluator) satisfies(key []byte, r Record, cond *api.Condition) (bool, error) {
 	var order int
+	number := e.clockOr(cond.ClockUnit, cond.Number)
 	switch cond.Target {
 	case api.Target_TARGET_VALUE:
 		if !r.Exists() {
@@ -84,13 +85,13 @@ func satisfies(key []byte, r Record, cond *api.Condition) (bool, error) {
 		if err != nil {
 			return false, err
 		}
-		order = cmp.Compare(c.values[field], cond.Number)
+		order = cmp.Compare(c.values[field], number)
 	case api.Target_TARGET_VERSION:
-		order = cmp.Compare(r.Version, cond.Number)
+		order = cmp.Compare(r.Version, number)
 	case api.Target_TARGET_CREATE_REVISION:
-		order = cmp.Compare(r.CreateRevision, cond.Number)
+		order = cmp.Compare(r.CreateRevision, number)
 	case api.Target_TARGET_MOD_REVISION:
-		order = cmp.Compare(r.ModRevision, cond.Number)
+		order = cmp.Compare(r.ModRevision, number)
 	}
 	return Holds(cond.Comparison, order), nil
 }

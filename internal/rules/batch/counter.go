@@ -76,7 +76,7 @@ func (e *Evaluator) add(add *api.Add, out *api.OpResult) error {
 	if (sum > was) != (add.Delta > 0) {
 		return undo(api.Code_CODE_OVERFLOW, fmt.Sprintf("adding %d to %d in key %q overflows 64 bits", add.Delta, was, add.Key))
 	}
-	sum = max(sum, e.Rules.raiseTo(add))
+	sum = max(sum, e.clockOr(add.ClockUnit, e.Rules.raiseTo(add)))
 	switch {
 	case add.Min != nil && sum < *add.Min:
 		return undo(api.Code_CODE_OUT_OF_BOUNDS, fmt.Sprintf("key %q would be %d, below the minimum of %d", add.Key, sum, *add.Min))

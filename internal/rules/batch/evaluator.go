@@ -15,6 +15,8 @@ type Evaluator struct {
 	// Rules must be those under which each batch passed Check. It may be changed
 	// between batches.
 	Rules Rules
+	// UnixMilli is the store's clock for the next batch, or 0 if the batch has none.
+	UnixMilli int64
 
 	data    overlay
 	results results

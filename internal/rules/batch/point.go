@@ -26,7 +26,7 @@ func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult
 	if err != nil {
 		return err
 	}
-	value := e.splice(put.Value, put.ValueSplices, earlier)
+	value := e.withClock(put, e.splice(put.Value, put.ValueSplices, earlier))
 	if put.KeepValue {
 		if !found.now.Exists() {
 			return undo(api.Code_CODE_KEY_NOT_FOUND, fmt.Sprintf("key %q has no value to keep", found.key))

@@ -126,6 +126,7 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 		}
 	}
 	defer r.evaluator.Keep()
+	r.evaluator.UnixMilli = now.UnixMilli()
 	if err := r.evaluator.Run(req.Batch, batch.Guard(pendingView{&r.view, &e.pending}, e.lost), e.desc.Span, e.revision+1, resp); err != nil {
 		return err
 	}

@@ -108,6 +108,7 @@ func (r *reader) read(req *api.Request, desc *ranges.Descriptor, lost *keys.Set,
 		resp.Revision = st.Revision
 	}
 	defer r.evaluator.Keep()
+	r.evaluator.UnixMilli = 0
 	run := func(b *api.Batch) error { return r.evaluator.Run(b, batch.Guard(&r.view, lost), desc.Span, 0, resp) }
 	if scan := loneCount(req.Batch); scan != nil && req.WantRevision {
 		return r.counts.scan(scan, rangeVersion{desc.ID, desc.Generation, resp.Revision, r.era}, resp, run)
