@@ -12,8 +12,8 @@ import (
 // are the callers of one client.
 type Client struct {
 	controller *Controller
-	// ready is signalled when responses have been finished and no more are about to follow.
-	ready chan<- struct{}
+	// ready is called when responses have been finished and no more are about to follow.
+	ready func()
 	// unread and gone change only under the controller's lock, which guards the rest.
 	unread atomic.Int64
 	gone   atomic.Bool
@@ -29,9 +29,9 @@ type Client struct {
 	owed bool
 }
 
-// NewClient returns a client. ready, which needs a buffer, is sent a token when there are
-// responses to send. It may be nil.
-func (c *Controller) NewClient(ready chan<- struct{}) *Client {
+// NewClient returns a client. ready is called when there are responses to send. It runs under
+// the controller's lock, so it must not block or call the controller. It may be nil.
+func (c *Controller) NewClient(ready func()) *Client {
 	return &Client{controller: c, ready: ready}
 }
 
@@ -61,12 +61,7 @@ func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Ref
 }
 
 // Start sets workers to what has been added.
-func (cl *Client) Start() {
-	c := cl.controller
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.dispatch()
-}
+func (cl *Client) Start() { cl.controller.Start() }
 
 // Close says that the caller has gone. Its requests that have not started are dropped, those
 // that are running stop at their next slice, and the memory of its responses is free again.
@@ -90,12 +85,9 @@ func (cl *Client) Close() {
 
 // signal tells the client of its responses, if it has not been told.
 func (cl *Client) signal() {
-	if cl.owed {
+	if cl.owed && cl.ready != nil {
 		cl.owed = false
-		select {
-		case cl.ready <- struct{}{}:
-		default:
-		}
+		cl.ready()
 	}
 }
 

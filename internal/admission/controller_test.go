@@ -366,7 +366,12 @@ func TestWorkersThatWaitOnTheDiskAreReplaced(t *testing.T) {
 	c := New(Config{Clock: new(testClock), Threads: 2})
 	defer c.Close()
 	ready, disk := make(chan struct{}, 1), make(chan struct{})
-	cl := c.NewClient(ready)
+	cl := c.NewClient(func() {
+		select {
+		case ready <- struct{}{}:
+		default:
+		}
+	})
 	var slow, quick sync.WaitGroup
 	for _, j := range slices.Concat(slices.Repeat([]blockingJob{{disk: disk, ended: &slow}}, 20), []blockingJob{{ended: &quick}}) {
 		j.ended.Add(1)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"runtime"
+	"slices"
+	"sync"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
@@ -20,11 +22,20 @@ const (
 // replies holds responses until Recv takes them.
 type replies struct {
 	queue fifo[reply]
-	// sending is the cost of the frame that the reader has taken and not come back from.
-	// Only the reader uses it.
+	// queued is the sum of the queue's costs.
+	queued int
+	ready  chan struct{} // wakes Recv
+	room   chan struct{} // wakes Send
+
+	// reading keeps the frames of Recv and Flush in order, and guards the rest. Recv's caller
+	// holds it from the start, and gives it up only while it waits inside Recv.
+	reading sync.Mutex
+	// sending is the cost of the frame that has been taken and has yet to leave.
 	sending int
-	ready   chan struct{} // wakes Recv
-	room    chan struct{} // wakes Send
+	// unsent is the outlet that has that frame, if Flush took it.
+	unsent Outlet
+	// frame is the memory of each frame that Flush takes.
+	frame api.Responses
 }
 
 type reply struct {
@@ -33,16 +44,16 @@ type reply struct {
 	cost int
 }
 
-// nextFrame takes one frame's responses.
-func (r *replies) nextFrame() []*api.Response {
+// nextFrame takes one frame's responses, and returns them in spare's memory if they fit.
+func (r *replies) nextFrame(spare []*api.Response) []*api.Response {
 	if r.queue.len() >= crowdedResponses {
 		signal(r.room)
 	}
-	responses := make([]*api.Response, 0, r.queue.len())
+	responses := slices.Grow(spare[:0], r.queue.len())
 	for r.queue.len() > 0 && (r.sending == 0 || r.sending+r.queue.first().cost <= frameBytes) {
 		next := r.queue.pop()
 		responses = append(responses, next.resp)
-		r.sending += next.cost
+		r.sending, r.queued = r.sending+next.cost, r.queued-next.cost
 	}
 	return responses
 }
@@ -51,7 +62,9 @@ func (r *replies) nextFrame() []*api.Response {
 func (s *Session) respond(req *api.Request, resp *api.Response, size int) {
 	if !s.ended {
 		resp.Tag = req.Tag
-		s.replies.queue.push(reply{resp, admission.ResponseCost(size)})
+		cost := admission.ResponseCost(size)
+		s.replies.queue.push(reply{resp, cost})
+		s.replies.queued += cost
 	}
 }
 
@@ -88,26 +101,37 @@ func (s *Session) await(c chan struct{}) error {
 // Recv waits for the next frame. The first comes at once. A frame counts against the
 // node's memory until the next call.
 func (s *Session) Recv() (*api.Responses, error) {
-	s.client.Release(s.replies.sending)
-	s.replies.sending = 0
+	r := &s.replies
 	for {
-		frame, err := s.take(s.cfg.Store.Working())
+		if r.unsent != nil {
+			r.unsent.AwaitLeft()
+			r.unsent = nil
+		}
+		s.release()
+		if frame, err := s.take(s.cfg.Store.Working(), nil); frame != nil || err != nil {
+			return frame, err
+		}
+		r.reading.Unlock()
+		err := s.await(r.ready)
+		r.reading.Lock()
 		if err != nil {
-			return nil, err
-		}
-		if frame != nil {
-			frame.UnixMilli = s.cfg.Store.Now().UnixMilli()
-			return frame, nil
-		}
-		if err := s.await(s.replies.ready); err != nil {
 			return nil, err
 		}
 		runtime.Gosched() // whoever woke us may be part way through a burst
 	}
 }
 
-// take returns nil if there is nothing to send.
-func (s *Session) take(working bool) (*api.Responses, error) {
+// release frees the memory of the frame that has left.
+func (s *Session) release() {
+	if r := &s.replies; r.sending > 0 {
+		s.client.Release(r.sending)
+		r.sending = 0
+	}
+}
+
+// take returns nil if there is nothing to send. It uses frame's memory, unless that is nil.
+func (s *Session) take(working bool, frame *api.Responses) (*api.Responses, error) {
+	now := s.cfg.Store.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if due := s.beats.take(); !due && s.replies.queue.len() == 0 {
@@ -116,8 +140,11 @@ func (s *Session) take(working bool) (*api.Responses, error) {
 		}
 		return nil, nil
 	}
+	if frame == nil {
+		frame = new(api.Responses)
+	}
 	s.beats.lastFrame = monotonic()
-	frame := &api.Responses{Stalled: !working, Responses: s.replies.nextFrame(), Clock: s.sample}
+	*frame = api.Responses{Stalled: !working, Responses: s.replies.nextFrame(frame.Responses), Clock: s.sample, UnixMilli: now.UnixMilli()}
 	s.sample = nil
 	return frame, nil
 }

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
@@ -50,6 +51,8 @@ type Session struct {
 	ctx        context.Context
 	controller *admission.Controller
 	client     *admission.Client
+	// outlet is nil unless the session is diverted.
+	outlet atomic.Pointer[Outlet]
 
 	mu       sync.Mutex // never held across a call to the store
 	requests int        // taken and not answered
@@ -65,7 +68,8 @@ type Session struct {
 func New(ctx context.Context, cfg Config) *Session {
 	s := &Session{cfg: cfg, ctx: ctx, controller: cfg.Store.Admission()}
 	s.replies = replies{ready: make(chan struct{}, 1), room: make(chan struct{}, 1)}
-	s.client = s.controller.NewClient(s.replies.ready)
+	s.replies.reading.Lock()
+	s.client = s.controller.NewClient(s.wake)
 	s.beats.greet = true
 	context.AfterFunc(ctx, s.end)
 	return s
@@ -75,7 +79,7 @@ func New(ctx context.Context, cfg Config) *Session {
 // session itself alive for a while yet.
 func (s *Session) end() {
 	s.mu.Lock()
-	s.ended, s.replies.queue = true, fifo[reply]{}
+	s.ended, s.replies.queue, s.replies.queued = true, fifo[reply]{}, 0
 	s.mu.Unlock()
 	s.client.Close()
 }
@@ -83,19 +87,13 @@ func (s *Session) end() {
 // Send takes a frame of requests. It waits only while so many responses are
 // unread that even a refusal has no room.
 func (s *Session) Send(frame *api.Requests) error {
-	var sample *api.ClockSample
-	if frame.SampleClock && s.cfg.SampleClock != nil {
-		sample = s.cfg.SampleClock()
+	if s.noteFrame(frame); len(frame.Requests) == 0 {
+		signal(s.replies.ready)
 	}
 	now := s.client.Now()
 	defer s.client.Start()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sample = cmp.Or(sample, s.sample)
-	if len(frame.Requests) == 0 {
-		s.beats.due = true
-		signal(s.replies.ready)
-	}
 	for _, req := range frame.Requests {
 		if s.full() {
 			if err := s.awaitRoom(); err != nil {
@@ -103,15 +101,36 @@ func (s *Session) Send(frame *api.Requests) error {
 			}
 			now = s.client.Now()
 		}
-		if refused := s.admit(req, now); refused != nil {
-			size := refused.SizeVT()
-			s.client.Hold(admission.ResponseCost(size))
-			s.respond(req, refused, size)
+		if !s.accept(req, now) {
 			signal(s.replies.ready)
 		}
 	}
 	s.startBeats()
 	return nil
+}
+
+// noteFrame heeds what a frame asks for besides its requests. One with none asks for a sign of life.
+func (s *Session) noteFrame(frame *api.Requests) {
+	var sample *api.ClockSample
+	if frame.SampleClock && s.cfg.SampleClock != nil {
+		sample = s.cfg.SampleClock()
+	}
+	if empty := len(frame.Requests) == 0; empty || sample != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.sample, s.beats.due = cmp.Or(sample, s.sample), s.beats.due || empty
+	}
+}
+
+// accept queues req and reports true, or else queues its refusal.
+func (s *Session) accept(req *api.Request, now clock.Mono) bool {
+	refused := s.admit(req, now)
+	if refused != nil {
+		size := refused.SizeVT()
+		s.client.Hold(admission.ResponseCost(size))
+		s.respond(req, refused, size)
+	}
+	return refused == nil
 }
 
 // admit queues req, or returns its refusal.

@@ -1,0 +1,113 @@
+package session
+
+import (
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+// Outlet takes a session's frames on behalf of a caller that serves many sessions from one
+// goroutine, and so may wait for none of them.
+type Outlet interface {
+	// Wake asks for a call to Flush. Any goroutine may call it, and it must not block.
+	Wake()
+	// Offer sends a frame without waiting, and keeps none of its memory. It reports false if
+	// some of its bytes have yet to leave.
+	Offer(*api.Responses) (left bool)
+	// AwaitLeft returns once those bytes have left, or never will.
+	AwaitLeft()
+}
+
+// Divert has the session wake out, and not the goroutine in Recv, when it has something to send.
+// That goroutine must stay, since it still sends whatever Flush cannot. A nil out ends the diversion.
+func (s *Session) Divert(out Outlet) {
+	if out != nil {
+		s.outlet.Store(&out)
+		return
+	}
+	s.outlet.Store(nil)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.beats.due = s.beats.due || s.requests > 0; s.beats.due || s.replies.queue.len() > 0 {
+		signal(s.replies.ready)
+	}
+	s.startBeats()
+}
+
+// wake tells whoever sends the session's frames that there is something to send.
+func (s *Session) wake() {
+	if out := s.outlet.Load(); out != nil {
+		(*out).Wake()
+	} else {
+		signal(s.replies.ready)
+	}
+}
+
+// Full reports whether Send would wait.
+func (s *Session) Full() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.full()
+}
+
+// Queue is Send for a diverted session. It stops where Send would wait, and returns how many of
+// the frame's requests it has taken. It wakes no worker, so the caller must see to it that the
+// controller's RunQueued or Start follows, and then Flush.
+func (s *Session) Queue(frame *api.Requests) (taken int) {
+	s.noteFrame(frame)
+	now := s.client.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.requests == 0 {
+		// The caller has been owed nothing until now, so its wait for a sign of life starts here.
+		s.beats.lastFrame = monotonic()
+	}
+	for ; taken < len(frame.Requests) && !s.full(); taken++ {
+		s.accept(frame.Requests[taken], now)
+	}
+	return taken
+}
+
+// Flush is Recv for a diverted session. It offers out at most one frame, and returns when it must
+// be called again even if out has not been woken, by the system's clock.
+func (s *Session) Flush(out Outlet, now clock.Mono) (again clock.Mono) {
+	r := &s.replies
+	s.mu.Lock()
+	again = clock.Never
+	if s.requests > 0 {
+		if again = s.beats.lastFrame.Add(beatEvery); again <= now || r.queue.len() > 0 {
+			again, s.beats.due = now.Add(beatEvery), true
+		}
+	}
+	due := s.beats.due || r.queue.len() > 0
+	// Encoding and encrypting more than a frame would hold up the caller's other sessions.
+	brief := r.queued <= frameBytes
+	s.mu.Unlock()
+	if due && (!brief || !s.offer(out)) {
+		signal(r.ready)
+	}
+	return again
+}
+
+// offer reports false if it leaves anything for Recv to do.
+func (s *Session) offer(out Outlet) bool {
+	r := &s.replies
+	if !r.reading.TryLock() {
+		return false
+	}
+	defer r.reading.Unlock()
+	if r.unsent != nil {
+		return false
+	}
+	frame, err := s.take(s.cfg.Store.Working(), &r.frame)
+	if frame == nil {
+		return err == nil
+	}
+	left := out.Offer(frame)
+	clear(frame.Responses)
+	if left {
+		s.release()
+	} else {
+		r.unsent = out
+	}
+	return left
+}
