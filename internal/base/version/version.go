@@ -49,6 +49,8 @@ const (
 	StampsNameMachines
 	// Successions lets nodes tell each other their capacity, and holders name their heirs in the log.
 	Successions
+	// Transactions logs a timestamp with each write, and lets a write span key groups.
+	Transactions
 )
 
 var features = [...]struct {
@@ -61,6 +63,7 @@ var features = [...]struct {
 	CertificateRevocation: {"revoking certificates", V3},
 	StampsNameMachines:    {"stamps that name their machines", V3},
 	Successions:           {"naming the heirs of leases", V3},
+	Transactions:          {"transactions", V3},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -76,6 +76,9 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	case Write:
 		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
 		s.Importing, s.Lost = s.Importing && c.Import, c.Loss.Apply(s.Lost)
+		if c.Time != 0 {
+			s.Time, s.Parts = c.Time, c.Parts
+		}
 	case Resize:
 		out.Refused = s.resize(c.Data, c.Growth)
 	case Outbid:
@@ -83,7 +86,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Desc.Generation = max(s.Desc.Generation, c.Generation) + 1
 	case Request:
 		s.Importing = s.Importing && imports(c.Data)
-	case Nothing, Acquire, Renew, Prove, NewEpoch:
+	default:
 	}
 	return out
 }

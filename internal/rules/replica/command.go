@@ -4,12 +4,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
-// Kind says what a command does.
+// Kind says what a command does. Each has its fields in Command.layout, and its meaning in State.Apply.
 type Kind uint8
 
 const (
@@ -36,20 +35,11 @@ const (
 	NewEpoch Kind = 11
 )
 
-// lossWrite is how a Write that has a Loss is logged, so that a program which would overlook the Loss cannot apply it.
-const lossWrite Kind = 12
-
-// successionPrefix is no kind. It comes before a command that has a Succession, with that.
-const successionPrefix Kind = 20
-
 // LossChange marks the keys in Span as lost, or as lost no longer.
 type LossChange struct {
 	Span keys.Span
 	Lost bool
 }
-
-// format2 is set in the kind of every entry that this version logs.
-const format2 Kind = 0x40
 
 // Epoch numbers a cluster's backups. A range's epoch never falls.
 type Epoch uint64
@@ -88,6 +78,9 @@ type Command struct {
 	Import           bool
 	// Write: the change to State.Lost, or nil.
 	Loss *LossChange
+	// Write: its timestamp, and State.Parts afterwards. Both are zero while the cluster is at version 2.
+	Time  clock.Timestamp
+	Parts int
 	// Split: the right half's ID.
 	Right ranges.ID
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.
@@ -98,114 +91,4 @@ type Command struct {
 	// NewEpoch: the epoch, and whether the range is known to have another history in its present one.
 	Recovery ranges.RecoveryEpoch
 	Forked   bool
-}
-
-// Encode returns c as it is logged.
-func (c *Command) Encode() []byte {
-	buf := make([]byte, 0, 48+len(c.Data))
-	if s := c.Succession; s != (lease.Succession{}) {
-		buf = wire.Append(wire.Append(buf, successionPrefix|format2), s.Load)
-		buf = wire.Append(wire.Append(buf, s.Heirs[0]), s.Heirs[1])
-	}
-	logged := c.Kind
-	if c.Loss != nil {
-		logged = lossWrite
-	}
-	buf = appendPeriod(wire.Append(wire.Append(buf, logged|format2), c.Sequence), c.Period)
-	buf = wire.Append(wire.Append(buf, c.Epoch), c.Signature)
-	switch c.Kind {
-	case Acquire:
-		buf = appendHolder(appendLease(buf, c.Seen), c.Holder)
-	case Release:
-		buf = wire.Append(buf, c.Target)
-	case Split:
-		buf = appendPosition(wire.Append(buf, c.Right), c.Over)
-	case Write:
-		buf = wire.Append(appendPosition(buf, c.Over), c.Revision)
-		buf = wire.AppendBool(wire.AppendSigned(buf, c.Growth), c.Import)
-		if l := c.Loss; l != nil {
-			buf = wire.AppendBool(wire.AppendBytes(wire.AppendBytes(buf, l.Span.Start), l.Span.End), l.Lost)
-		}
-	case Reconfigure:
-		buf = wire.Append(wire.Append(buf, c.Generation), c.Step.Kind)
-		buf = wire.Append(wire.Append(buf, c.Step.Node), c.Step.Outgoing)
-		buf = wire.AppendBytes(buf, []byte(c.Step.Region))
-	case Resize:
-		buf = wire.AppendSigned(buf, c.Growth)
-	case Outbid:
-		buf = wire.Append(buf, c.Generation)
-	case NewEpoch:
-		buf = wire.AppendBool(wire.Append(buf, c.Recovery), c.Forked)
-	case Prove:
-		buf = wire.AppendBytes(buf, proof.AppendNames(nil, c.Names))
-	case Nothing, Renew, Request:
-	}
-	return append(buf, c.Data...)
-}
-
-// DecodeCommand is the inverse of Encode. The result's Data shares data's memory.
-func DecodeCommand(data []byte) (c Command, err error) {
-	if len(data) == 0 {
-		return c, nil
-	}
-	r := wire.NewReader(data)
-	if wire.Read(&r, &c.Kind); c.Kind == successionPrefix|format2 {
-		wire.Read(&r, &c.Succession.Load)
-		wire.Read(&r, &c.Succession.Heirs[0])
-		wire.Read(&r, &c.Succession.Heirs[1])
-		wire.Read(&r, &c.Kind)
-	}
-	wire.Read(&r, &c.Sequence)
-	c.Period = readPeriod(&r)
-	if c.Format1 = c.Kind&format2 == 0; c.Format1 {
-		wire.Read(&r, &c.Mark)
-	} else {
-		c.Kind &^= format2
-		wire.Read(&r, &c.Epoch)
-		wire.Read(&r, &c.Signature)
-	}
-	if c.Kind == lossWrite {
-		c.Kind, c.Loss = Write, new(LossChange)
-	}
-	switch c.Kind {
-	case Acquire:
-		c.Seen = readLease(&r)
-		c.Holder = readHolder(&r)
-	case Release:
-		wire.Read(&r, &c.Target)
-	case Split:
-		wire.Read(&r, &c.Right)
-		if !c.Format1 {
-			c.Over = readPosition(&r)
-		}
-	case Write:
-		c.Over = readPosition(&r)
-		wire.Read(&r, &c.Revision)
-		c.Growth, c.Import = r.Signed(), r.Bool()
-		if c.Loss != nil {
-			*c.Loss = LossChange{Span: keys.Span{Start: r.Bytes(), End: r.Bytes()}, Lost: r.Bool()}
-		}
-	case Reconfigure:
-		wire.Read(&r, &c.Generation)
-		wire.Read(&r, &c.Step.Kind)
-		wire.Read(&r, &c.Step.Node)
-		wire.Read(&r, &c.Step.Outgoing)
-		c.Step.Region = string(r.Bytes())
-	case Resize:
-		c.Growth = r.Signed()
-	case Outbid:
-		wire.Read(&r, &c.Generation)
-	case NewEpoch:
-		wire.Read(&r, &c.Recovery)
-		c.Forked = r.Bool()
-	case Prove:
-		if c.Names, err = proof.DecodeNames(r.Bytes()); err != nil {
-			r.Fail()
-		}
-	case Nothing, Renew, Request:
-	default:
-		r.Fail()
-	}
-	c.Data = r.Rest()
-	return c, r.Err()
 }

@@ -6,6 +6,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 
 	"tallybrook.example/leasekeeper/api"
@@ -58,6 +59,13 @@ type State struct {
 	// Lost has the keys that a recovery or a partial restore could not bring back. Nothing shows
 	// whether they existed, so a request that depends on one fails. They are all in Desc.Span.
 	Lost *keys.Set
+	// Time is the timestamp of the latest write that had one. Both halves of a split inherit it,
+	// so timestamps rise along the history of each key.
+	Time clock.Timestamp
+	// Parts is at least the number of transactions' records that the range stores. While it is
+	// zero, a new holder need not look for any. Both halves of a split inherit it, and each
+	// write makes it exact.
+	Parts int
 
 	// Format1 is set until the range applies its first command of a later format. In
 	// format 1 the revision was the log index, and replicas saved theirs at different
@@ -93,6 +101,10 @@ func (s *State) AppendProgress(buf []byte) []byte {
 	if s.Lost != nil {
 		buf = wire.AppendBytes(wire.Append(buf, lostPart), s.Lost.Append(nil))
 	}
+	if s.Time != 0 {
+		var room [2 * binary.MaxVarintLen64]byte
+		buf = wire.AppendBytes(wire.Append(buf, timePart), wire.Append(wire.Append(room[:0], s.Time), s.Parts))
+	}
 	if len(buf) == plain+1 && !s.Unmeasured {
 		return buf[:plain]
 	}
@@ -105,6 +117,7 @@ type part uint8
 const (
 	rollPart part = 1
 	lostPart part = 3
+	timePart part = 4
 )
 
 // decodePart takes one optional part.
@@ -115,6 +128,11 @@ func (s *State) decodePart(tag part, data []byte) (err error) {
 	case lostPart:
 		r := wire.NewReader(data)
 		s.Lost = keys.ReadSet(&r)
+		err = r.Err()
+	case timePart:
+		r := wire.NewReader(data)
+		wire.Read(&r, &s.Time)
+		wire.Read(&r, &s.Parts)
 		err = r.Err()
 	default:
 		err = wire.ErrMalformed

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+)
+
+// A Write that has more than release 0.2 knows of is logged under one of these kinds, so that
+// a program which would overlook the rest cannot apply it.
+const (
+	lossWrite    Kind = 12
+	stampedWrite Kind = 13
+)
+
+// successionPrefix is no kind. It comes before a command that has a Succession, with that.
+const successionPrefix Kind = 20
+
+// format2 is set in the kind of every entry that this version logs.
+const format2 Kind = 0x40
+
+// logged returns the kind under which c is logged.
+func (c *Command) logged() Kind {
+	switch {
+	case c.Time != 0:
+		return stampedWrite
+	case c.Loss != nil:
+		return lossWrite
+	}
+	return c.Kind
+}
+
+// Least returns the lowest version of a cluster whose logs may hold c.
+// Kinds are numbered in the order of the releases that added them.
+func (c *Command) Least() version.Cluster {
+	if c.logged() > Outbid || c.Succession != (lease.Succession{}) {
+		return version.V3
+	}
+	return version.V2
+}
+
+// layout lists the fields that each kind logs, in order. It both writes and reads them.
+func (c *Command) layout(logged Kind, x *codec) {
+	switch logged {
+	case Nothing, Renew, Request:
+	case Acquire:
+		if x.reading {
+			c.Seen, c.Holder = readLease(&x.from), readHolder(&x.from)
+		} else {
+			x.to = appendHolder(appendLease(x.to, c.Seen), c.Holder)
+		}
+	case Release:
+		integer(x, &c.Target)
+	case Split:
+		if integer(x, &c.Right); !c.Format1 {
+			x.position(&c.Over)
+		}
+	case Write, lossWrite, stampedWrite:
+		c.writeLayout(logged, x)
+	case Reconfigure:
+		integer(x, &c.Generation)
+		integer(x, &c.Step.Kind)
+		integer(x, &c.Step.Node)
+		integer(x, &c.Step.Outgoing)
+		text(x, &c.Step.Region)
+	case Resize:
+		x.signed(&c.Growth)
+	case Outbid:
+		integer(x, &c.Generation)
+	case NewEpoch:
+		integer(x, &c.Recovery)
+		x.flag(&c.Forked)
+	case Prove:
+		x.names(&c.Names)
+	default:
+		x.from.Fail()
+	}
+}
+
+func (c *Command) writeLayout(logged Kind, x *codec) {
+	x.position(&c.Over)
+	integer(x, &c.Revision)
+	x.signed(&c.Growth)
+	x.flag(&c.Import)
+	hasLoss := c.Loss != nil || logged == lossWrite
+	if logged == stampedWrite {
+		integer(x, &c.Time)
+		integer(x, &c.Parts)
+		x.flag(&hasLoss)
+		if c.Time <= 0 {
+			x.from.Fail()
+		}
+	}
+	if x.reading {
+		if c.Kind = Write; hasLoss {
+			c.Loss = new(LossChange)
+		}
+	}
+	if hasLoss {
+		text(x, &c.Loss.Span.Start)
+		text(x, &c.Loss.Span.End)
+		x.flag(&c.Loss.Lost)
+	}
+}
+
+// Encode returns c as it is logged.
+func (c *Command) Encode() []byte {
+	x, logged := codec{to: make([]byte, 0, 64+len(c.Data))}, c.logged()
+	if c.Succession != (lease.Succession{}) {
+		x.to = wire.Append(x.to, successionPrefix|format2)
+		x.succession(&c.Succession)
+	}
+	x.to = appendPeriod(wire.Append(wire.Append(x.to, logged|format2), c.Sequence), c.Period)
+	x.to = wire.Append(wire.Append(x.to, c.Epoch), c.Signature)
+	c.layout(logged, &x)
+	return append(x.to, c.Data...)
+}
+
+// DecodeCommand is the inverse of Encode. The result's Data shares data's memory.
+func DecodeCommand(data []byte) (c Command, err error) {
+	if len(data) == 0 {
+		return c, nil
+	}
+	x := codec{reading: true, from: wire.NewReader(data)}
+	r := &x.from
+	if wire.Read(r, &c.Kind); c.Kind == successionPrefix|format2 {
+		x.succession(&c.Succession)
+		wire.Read(r, &c.Kind)
+	}
+	wire.Read(r, &c.Sequence)
+	c.Period = readPeriod(r)
+	if c.Format1 = c.Kind&format2 == 0; c.Format1 {
+		wire.Read(r, &c.Mark)
+	} else {
+		c.Kind &^= format2
+		wire.Read(r, &c.Epoch)
+		wire.Read(r, &c.Signature)
+	}
+	c.layout(c.Kind, &x)
+	c.Data = r.Rest()
+	return c, r.Err()
+}
+
+// codec either reads fields or writes them, so that a layout is spelled out only once.
+type codec struct {
+	reading bool
+	from    wire.Reader
+	to      []byte
+}
+
+func integer[T wire.Integer](x *codec, v *T) {
+	if x.reading {
+		wire.Read(&x.from, v)
+	} else {
+		x.to = wire.Append(x.to, *v)
+	}
+}
+
+func text[T ~string | ~[]byte](x *codec, v *T) {
+	if x.reading {
+		*v = T(x.from.Bytes())
+	} else {
+		x.to = wire.AppendBytes(x.to, []byte(*v))
+	}
+}
+
+func (x *codec) signed(v *int64) {
+	if x.reading {
+		*v = x.from.Signed()
+	} else {
+		x.to = wire.AppendSigned(x.to, *v)
+	}
+}
+
+func (x *codec) flag(v *bool) {
+	if x.reading {
+		*v = x.from.Bool()
+	} else {
+		x.to = wire.AppendBool(x.to, *v)
+	}
+}
+
+func (x *codec) position(p *Position) {
+	integer(x, &p.Index)
+	integer(x, &p.Term)
+}
+
+func (x *codec) succession(s *lease.Succession) {
+	integer(x, &s.Load)
+	integer(x, &s.Heirs[0])
+	integer(x, &s.Heirs[1])
+}
+
+func (x *codec) names(v *[]proof.Name) {
+	if !x.reading {
+		x.to = wire.AppendBytes(x.to, proof.AppendNames(nil, *v))
+		return
+	}
+	var err error
+	if *v, err = proof.DecodeNames(x.from.Bytes()); err != nil {
+		x.from.Fail()
+	}
+}
