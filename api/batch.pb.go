@@ -131,13 +131,86 @@ func (Comparison) EnumDescriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{1}
 }
 
+type Verb int32
+
+const (
+	Verb_VERB_UNSPECIFIED Verb = 0
+	// Try the part, and vote.
+	Verb_VERB_PREPARE Verb = 1
+	// Report the vote. A part that has not voted votes no.
+	Verb_VERB_INQUIRE Verb = 2
+	// Run or drop a part that is prepared and not fenced.
+	Verb_VERB_COMMIT Verb = 3
+	Verb_VERB_ABORT  Verb = 4
+	// Make a prepared part ignore those two.
+	Verb_VERB_FENCE Verb = 5
+	// Run or drop a part even if it is fenced.
+	Verb_VERB_SETTLE_COMMIT Verb = 6
+	Verb_VERB_SETTLE_ABORT  Verb = 7
+	// Delete the records of committed parts, since all the other parts are resolved.
+	Verb_VERB_FORGET Verb = 8
+)
+
+// Enum value maps for Verb.
+var (
+	Verb_name = map[int32]string{
+		0: "VERB_UNSPECIFIED",
+		1: "VERB_PREPARE",
+		2: "VERB_INQUIRE",
+		3: "VERB_COMMIT",
+		4: "VERB_ABORT",
+		5: "VERB_FENCE",
+		6: "VERB_SETTLE_COMMIT",
+		7: "VERB_SETTLE_ABORT",
+		8: "VERB_FORGET",
+	}
+	Verb_value = map[string]int32{
+		"VERB_UNSPECIFIED":   0,
+		"VERB_PREPARE":       1,
+		"VERB_INQUIRE":       2,
+		"VERB_COMMIT":        3,
+		"VERB_ABORT":         4,
+		"VERB_FENCE":         5,
+		"VERB_SETTLE_COMMIT": 6,
+		"VERB_SETTLE_ABORT":  7,
+		"VERB_FORGET":        8,
+	}
+)
+
+func (x Verb) Enum() *Verb {
+	p := new(Verb)
+	*p = x
+	return p
+}
+
+func (x Verb) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Verb) Descriptor() protoreflect.EnumDescriptor {
+	return file_leasekeeper_v1_batch_proto_enumTypes[2].Descriptor()
+}
+
+func (Verb) Type() protoreflect.EnumType {
+	return &file_leasekeeper_v1_batch_proto_enumTypes[2]
+}
+
+func (x Verb) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Verb.Descriptor instead.
+func (Verb) EnumDescriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{2}
+}
+
 // Batch runs atomically: then_ops if every condition holds, else_ops if not.
 //
 // All its keys share one key group: the prefix through the first '}', or the
 // whole key if it has none. The exception is a batch that is nothing but one
 // Scan or one DeleteRange. That may cross groups, and does only a first part of
 // its span if it stops with a resume key, at a limit or where its range ends. A
-// PutMany may cross groups too.
+// PutMany may cross groups too, and a Transaction does so atomically.
 //
 // A key is never empty. A span that ends at or before its start has no keys.
 //
@@ -154,8 +227,12 @@ type Batch struct {
 	// operations run, as etcd does. Two such batches can then both find a key
 	// missing, and both act on that.
 	ConditionsFirst bool `protobuf:"varint,4,opt,name=conditions_first,json=conditionsFirst,proto3" json:"conditions_first,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Do not wait for the commuting parts of unfinished transactions, unless the batch
+	// would change what one of them relies on. The batch still sees every transaction
+	// that has been acknowledged. It counts only in the outermost batch of a request.
+	Overtake      bool `protobuf:"varint,5,opt,name=overtake,proto3" json:"overtake,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Batch) Reset() {
@@ -212,6 +289,13 @@ func (x *Batch) GetElseOps() []*Op {
 func (x *Batch) GetConditionsFirst() bool {
 	if x != nil {
 		return x.ConditionsFirst
+	}
+	return false
+}
+
+func (x *Batch) GetOvertake() bool {
+	if x != nil {
+		return x.Overtake
 	}
 	return false
 }
@@ -346,6 +430,8 @@ type Op struct {
 	//	*Op_Batch
 	//	*Op_Import
 	//	*Op_PutMany
+	//	*Op_Transaction
+	//	*Op_Step
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -469,6 +555,24 @@ func (x *Op) GetPutMany() *PutMany {
 	return nil
 }
 
+func (x *Op) GetTransaction() *Transaction {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Transaction); ok {
+			return x.Transaction
+		}
+	}
+	return nil
+}
+
+func (x *Op) GetStep() *Step {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Step); ok {
+			return x.Step
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -511,6 +615,14 @@ type Op_PutMany struct {
 	PutMany *PutMany `protobuf:"bytes,9,opt,name=put_many,json=putMany,proto3,oneof"`
 }
 
+type Op_Transaction struct {
+	Transaction *Transaction `protobuf:"bytes,10,opt,name=transaction,proto3,oneof"`
+}
+
+type Op_Step struct {
+	Step *Step `protobuf:"bytes,11,opt,name=step,proto3,oneof"`
+}
+
 func (*Op_Get) isOp_Op() {}
 
 func (*Op_Scan) isOp_Op() {}
@@ -528,6 +640,246 @@ func (*Op_Batch) isOp_Op() {}
 func (*Op_Import) isOp_Op() {}
 
 func (*Op_PutMany) isOp_Op() {}
+
+func (*Op_Transaction) isOp_Op() {}
+
+func (*Op_Step) isOp_Op() {}
+
+// Transaction runs up to 100 parts atomically, each in a key group of its own. It is
+// alone in its batch, and its result is in OpResult.transaction. If a part's conditions
+// fail or its batch is undone, no part writes anything.
+//
+// A request ID has one outcome. After CODE_ABORTED, send the transaction again under
+// a new ID. KV.Do does that by itself for a request that has no ID.
+type Transaction struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Parts []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	// How long the caller has been trying under earlier IDs. Of two transactions that
+	// conflict, the one that began first wins.
+	WaitedMillis  uint32 `protobuf:"varint,2,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Transaction) Reset() {
+	*x = Transaction{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Transaction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Transaction) ProtoMessage() {}
+
+func (x *Transaction) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
+func (*Transaction) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Transaction) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Transaction) GetWaitedMillis() uint32 {
+	if x != nil {
+		return x.WaitedMillis
+	}
+	return 0
+}
+
+// Part is one key group's share of a transaction. It has the group to itself until the
+// transaction ends, unless it commutes.
+type Part struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its else_ops may only read. They run if its conditions make the transaction fail.
+	Batch *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The part shares its group with other commuting parts, and with batches that overtake.
+	// Its then_ops are only adds, puts and commit times, and it tests no spans.
+	Commuting bool `protobuf:"varint,2,opt,name=commuting,proto3" json:"commuting,omitempty"`
+	// The branches change places: the transaction needs one of this part's conditions to
+	// fail, and commits its else_ops. Such a part cannot commute.
+	Otherwise     bool `protobuf:"varint,3,opt,name=otherwise,proto3" json:"otherwise,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Part) GetBatch() *Batch {
+	if x != nil {
+		return x.Batch
+	}
+	return nil
+}
+
+func (x *Part) GetCommuting() bool {
+	if x != nil {
+		return x.Commuting
+	}
+	return false
+}
+
+func (x *Part) GetOtherwise() bool {
+	if x != nil {
+		return x.Otherwise
+	}
+	return false
+}
+
+// Step is what the node that drives a transaction asks of one part's leaseholder.
+// Clients may not send it. It is alone in its batch, the request's ID is the
+// transaction's, and the answer is in Response.vote.
+type Step struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Verb  Verb                   `protobuf:"varint,1,opt,name=verb,proto3,enum=leasekeeper.v1.Verb" json:"verb,omitempty"`
+	// The key group of the part.
+	Group []byte `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	// A hash of all the parts, which tells apart two transactions that use one ID.
+	Digest uint64 `protobuf:"fixed64,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	// With VERB_PREPARE: the part, the key groups of all the parts, and when the
+	// caller's first attempt began.
+	Part           *Part    `protobuf:"bytes,4,opt,name=part,proto3" json:"part,omitempty"`
+	Groups         [][]byte `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
+	BeganUnixMilli int64    `protobuf:"varint,6,opt,name=began_unix_milli,json=beganUnixMilli,proto3" json:"began_unix_milli,omitempty"`
+	// With a verb that commits: the commit time, in Unix microseconds.
+	CommitTime int64 `protobuf:"varint,7,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// With VERB_FORGET: the transactions, each as its ID's time in 8 bytes and its nonce.
+	Forget        [][]byte `protobuf:"bytes,8,rep,name=forget,proto3" json:"forget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Step) Reset() {
+	*x = Step{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Step) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Step) ProtoMessage() {}
+
+func (x *Step) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Step.ProtoReflect.Descriptor instead.
+func (*Step) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Step) GetVerb() Verb {
+	if x != nil {
+		return x.Verb
+	}
+	return Verb_VERB_UNSPECIFIED
+}
+
+func (x *Step) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *Step) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *Step) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Step) GetGroups() [][]byte {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *Step) GetBeganUnixMilli() int64 {
+	if x != nil {
+		return x.BeganUnixMilli
+	}
+	return 0
+}
+
+func (x *Step) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *Step) GetForget() [][]byte {
+	if x != nil {
+		return x.Forget
+	}
+	return nil
+}
 
 // PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, and
 // may cross groups and ranges. Its result's number counts the keys written.
@@ -547,7 +899,7 @@ type PutMany struct {
 
 func (x *PutMany) Reset() {
 	*x = PutMany{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +911,7 @@ func (x *PutMany) String() string {
 func (*PutMany) ProtoMessage() {}
 
 func (x *PutMany) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +924,7 @@ func (x *PutMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMany.ProtoReflect.Descriptor instead.
 func (*PutMany) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PutMany) GetPairs() []*Pair {
@@ -599,7 +951,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +963,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +976,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -649,14 +1001,16 @@ type Import struct {
 	// In key order.
 	Kvs []*KeyValue `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
 	// If set, kvs may be empty, and the result's resume is where the span leaves the range.
-	Loss          *LossChange `protobuf:"bytes,55,opt,name=loss,proto3" json:"loss,omitempty"`
+	Loss *LossChange `protobuf:"bytes,55,opt,name=loss,proto3" json:"loss,omitempty"`
+	// In place of kvs: the record of one part of a transaction that was unfinished in the backup.
+	Part          *PartRecord `protobuf:"bytes,115,opt,name=part,proto3" json:"part,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +1022,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +1035,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Import) GetKvs() []*KeyValue {
@@ -694,6 +1048,66 @@ func (x *Import) GetKvs() []*KeyValue {
 func (x *Import) GetLoss() *LossChange {
 	if x != nil {
 		return x.Loss
+	}
+	return nil
+}
+
+func (x *Import) GetPart() *PartRecord {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// PartRecord is a part of a transaction as its range stores it.
+type PartRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartRecord) Reset() {
+	*x = PartRecord{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartRecord) ProtoMessage() {}
+
+func (x *PartRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartRecord.ProtoReflect.Descriptor instead.
+func (*PartRecord) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PartRecord) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *PartRecord) GetRecord() []byte {
+	if x != nil {
+		return x.Record
 	}
 	return nil
 }
@@ -712,7 +1126,7 @@ type LossChange struct {
 
 func (x *LossChange) Reset() {
 	*x = LossChange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +1138,7 @@ func (x *LossChange) String() string {
 func (*LossChange) ProtoMessage() {}
 
 func (x *LossChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +1151,7 @@ func (x *LossChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossChange.ProtoReflect.Descriptor instead.
 func (*LossChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LossChange) GetStart() []byte {
@@ -772,7 +1186,7 @@ type LostSpan struct {
 
 func (x *LostSpan) Reset() {
 	*x = LostSpan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +1198,7 @@ func (x *LostSpan) String() string {
 func (*LostSpan) ProtoMessage() {}
 
 func (x *LostSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +1211,7 @@ func (x *LostSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSpan.ProtoReflect.Descriptor instead.
 func (*LostSpan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostSpan) GetStart() []byte {
@@ -824,7 +1238,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1250,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1263,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Get) GetKey() []byte {
@@ -889,7 +1303,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +1315,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +1328,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -992,7 +1406,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1418,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1431,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Selection) GetMinModRevision() int64 {
@@ -1080,7 +1494,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1092,7 +1506,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1105,7 +1519,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Put) GetKey() []byte {
@@ -1167,7 +1581,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1593,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1606,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -1229,7 +1643,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1655,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1668,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -1310,7 +1724,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1736,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1749,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Add) GetKey() []byte {
@@ -1412,7 +1826,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1838,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1851,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -1475,7 +1889,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1901,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1914,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -1539,14 +1953,15 @@ type OpResult struct {
 	// key for the count. It differs from resume if the Scan also met a limit.
 	CountResume []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
 	// The positions in DeleteRange.known of keys that were deleted and are not in kvs.
-	Known         []uint32 `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Known         []uint32           `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Transaction   *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1973,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1986,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -1616,6 +2031,170 @@ func (x *OpResult) GetKnown() []uint32 {
 	return nil
 }
 
+func (x *OpResult) GetTransaction() *TransactionResult {
+	if x != nil {
+		return x.Transaction
+	}
+	return nil
+}
+
+type TransactionResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether every part has run. If not, none has written anything.
+	Committed bool `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	// If not, the position of a part whose conditions failed. Others' may fail too.
+	FailedPart uint32 `protobuf:"varint,2,opt,name=failed_part,json=failedPart,proto3" json:"failed_part,omitempty"`
+	// One for each part. Unless the transaction committed, all but the failed part's are empty.
+	Parts []*PartResult `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// In Unix microseconds.
+	CommitTime    int64 `protobuf:"varint,4,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionResult) Reset() {
+	*x = TransactionResult{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionResult) ProtoMessage() {}
+
+func (x *TransactionResult) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
+func (*TransactionResult) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *TransactionResult) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *TransactionResult) GetFailedPart() uint32 {
+	if x != nil {
+		return x.FailedPart
+	}
+	return 0
+}
+
+func (x *TransactionResult) GetParts() []*PartResult {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *TransactionResult) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+// PartResult's fields are as in Response.
+type PartResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Result        *BatchResult           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	Revision      int64                  `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	RangeId       uint64                 `protobuf:"varint,3,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	LeaseSequence uint64                 `protobuf:"varint,4,opt,name=lease_sequence,json=leaseSequence,proto3" json:"lease_sequence,omitempty"`
+	NodeId        uint32                 `protobuf:"varint,5,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RecoveryEpoch uint64                 `protobuf:"varint,6,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartResult) Reset() {
+	*x = PartResult{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartResult) ProtoMessage() {}
+
+func (x *PartResult) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartResult.ProtoReflect.Descriptor instead.
+func (*PartResult) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PartResult) GetResult() *BatchResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *PartResult) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *PartResult) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *PartResult) GetLeaseSequence() uint64 {
+	if x != nil {
+		return x.LeaseSequence
+	}
+	return 0
+}
+
+func (x *PartResult) GetNodeId() uint32 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PartResult) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 // KeyValue's revisions are comparable only within a key group.
 type KeyValue struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1631,7 +2210,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +2222,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +2235,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -1698,14 +2277,15 @@ var File_leasekeeper_v1_batch_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\xcb\x01\n" +
+	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\xe7\x01\n" +
 	"\x05Batch\x129\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x19.leasekeeper.v1.ConditionR\n" +
 	"conditions\x12-\n" +
 	"\bthen_ops\x18\x02 \x03(\v2\x12.leasekeeper.v1.OpR\athenOps\x12-\n" +
 	"\belse_ops\x18\x03 \x03(\v2\x12.leasekeeper.v1.OpR\aelseOps\x12)\n" +
-	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\"\x96\x02\n" +
+	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\x12\x1a\n" +
+	"\bovertake\x18\x05 \x01(\bR\bovertake\"\x96\x02\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12.\n" +
@@ -1718,7 +2298,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05field\x18\a \x01(\rR\x05field\x12\x16\n" +
 	"\x06fields\x18\b \x01(\rR\x06fields\x12\x1d\n" +
 	"\n" +
-	"clock_unit\x18\x0e \x01(\rR\tclockUnit\"\xbc\x03\n" +
+	"clock_unit\x18\x0e \x01(\rR\tclockUnit\"\xa9\x04\n" +
 	"\x02Op\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.leasekeeper.v1.GetH\x00R\x03get\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x14.leasekeeper.v1.ScanH\x00R\x04scan\x12'\n" +
@@ -1728,17 +2308,42 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x03add\x18\x06 \x01(\v2\x13.leasekeeper.v1.AddH\x00R\x03add\x12-\n" +
 	"\x05batch\x18\a \x01(\v2\x15.leasekeeper.v1.BatchH\x00R\x05batch\x120\n" +
 	"\x06import\x18\b \x01(\v2\x16.leasekeeper.v1.ImportH\x00R\x06import\x124\n" +
-	"\bput_many\x18\t \x01(\v2\x17.leasekeeper.v1.PutManyH\x00R\aputManyB\x04\n" +
-	"\x02op\"_\n" +
+	"\bput_many\x18\t \x01(\v2\x17.leasekeeper.v1.PutManyH\x00R\aputMany\x12?\n" +
+	"\vtransaction\x18\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.TransactionH\x00R\vtransaction\x12*\n" +
+	"\x04step\x18\v \x01(\v2\x14.leasekeeper.v1.StepH\x00R\x04stepB\x04\n" +
+	"\x02op\"^\n" +
+	"\vTransaction\x12*\n" +
+	"\x05parts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PartR\x05parts\x12#\n" +
+	"\rwaited_millis\x18\x02 \x01(\rR\fwaitedMillis\"o\n" +
+	"\x04Part\x12+\n" +
+	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
+	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\x83\x02\n" +
+	"\x04Step\x12(\n" +
+	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12(\n" +
+	"\x04part\x18\x04 \x01(\v2\x14.leasekeeper.v1.PartR\x04part\x12\x16\n" +
+	"\x06groups\x18\x05 \x03(\fR\x06groups\x12(\n" +
+	"\x10began_unix_milli\x18\x06 \x01(\x03R\x0ebeganUnixMilli\x12\x1f\n" +
+	"\vcommit_time\x18\a \x01(\x03R\n" +
+	"commitTime\x12\x16\n" +
+	"\x06forget\x18\b \x03(\fR\x06forget\"_\n" +
 	"\aPutMany\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"d\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\x01\n" +
 	"\x06Import\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12.\n" +
-	"\x04loss\x187 \x01(\v2\x1a.leasekeeper.v1.LossChangeR\x04loss\"H\n" +
+	"\x04loss\x187 \x01(\v2\x1a.leasekeeper.v1.LossChangeR\x04loss\x12.\n" +
+	"\x04part\x18s \x01(\v2\x1a.leasekeeper.v1.PartRecordR\x04part\":\n" +
+	"\n" +
+	"PartRecord\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"H\n" +
 	"\n" +
 	"LossChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
@@ -1809,14 +2414,30 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xd2\x01\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\x97\x02\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
 	"\x06resume\x18\x03 \x01(\fR\x06resume\x121\n" +
 	"\x05batch\x18\x04 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x05batch\x12!\n" +
 	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\x12\x14\n" +
-	"\x05known\x18\x06 \x03(\rR\x05known\"\x98\x01\n" +
+	"\x05known\x18\x06 \x03(\rR\x05known\x12C\n" +
+	"\vtransaction\x18\a \x01(\v2!.leasekeeper.v1.TransactionResultR\vtransaction\"\xa5\x01\n" +
+	"\x11TransactionResult\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1f\n" +
+	"\vfailed_part\x18\x02 \x01(\rR\n" +
+	"failedPart\x120\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1a.leasekeeper.v1.PartResultR\x05parts\x12\x1f\n" +
+	"\vcommit_time\x18\x04 \x01(\x03R\n" +
+	"commitTime\"\xdf\x01\n" +
+	"\n" +
+	"PartResult\x123\n" +
+	"\x06result\x18\x01 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\x12\x19\n" +
+	"\brange_id\x18\x03 \x01(\x04R\arangeId\x12%\n" +
+	"\x0elease_sequence\x18\x04 \x01(\x04R\rleaseSequence\x12\x17\n" +
+	"\anode_id\x18\x05 \x01(\rR\x06nodeId\x12%\n" +
+	"\x0erecovery_epoch\x18\x06 \x01(\x04R\rrecoveryEpoch\"\x98\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
@@ -1834,7 +2455,19 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x10COMPARISON_EQUAL\x10\x00\x12\x18\n" +
 	"\x14COMPARISON_NOT_EQUAL\x10\x01\x12\x13\n" +
 	"\x0fCOMPARISON_LESS\x10\x02\x12\x16\n" +
-	"\x12COMPARISON_GREATER\x10\x03B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\x12COMPARISON_GREATER\x10\x03*\xb1\x01\n" +
+	"\x04Verb\x12\x14\n" +
+	"\x10VERB_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fVERB_PREPARE\x10\x01\x12\x10\n" +
+	"\fVERB_INQUIRE\x10\x02\x12\x0f\n" +
+	"\vVERB_COMMIT\x10\x03\x12\x0e\n" +
+	"\n" +
+	"VERB_ABORT\x10\x04\x12\x0e\n" +
+	"\n" +
+	"VERB_FENCE\x10\x05\x12\x16\n" +
+	"\x12VERB_SETTLE_COMMIT\x10\x06\x12\x15\n" +
+	"\x11VERB_SETTLE_ABORT\x10\a\x12\x0f\n" +
+	"\vVERB_FORGET\x10\bB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_batch_proto_rawDescOnce sync.Once
@@ -1848,62 +2481,79 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_batch_proto_rawDescData
 }
 
-var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
-	(Target)(0),         // 0: leasekeeper.v1.Target
-	(Comparison)(0),     // 1: leasekeeper.v1.Comparison
-	(*Batch)(nil),       // 2: leasekeeper.v1.Batch
-	(*Condition)(nil),   // 3: leasekeeper.v1.Condition
-	(*Op)(nil),          // 4: leasekeeper.v1.Op
-	(*PutMany)(nil),     // 5: leasekeeper.v1.PutMany
-	(*Pair)(nil),        // 6: leasekeeper.v1.Pair
-	(*Import)(nil),      // 7: leasekeeper.v1.Import
-	(*LossChange)(nil),  // 8: leasekeeper.v1.LossChange
-	(*LostSpan)(nil),    // 9: leasekeeper.v1.LostSpan
-	(*Get)(nil),         // 10: leasekeeper.v1.Get
-	(*Scan)(nil),        // 11: leasekeeper.v1.Scan
-	(*Selection)(nil),   // 12: leasekeeper.v1.Selection
-	(*Put)(nil),         // 13: leasekeeper.v1.Put
-	(*Delete)(nil),      // 14: leasekeeper.v1.Delete
-	(*DeleteRange)(nil), // 15: leasekeeper.v1.DeleteRange
-	(*Add)(nil),         // 16: leasekeeper.v1.Add
-	(*Splice)(nil),      // 17: leasekeeper.v1.Splice
-	(*BatchResult)(nil), // 18: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),    // 19: leasekeeper.v1.OpResult
-	(*KeyValue)(nil),    // 20: leasekeeper.v1.KeyValue
+	(Target)(0),               // 0: leasekeeper.v1.Target
+	(Comparison)(0),           // 1: leasekeeper.v1.Comparison
+	(Verb)(0),                 // 2: leasekeeper.v1.Verb
+	(*Batch)(nil),             // 3: leasekeeper.v1.Batch
+	(*Condition)(nil),         // 4: leasekeeper.v1.Condition
+	(*Op)(nil),                // 5: leasekeeper.v1.Op
+	(*Transaction)(nil),       // 6: leasekeeper.v1.Transaction
+	(*Part)(nil),              // 7: leasekeeper.v1.Part
+	(*Step)(nil),              // 8: leasekeeper.v1.Step
+	(*PutMany)(nil),           // 9: leasekeeper.v1.PutMany
+	(*Pair)(nil),              // 10: leasekeeper.v1.Pair
+	(*Import)(nil),            // 11: leasekeeper.v1.Import
+	(*PartRecord)(nil),        // 12: leasekeeper.v1.PartRecord
+	(*LossChange)(nil),        // 13: leasekeeper.v1.LossChange
+	(*LostSpan)(nil),          // 14: leasekeeper.v1.LostSpan
+	(*Get)(nil),               // 15: leasekeeper.v1.Get
+	(*Scan)(nil),              // 16: leasekeeper.v1.Scan
+	(*Selection)(nil),         // 17: leasekeeper.v1.Selection
+	(*Put)(nil),               // 18: leasekeeper.v1.Put
+	(*Delete)(nil),            // 19: leasekeeper.v1.Delete
+	(*DeleteRange)(nil),       // 20: leasekeeper.v1.DeleteRange
+	(*Add)(nil),               // 21: leasekeeper.v1.Add
+	(*Splice)(nil),            // 22: leasekeeper.v1.Splice
+	(*BatchResult)(nil),       // 23: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),          // 24: leasekeeper.v1.OpResult
+	(*TransactionResult)(nil), // 25: leasekeeper.v1.TransactionResult
+	(*PartResult)(nil),        // 26: leasekeeper.v1.PartResult
+	(*KeyValue)(nil),          // 27: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
-	3,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
-	4,  // 1: leasekeeper.v1.Batch.then_ops:type_name -> leasekeeper.v1.Op
-	4,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
+	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
+	5,  // 1: leasekeeper.v1.Batch.then_ops:type_name -> leasekeeper.v1.Op
+	5,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
 	0,  // 3: leasekeeper.v1.Condition.target:type_name -> leasekeeper.v1.Target
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
-	10, // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
-	11, // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	13, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	14, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	15, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	16, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
-	2,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
-	7,  // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
-	5,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
-	6,  // 14: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	20, // 15: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	8,  // 16: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
-	17, // 17: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	12, // 18: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	0,  // 19: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	17, // 20: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	17, // 21: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	19, // 22: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	20, // 23: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	18, // 24: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	15, // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
+	16, // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
+	18, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	19, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	20, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	21, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	3,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
+	11, // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
+	9,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
+	6,  // 14: leasekeeper.v1.Op.transaction:type_name -> leasekeeper.v1.Transaction
+	8,  // 15: leasekeeper.v1.Op.step:type_name -> leasekeeper.v1.Step
+	7,  // 16: leasekeeper.v1.Transaction.parts:type_name -> leasekeeper.v1.Part
+	3,  // 17: leasekeeper.v1.Part.batch:type_name -> leasekeeper.v1.Batch
+	2,  // 18: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
+	7,  // 19: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
+	10, // 20: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
+	27, // 21: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	13, // 22: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
+	12, // 23: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
+	22, // 24: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	17, // 25: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	0,  // 26: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	22, // 27: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	22, // 28: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	24, // 29: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	27, // 30: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	23, // 31: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	25, // 32: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	26, // 33: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	23, // 34: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -1921,16 +2571,18 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_Batch)(nil),
 		(*Op_Import)(nil),
 		(*Op_PutMany)(nil),
+		(*Op_Transaction)(nil),
+		(*Op_Step)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[10].OneofWrappers = []any{}
 	file_leasekeeper_v1_batch_proto_msgTypes[14].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   19,
+			NumEnums:      3,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

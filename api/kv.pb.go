@@ -69,6 +69,68 @@ func (Space) EnumDescriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{0}
 }
 
+type Standing int32
+
+const (
+	Standing_STANDING_UNSPECIFIED Standing = 0
+	// The part has voted yes, and holds its locks.
+	Standing_STANDING_PREPARED Standing = 1
+	// It is prepared, and heeds only a step that settles it.
+	Standing_STANDING_FENCED    Standing = 2
+	Standing_STANDING_COMMITTED Standing = 3
+	// It has voted no or been aborted, so the transaction never commits.
+	Standing_STANDING_REFUSED Standing = 4
+	// It will never be prepared, and the range cannot tell whether it once was.
+	Standing_STANDING_LOST Standing = 5
+)
+
+// Enum value maps for Standing.
+var (
+	Standing_name = map[int32]string{
+		0: "STANDING_UNSPECIFIED",
+		1: "STANDING_PREPARED",
+		2: "STANDING_FENCED",
+		3: "STANDING_COMMITTED",
+		4: "STANDING_REFUSED",
+		5: "STANDING_LOST",
+	}
+	Standing_value = map[string]int32{
+		"STANDING_UNSPECIFIED": 0,
+		"STANDING_PREPARED":    1,
+		"STANDING_FENCED":      2,
+		"STANDING_COMMITTED":   3,
+		"STANDING_REFUSED":     4,
+		"STANDING_LOST":        5,
+	}
+)
+
+func (x Standing) Enum() *Standing {
+	p := new(Standing)
+	*p = x
+	return p
+}
+
+func (x Standing) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Standing) Descriptor() protoreflect.EnumDescriptor {
+	return file_leasekeeper_v1_kv_proto_enumTypes[1].Descriptor()
+}
+
+func (Standing) Type() protoreflect.EnumType {
+	return &file_leasekeeper_v1_kv_proto_enumTypes[1]
+}
+
+func (x Standing) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Standing.Descriptor instead.
+func (Standing) EnumDescriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{1}
+}
+
 // Code says what became of one attempt. Unless stated, it had no effect.
 type Code int32
 
@@ -102,25 +164,29 @@ const (
 	// The request depends on keys that a recovery or a partial restore has lost. It
 	// fails until an operator restores or releases them.
 	Code_CODE_KEYS_LOST Code = 55
+	// The transaction gave way to another, or met a fault. No attempt with this ID has
+	// had or will have any effect. Retry with a new ID.
+	Code_CODE_ABORTED Code = 115
 )
 
 // Enum value maps for Code.
 var (
 	Code_name = map[int32]string{
-		0:  "CODE_UNSPECIFIED",
-		1:  "CODE_INVALID",
-		2:  "CODE_NOT_HOLDER",
-		3:  "CODE_WRONG_RANGE",
-		4:  "CODE_UNAVAILABLE",
-		5:  "CODE_OVERLOADED",
-		6:  "CODE_OUTCOME_UNKNOWN",
-		7:  "CODE_ID_TOO_OLD",
-		8:  "CODE_OUT_OF_BOUNDS",
-		9:  "CODE_OVERFLOW",
-		10: "CODE_NOT_INTEGER",
-		11: "CODE_KEY_NOT_FOUND",
-		12: "CODE_DISK_FULL",
-		55: "CODE_KEYS_LOST",
+		0:   "CODE_UNSPECIFIED",
+		1:   "CODE_INVALID",
+		2:   "CODE_NOT_HOLDER",
+		3:   "CODE_WRONG_RANGE",
+		4:   "CODE_UNAVAILABLE",
+		5:   "CODE_OVERLOADED",
+		6:   "CODE_OUTCOME_UNKNOWN",
+		7:   "CODE_ID_TOO_OLD",
+		8:   "CODE_OUT_OF_BOUNDS",
+		9:   "CODE_OVERFLOW",
+		10:  "CODE_NOT_INTEGER",
+		11:  "CODE_KEY_NOT_FOUND",
+		12:  "CODE_DISK_FULL",
+		55:  "CODE_KEYS_LOST",
+		115: "CODE_ABORTED",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":     0,
@@ -137,6 +203,7 @@ var (
 		"CODE_KEY_NOT_FOUND":   11,
 		"CODE_DISK_FULL":       12,
 		"CODE_KEYS_LOST":       55,
+		"CODE_ABORTED":         115,
 	}
 )
 
@@ -151,11 +218,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_kv_proto_enumTypes[1].Descriptor()
+	return file_leasekeeper_v1_kv_proto_enumTypes[2].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_kv_proto_enumTypes[1]
+	return &file_leasekeeper_v1_kv_proto_enumTypes[2]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -164,7 +231,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{1}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{2}
 }
 
 type Role int32
@@ -206,11 +273,11 @@ func (x Role) String() string {
 }
 
 func (Role) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_kv_proto_enumTypes[2].Descriptor()
+	return file_leasekeeper_v1_kv_proto_enumTypes[3].Descriptor()
 }
 
 func (Role) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_kv_proto_enumTypes[2]
+	return &file_leasekeeper_v1_kv_proto_enumTypes[3]
 }
 
 func (x Role) Number() protoreflect.EnumNumber {
@@ -219,7 +286,7 @@ func (x Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{3}
 }
 
 type Requests struct {
@@ -688,7 +755,9 @@ type Response struct {
 	// Set if that is above the request's: keys that are in this epoch.
 	EpochSpan *EpochSpan `protobuf:"bytes,50,opt,name=epoch_span,json=epochSpan,proto3" json:"epoch_span,omitempty"`
 	// For an unrouted request that was passed on: its range, as in LocateResponse.routes.
-	Routes        []byte `protobuf:"bytes,12,opt,name=routes,proto3" json:"routes,omitempty"`
+	Routes []byte `protobuf:"bytes,12,opt,name=routes,proto3" json:"routes,omitempty"`
+	// The answer to a Step, whose result is empty.
+	Vote          *Vote `protobuf:"bytes,115,opt,name=vote,proto3" json:"vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -793,6 +862,102 @@ func (x *Response) GetRoutes() []byte {
 	return nil
 }
 
+func (x *Response) GetVote() *Vote {
+	if x != nil {
+		return x.Vote
+	}
+	return nil
+}
+
+// Vote is what a range has logged about one part of a transaction.
+type Vote struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Standing Standing               `protobuf:"varint,1,opt,name=standing,proto3,enum=leasekeeper.v1.Standing" json:"standing,omitempty"`
+	// In Unix microseconds: when the part was prepared or, once it has committed, the commit time.
+	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// What the part returned when it committed, or when its conditions failed.
+	Result   *BatchResult `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	Revision int64        `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Why the part was refused, unless that was for its conditions or by another part.
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// The range's recovery epoch when it logged this.
+	RecoveryEpoch uint64 `protobuf:"varint,6,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vote) Reset() {
+	*x = Vote{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vote) ProtoMessage() {}
+
+func (x *Vote) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
+func (*Vote) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Vote) GetStanding() Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return Standing_STANDING_UNSPECIFIED
+}
+
+func (x *Vote) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *Vote) GetResult() *BatchResult {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *Vote) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *Vote) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Vote) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=leasekeeper.v1.Code" json:"code,omitempty"`
@@ -810,13 +975,15 @@ type Error struct {
 	// With CODE_OVERLOADED: the least time before the request is worth sending again,
 	// or 0 if the node cannot tell.
 	RetryAfterMillis uint32 `protobuf:"varint,7,opt,name=retry_after_millis,json=retryAfterMillis,proto3" json:"retry_after_millis,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When an operation undid a transaction, the position of the part at fault.
+	Part          uint32 `protobuf:"varint,115,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +995,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1008,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Error) GetCode() Code {
@@ -893,6 +1060,13 @@ func (x *Error) GetRetryAfterMillis() uint32 {
 	return 0
 }
 
+func (x *Error) GetPart() uint32 {
+	if x != nil {
+		return x.Part
+	}
+	return 0
+}
+
 // Range describes a span of keys and the replicas that keep it.
 type Range struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -915,7 +1089,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1101,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1114,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Range) GetId() uint64 {
@@ -1014,7 +1188,7 @@ type RangeRecovery struct {
 
 func (x *RangeRecovery) Reset() {
 	*x = RangeRecovery{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1200,7 @@ func (x *RangeRecovery) String() string {
 func (*RangeRecovery) ProtoMessage() {}
 
 func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1213,7 @@ func (x *RangeRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeRecovery.ProtoReflect.Descriptor instead.
 func (*RangeRecovery) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangeRecovery) GetEpoch() uint64 {
@@ -1084,7 +1258,7 @@ type EpochSpan struct {
 
 func (x *EpochSpan) Reset() {
 	*x = EpochSpan{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1270,7 @@ func (x *EpochSpan) String() string {
 func (*EpochSpan) ProtoMessage() {}
 
 func (x *EpochSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1283,7 @@ func (x *EpochSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
 func (*EpochSpan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EpochSpan) GetSpace() Space {
@@ -1152,7 +1326,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1338,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1351,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Replica) GetId() uint32 {
@@ -1228,7 +1402,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1414,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1427,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LocateRequest) GetSpace() Space {
@@ -1316,7 +1490,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1328,7 +1502,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1341,7 +1515,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocateResponse) GetRanges() []*LocatedRange {
@@ -1390,7 +1564,7 @@ type LocatedRange struct {
 
 func (x *LocatedRange) Reset() {
 	*x = LocatedRange{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1576,7 @@ func (x *LocatedRange) String() string {
 func (*LocatedRange) ProtoMessage() {}
 
 func (x *LocatedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1589,7 @@ func (x *LocatedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedRange.ProtoReflect.Descriptor instead.
 func (*LocatedRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LocatedRange) GetRange() *Range {
@@ -1443,7 +1617,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1629,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1642,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1531,7 +1705,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xee\x02\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\x98\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x123\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12+\n" +
@@ -1543,7 +1717,15 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\x128\n" +
 	"\n" +
 	"epoch_span\x182 \x01(\v2\x19.leasekeeper.v1.EpochSpanR\tepochSpan\x12\x16\n" +
-	"\x06routes\x18\f \x01(\fR\x06routes\"\xf2\x01\n" +
+	"\x06routes\x18\f \x01(\fR\x06routes\x12(\n" +
+	"\x04vote\x18s \x01(\v2\x14.leasekeeper.v1.VoteR\x04vote\"\xf5\x01\n" +
+	"\x04Vote\x124\n" +
+	"\bstanding\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.StandingR\bstanding\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x123\n" +
+	"\x06result\x18\x03 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12+\n" +
+	"\x05error\x18\x05 \x01(\v2\x15.leasekeeper.v1.ErrorR\x05error\x12%\n" +
+	"\x0erecovery_epoch\x18\x06 \x01(\x04R\rrecoveryEpoch\"\x86\x02\n" +
 	"\x05Error\x12(\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12+\n" +
@@ -1551,7 +1733,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x06holder\x18\x04 \x01(\rR\x06holder\x12\x0e\n" +
 	"\x02op\x18\x05 \x01(\rR\x02op\x12\"\n" +
 	"\rid_unix_milli\x18\x06 \x01(\x03R\vidUnixMilli\x12,\n" +
-	"\x12retry_after_millis\x18\a \x01(\rR\x10retryAfterMillis\"\xa8\x02\n" +
+	"\x12retry_after_millis\x18\a \x01(\rR\x10retryAfterMillis\x12\x12\n" +
+	"\x04part\x18s \x01(\rR\x04part\"\xa8\x02\n" +
 	"\x05Range\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x05space\x18\x02 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
@@ -1605,7 +1788,14 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Space\x12\x0e\n" +
 	"\n" +
 	"SPACE_USER\x10\x00\x12\x10\n" +
-	"\fSPACE_SYSTEM\x10\x01*\xb4\x02\n" +
+	"\fSPACE_SYSTEM\x10\x01*\x91\x01\n" +
+	"\bStanding\x12\x18\n" +
+	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11STANDING_PREPARED\x10\x01\x12\x13\n" +
+	"\x0fSTANDING_FENCED\x10\x02\x12\x16\n" +
+	"\x12STANDING_COMMITTED\x10\x03\x12\x14\n" +
+	"\x10STANDING_REFUSED\x10\x04\x12\x11\n" +
+	"\rSTANDING_LOST\x10\x05*\xc6\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x13\n" +
@@ -1621,7 +1811,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x12\x16\n" +
 	"\x12CODE_KEY_NOT_FOUND\x10\v\x12\x12\n" +
 	"\x0eCODE_DISK_FULL\x10\f\x12\x12\n" +
-	"\x0eCODE_KEYS_LOST\x107*N\n" +
+	"\x0eCODE_KEYS_LOST\x107\x12\x10\n" +
+	"\fCODE_ABORTED\x10s*N\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1645,65 +1836,71 @@ func file_leasekeeper_v1_kv_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_kv_proto_rawDescData
 }
 
-var file_leasekeeper_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_leasekeeper_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(Space)(0),             // 0: leasekeeper.v1.Space
-	(Code)(0),              // 1: leasekeeper.v1.Code
-	(Role)(0),              // 2: leasekeeper.v1.Role
-	(*Requests)(nil),       // 3: leasekeeper.v1.Requests
-	(*Responses)(nil),      // 4: leasekeeper.v1.Responses
-	(*ClockSample)(nil),    // 5: leasekeeper.v1.ClockSample
-	(*Stamp)(nil),          // 6: leasekeeper.v1.Stamp
-	(*Request)(nil),        // 7: leasekeeper.v1.Request
-	(*RequestID)(nil),      // 8: leasekeeper.v1.RequestID
-	(*Response)(nil),       // 9: leasekeeper.v1.Response
-	(*Error)(nil),          // 10: leasekeeper.v1.Error
-	(*Range)(nil),          // 11: leasekeeper.v1.Range
-	(*RangeRecovery)(nil),  // 12: leasekeeper.v1.RangeRecovery
-	(*EpochSpan)(nil),      // 13: leasekeeper.v1.EpochSpan
-	(*Replica)(nil),        // 14: leasekeeper.v1.Replica
-	(*LocateRequest)(nil),  // 15: leasekeeper.v1.LocateRequest
-	(*LocateResponse)(nil), // 16: leasekeeper.v1.LocateResponse
-	(*LocatedRange)(nil),   // 17: leasekeeper.v1.LocatedRange
-	(*NodeAddress)(nil),    // 18: leasekeeper.v1.NodeAddress
-	(*Batch)(nil),          // 19: leasekeeper.v1.Batch
-	(*BatchResult)(nil),    // 20: leasekeeper.v1.BatchResult
+	(Standing)(0),          // 1: leasekeeper.v1.Standing
+	(Code)(0),              // 2: leasekeeper.v1.Code
+	(Role)(0),              // 3: leasekeeper.v1.Role
+	(*Requests)(nil),       // 4: leasekeeper.v1.Requests
+	(*Responses)(nil),      // 5: leasekeeper.v1.Responses
+	(*ClockSample)(nil),    // 6: leasekeeper.v1.ClockSample
+	(*Stamp)(nil),          // 7: leasekeeper.v1.Stamp
+	(*Request)(nil),        // 8: leasekeeper.v1.Request
+	(*RequestID)(nil),      // 9: leasekeeper.v1.RequestID
+	(*Response)(nil),       // 10: leasekeeper.v1.Response
+	(*Vote)(nil),           // 11: leasekeeper.v1.Vote
+	(*Error)(nil),          // 12: leasekeeper.v1.Error
+	(*Range)(nil),          // 13: leasekeeper.v1.Range
+	(*RangeRecovery)(nil),  // 14: leasekeeper.v1.RangeRecovery
+	(*EpochSpan)(nil),      // 15: leasekeeper.v1.EpochSpan
+	(*Replica)(nil),        // 16: leasekeeper.v1.Replica
+	(*LocateRequest)(nil),  // 17: leasekeeper.v1.LocateRequest
+	(*LocateResponse)(nil), // 18: leasekeeper.v1.LocateResponse
+	(*LocatedRange)(nil),   // 19: leasekeeper.v1.LocatedRange
+	(*NodeAddress)(nil),    // 20: leasekeeper.v1.NodeAddress
+	(*Batch)(nil),          // 21: leasekeeper.v1.Batch
+	(*BatchResult)(nil),    // 22: leasekeeper.v1.BatchResult
 }
 var file_leasekeeper_v1_kv_proto_depIdxs = []int32{
-	7,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
-	9,  // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
-	5,  // 2: leasekeeper.v1.Responses.clock:type_name -> leasekeeper.v1.ClockSample
-	5,  // 3: leasekeeper.v1.Stamp.sample:type_name -> leasekeeper.v1.ClockSample
-	19, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
-	8,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
+	8,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
+	10, // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
+	6,  // 2: leasekeeper.v1.Responses.clock:type_name -> leasekeeper.v1.ClockSample
+	6,  // 3: leasekeeper.v1.Stamp.sample:type_name -> leasekeeper.v1.ClockSample
+	21, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
+	9,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
 	0,  // 6: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
-	6,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
-	20, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
-	10, // 9: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
-	13, // 10: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
-	1,  // 11: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
-	11, // 12: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
-	0,  // 13: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
-	14, // 14: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
-	12, // 15: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
-	0,  // 16: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
-	2,  // 17: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
-	0,  // 18: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
-	17, // 19: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
-	18, // 20: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
-	11, // 21: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
-	7,  // 22: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
-	3,  // 23: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
-	15, // 24: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
-	9,  // 25: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
-	4,  // 26: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
-	16, // 27: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	7,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
+	22, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
+	12, // 9: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
+	15, // 10: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
+	11, // 11: leasekeeper.v1.Response.vote:type_name -> leasekeeper.v1.Vote
+	1,  // 12: leasekeeper.v1.Vote.standing:type_name -> leasekeeper.v1.Standing
+	22, // 13: leasekeeper.v1.Vote.result:type_name -> leasekeeper.v1.BatchResult
+	12, // 14: leasekeeper.v1.Vote.error:type_name -> leasekeeper.v1.Error
+	2,  // 15: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
+	13, // 16: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
+	0,  // 17: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
+	16, // 18: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
+	14, // 19: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
+	0,  // 20: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
+	3,  // 21: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
+	0,  // 22: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
+	19, // 23: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
+	20, // 24: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
+	13, // 25: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
+	8,  // 26: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
+	4,  // 27: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
+	17, // 28: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
+	10, // 29: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
+	5,  // 30: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
+	18, // 31: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
+	29, // [29:32] is the sub-list for method output_type
+	26, // [26:29] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_kv_proto_init() }
@@ -1717,8 +1914,8 @@ func file_leasekeeper_v1_kv_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_kv_proto_rawDesc), len(file_leasekeeper_v1_kv_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   16,
+			NumEnums:      4,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

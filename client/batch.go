@@ -20,11 +20,15 @@ type Batch struct {
 	ConditionsFirst bool
 	// WantRevision sets Result.Revision even if the batch only reads.
 	WantRevision bool
+	// Overtake lets the batch run while commuting parts of transactions are unfinished in its
+	// group, unless it would change what one of them relies on. It still sees every transaction
+	// that has been acknowledged, but two such batches can see half of one that has not.
+	Overtake bool
 }
 
 func (b Batch) proto() *api.Batch {
 	p := &api.Batch{Conditions: make([]*api.Condition, len(b.If)), ThenOps: opProtos(b.Then), ElseOps: opProtos(b.Else)}
-	p.ConditionsFirst = b.ConditionsFirst
+	p.ConditionsFirst, p.Overtake = b.ConditionsFirst, b.Overtake
 	for i, c := range b.If {
 		p.Conditions[i] = c.p
 	}

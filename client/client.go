@@ -74,6 +74,8 @@ type Client struct {
 	stop context.CancelFunc
 	// through is the only field that Through sets, and Dial leaves it nil.
 	through DoFunc
+	// overtaking is set in the copy that Overtaking returns.
+	overtaking bool
 }
 
 // KeyValue is a stored key with its Value, Version, CreateRevision and
@@ -218,6 +220,7 @@ func (c *Client) Do(ctx context.Context, b Batch) (Result, error) {
 }
 
 func (c *Client) send(ctx context.Context, req *api.Request) (Result, error) {
+	req.Batch.Overtake = req.Batch.Overtake || c.overtaking
 	if batch.WholePutMany(req.Batch) != nil {
 		return c.putEveryRange(ctx, req)
 	}
@@ -235,6 +238,7 @@ func (c *Client) exchange(ctx context.Context, req *api.Request) (*api.Response,
 // Start is Do without a goroutine to wait for it. done is called once, perhaps
 // before Start returns. It must not block, since other answers wait behind it.
 func (c *Client) Start(ctx context.Context, b Batch, done func(Result, error)) {
+	b.Overtake = b.Overtake || c.overtaking
 	req := b.request()
 	if c.through != nil || batch.WholePutMany(req.Batch) != nil {
 		go func() { done(c.send(ctx, req)) }()

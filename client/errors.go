@@ -28,6 +28,8 @@ var (
 	// ErrKeysLost means that the request depends on keys that a recovery or a partial restore has
 	// lost. It fails until an operator restores or releases them.
 	ErrKeysLost = errors.New("keys lost")
+	// ErrAborted means that a transaction kept giving way to others, or meeting faults, until its time ran out.
+	ErrAborted = errors.New("transaction aborted")
 	// ErrOutOfBounds means that an Add broke a Bound.
 	ErrOutOfBounds = errors.New("sum out of bounds")
 	// ErrOverflow means that an Add's sum does not fit 64 bits.
@@ -49,6 +51,7 @@ var kinds = map[api.Code]error{
 	api.Code_CODE_OVERLOADED:      ErrOverloaded,
 	api.Code_CODE_DISK_FULL:       ErrDiskFull,
 	api.Code_CODE_KEYS_LOST:       ErrKeysLost,
+	api.Code_CODE_ABORTED:         ErrAborted,
 	api.Code_CODE_OUT_OF_BOUNDS:   ErrOutOfBounds,
 	api.Code_CODE_OVERFLOW:        ErrOverflow,
 	api.Code_CODE_NOT_INTEGER:     ErrNotInteger,
@@ -61,6 +64,8 @@ type Error struct {
 	Code api.Code
 	// Op is, when an Add undid the batch, its position in the branch that ran.
 	Op int
+	// Part is, when an operation undid a transaction, the position of the part at fault.
+	Part int
 
 	text  string
 	cause error
@@ -91,7 +96,7 @@ func (e *PartialError) Is(target error) bool {
 
 func publicError(err error) error {
 	if e, ok := errors.AsType[*router.Error](err); ok {
-		return &Error{Code: e.Code, Op: int(e.Op), text: e.Error(), cause: e.Cause}
+		return &Error{Code: e.Code, Op: int(e.Op), Part: int(e.Part), text: e.Error(), cause: e.Cause}
 	}
 	return err
 }

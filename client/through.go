@@ -22,7 +22,7 @@ type Requester interface {
 type DoFunc func(context.Context, *api.Request) (*api.Response, error)
 
 // Through returns a Requester that has no connections or routes of its own, and hands
-// each request to do. An error from do counts as an unknown outcome.
+// each request to do. An error from do counts as an unknown outcome. It is a Transactor too.
 func Through(do DoFunc) Requester { return &Client{through: do} }
 
 func (do DoFunc) run(ctx context.Context, req *api.Request) (*api.Response, error) {
@@ -32,7 +32,7 @@ func (do DoFunc) run(ctx context.Context, req *api.Request) (*api.Response, erro
 		return nil, &Error{Code: api.Code_CODE_OUTCOME_UNKNOWN, text: err.Error(), cause: err}
 	case resp.Error != nil:
 		e := resp.Error
-		return nil, &Error{Code: e.Code, Op: int(e.Op), text: e.Message, cause: ctx.Err()}
+		return nil, &Error{Code: e.Code, Op: int(e.Op), Part: int(e.Part), text: e.Message, cause: ctx.Err()}
 	}
 	return resp, nil
 }

@@ -2,13 +2,15 @@ package admission
 
 import (
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // class says which queue a request waits in.
 type class uint8
 
 const (
-	// system requests go first, and are never held back or refused for users' load.
+	// system requests go first, and are never held back or refused for users' load. The steps
+	// that end a transaction are among them, since locks are held until they have run.
 	system class = iota
 	// read and write are a few keys each, such as a balance and a post.
 	read
@@ -42,7 +44,7 @@ func (k class) lengthened() class {
 func classify(req *api.Request, size int) class {
 	k := read
 	switch ops := req.GetBatch().GetThenOps(); {
-	case req.Space == api.Space_SPACE_SYSTEM:
+	case req.Space == api.Space_SPACE_SYSTEM, batch.Resolves(req.Batch):
 		return system
 	case req.Id != nil:
 		k = write

@@ -36,9 +36,9 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		a.dest.refusedAt, a.dest.avoidUntil = now, 0
 	}
 	switch refusal.Code {
-	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND:
+	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND, api.Code_CODE_ABORTED:
 		// These are recorded under the ID, so they are every attempt's answer.
-		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op})
+		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op, Part: refusal.Part})
 		return
 	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_OVERLOADED,
 		api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:

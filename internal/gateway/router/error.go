@@ -17,8 +17,8 @@ type Error struct {
 	// with the same ID may have.
 	Code    api.Code
 	Message string
-	// Op is the position of the operation that undid the batch.
-	Op uint32
+	// Op is the position of the operation that undid the batch, and Part that of its part in a transaction.
+	Op, Part uint32
 	// IDUnixMilli and RetryAfterMillis are as in api.Error.
 	IDUnixMilli      int64
 	RetryAfterMillis uint32
@@ -41,5 +41,5 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // Proto returns e as it is sent.
 func (e *Error) Proto() *api.Error {
-	return &api.Error{Code: e.Code, Message: e.Error(), Op: e.Op, IdUnixMilli: e.IDUnixMilli, RetryAfterMillis: e.RetryAfterMillis}
+	return &api.Error{Code: e.Code, Message: e.Error(), Op: e.Op, Part: e.Part, IdUnixMilli: e.IDUnixMilli, RetryAfterMillis: e.RetryAfterMillis}
 }

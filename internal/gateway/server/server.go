@@ -80,6 +80,10 @@ func (s *Server) forbid(req *api.Request) *api.Response {
 		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
 	case batch.Imported(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may import keys")
+	case batch.StepOf(req.Batch) != nil:
+		return session.Refusal(api.Code_CODE_INVALID, "only nodes may send the steps of a transaction")
+	case batch.TransactionOf(req.Batch) != nil:
+		return session.Refusal(api.Code_CODE_INVALID, "this node does not run transactions")
 	case s.cfg.Closed == nil:
 		return nil
 	}

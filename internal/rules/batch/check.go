@@ -53,10 +53,16 @@ func (r Rules) Check(req *api.Request) (Shape, error) {
 	var err error
 	if imported := Imported(b); imported.GetLoss() != nil && r != Format1 {
 		err = c.lossChange(imported)
+	} else if imported.GetPart() != nil && r != Format1 {
+		err = c.importedPart(imported)
 	} else if imported != nil {
 		err = c.imported(imported.Kvs)
 	} else if many := lonePutMany(b); many != nil && r != Format1 {
 		err = c.putMany(many.Pairs)
+	} else if t := TransactionOf(b); t != nil && r != Format1 {
+		err = c.transaction(t, req.Space)
+	} else if step := StepOf(b); step != nil && r != Format1 {
+		err = c.step(step)
 	} else {
 		err = c.batch(b, 1)
 	}
@@ -190,6 +196,8 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		return c.batch(op.GetBatch(), depth+1)
 	case op.GetPutMany() != nil:
 		return errors.New("a put_many must be alone in its batch")
+	case op.GetTransaction() != nil, op.GetStep() != nil:
+		return errors.New("a transaction must be alone in its batch")
 	case op.GetImport() != nil:
 		return errors.New("an import must be alone in its batch")
 	}

@@ -13,11 +13,22 @@ const MaxImportKeys = 4096
 
 // Imported returns b's Import if b is nothing else, and otherwise nil. No
 // Evaluator runs such a batch: it reads nothing, so its keys are simply stored.
-func Imported(b *api.Batch) *api.Import {
+func Imported(b *api.Batch) *api.Import { return onlyOp(b).GetImport() }
+
+// onlyOp returns b's operation if b has one and nothing else, and otherwise nil.
+func onlyOp(b *api.Batch) *api.Op {
 	if len(b.GetThenOps()) != 1 || len(b.Conditions)+len(b.ElseOps) > 0 {
 		return nil
 	}
-	return b.ThenOps[0].GetImport()
+	return b.ThenOps[0]
+}
+
+func (c *checker) importedPart(in *api.Import) error {
+	if len(in.Kvs) > 0 {
+		return errors.New("an import has either keys or a part of a transaction")
+	}
+	c.shape = Shape{Key: in.Part.Group, Writes: true, Grows: true}
+	return checkGroup(in.Part.Group)
 }
 
 func (c *checker) imported(kvs []*api.KeyValue) error {

@@ -27,6 +27,11 @@ const (
 	MaxSpliceWidth = 32
 	// MaxFields bounds the integers in one value.
 	MaxFields = 16
+	// MaxParts bounds the key groups of one transaction.
+	MaxParts = 100
+	// MaxTransactionBytes bounds an encoded transaction. It leaves room in a request for one
+	// part together with the names of all the groups.
+	MaxTransactionBytes = MaxRequestBytes - 512<<10
 	// NonceBytes is the length of a request ID's nonce.
 	NonceBytes = 16
 	// MaxIDMilli, in the year 10889, is above the time of every request ID.

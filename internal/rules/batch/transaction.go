@@ -1,0 +1,164 @@
+package batch
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// TransactionOf returns b's Transaction if b is nothing else, and otherwise nil.
+// No Evaluator runs such a batch: a node turns it into steps.
+func TransactionOf(b *api.Batch) *api.Transaction { return onlyOp(b).GetTransaction() }
+
+// StepOf returns b's Step if b is nothing else, and otherwise nil.
+func StepOf(b *api.Batch) *api.Step { return onlyOp(b).GetStep() }
+
+// Resolves reports whether b is a step that helps to end a transaction. Neither overload nor
+// a full disk may refuse one, since the transaction's locks would then hold up others.
+func Resolves(b *api.Batch) bool {
+	step := StepOf(b)
+	return step != nil && step.Verb != api.Verb_VERB_PREPARE
+}
+
+// Branches returns the operations that p runs if its transaction commits, and those that it
+// runs if its own conditions make the transaction fail.
+func Branches(p *api.Part) (committing, failing []*api.Op) {
+	if p.Otherwise {
+		return p.Batch.ElseOps, p.Batch.ThenOps
+	}
+	return p.Batch.ThenOps, p.Batch.ElseOps
+}
+
+// Groups returns the key group of each part of t, or why t is invalid. They share t's memory.
+func Groups(t *api.Transaction) ([][]byte, error) {
+	if n := len(t.Parts); n == 0 || n > MaxParts {
+		return nil, fmt.Errorf("the transaction has %d parts, and must have from 1 to %d, each for one key group", n, MaxParts)
+	}
+	groups, size := make([][]byte, 0, len(t.Parts)), 0
+	for i, p := range t.Parts {
+		group, err := checkPart(p)
+		if err != nil {
+			return nil, fmt.Errorf("part %d: %w", i, err)
+		}
+		if j := slices.IndexFunc(groups, func(g []byte) bool { return bytes.Equal(g, group) }); j >= 0 {
+			return nil, fmt.Errorf("parts %d and %d are both in key group %q: make them one part", j, i, group)
+		}
+		groups, size = append(groups, group), size+p.SizeVT()
+	}
+	if size > MaxTransactionBytes {
+		return nil, fmt.Errorf("the transaction has %d bytes, and the limit is %d", size, MaxTransactionBytes)
+	}
+	return groups, nil
+}
+
+func (c *checker) transaction(t *api.Transaction, space api.Space) error {
+	if space != api.Space_SPACE_USER {
+		return errors.New("only the user space has transactions")
+	}
+	groups, err := Groups(t)
+	if err == nil {
+		// Even a transaction that only reads logs its votes.
+		c.shape = Shape{Key: groups[0], Writes: true, Grows: true}
+	}
+	return err
+}
+
+func (c *checker) step(step *api.Step) error {
+	if step.Verb < api.Verb_VERB_PREPARE || step.Verb > api.Verb_VERB_FORGET {
+		return fmt.Errorf("a step has the unknown verb %d", step.Verb)
+	}
+	c.shape = Shape{Key: step.Group, Writes: true, Grows: step.Verb == api.Verb_VERB_PREPARE}
+	if step.Verb != api.Verb_VERB_PREPARE {
+		return checkGroup(step.Group)
+	}
+	group, err := checkPart(step.Part)
+	named := func(g []byte) bool { return bytes.Equal(g, group) }
+	if err == nil && (!named(step.Group) || !slices.ContainsFunc(step.Groups, named)) {
+		return fmt.Errorf("a step does not name the key group of its part, %q", group)
+	}
+	return err
+}
+
+func checkGroup(group []byte) error {
+	if len(group) == 0 || len(group) > MaxKeyBytes || len(keys.Group(group)) != len(group) {
+		return fmt.Errorf("%.40q is not a key group", group)
+	}
+	return nil
+}
+
+// checkPart allows only a part whose vote can be kept. A part is tried when it votes and run
+// again when it commits, so nothing that differs between the two runs may make the second fail.
+func checkPart(p *api.Part) (group []byte, err error) {
+	if p.GetBatch() == nil {
+		return nil, errors.New("it has no batch")
+	}
+	var c checker
+	if err := c.batch(p.Batch, 1); err != nil {
+		return nil, err
+	}
+	committing, failing := Branches(p)
+	switch {
+	case c.group == nil:
+		return nil, errors.New("it names no key")
+	case slices.ContainsFunc(failing, writes):
+		return nil, errors.New("it writes when its conditions make the transaction fail, and may then only read")
+	case p.Commuting:
+		return c.group, checkCommuting(p)
+	case !p.Batch.ConditionsFirst && testsOwnRevision(committing, false):
+		return nil, errors.New("it tests a revision after it has written, and its own revision is not known until it commits: set conditions_first")
+	}
+	return c.group, nil
+}
+
+func writes(op *api.Op) bool {
+	if b := op.GetBatch(); b != nil {
+		return slices.ContainsFunc(b.ThenOps, writes) || slices.ContainsFunc(b.ElseOps, writes)
+	}
+	return op.GetGet() == nil && op.GetScan() == nil
+}
+
+// testsOwnRevision reports whether a condition nested in ops may see the revision of an earlier write of theirs.
+func testsOwnRevision(ops []*api.Op, written bool) bool {
+	ofRevision := func(c *api.Condition) bool {
+		return c.Number != 0 && (c.Target == api.Target_TARGET_CREATE_REVISION || c.Target == api.Target_TARGET_MOD_REVISION)
+	}
+	for _, op := range ops {
+		if b := op.GetBatch(); b != nil && (written && slices.ContainsFunc(b.Conditions, ofRevision) ||
+			testsOwnRevision(b.ThenOps, written) || testsOwnRevision(b.ElseOps, written)) {
+			return true
+		}
+		written = written || writes(op)
+	}
+	return false
+}
+
+func checkCommuting(p *api.Part) error {
+	if p.Otherwise || slices.ContainsFunc(p.Batch.Conditions, func(c *api.Condition) bool { return len(c.End) > 0 }) {
+		return errors.New("a commuting part tests only single keys, and needs all its conditions to hold")
+	}
+	for i, op := range p.Batch.ThenOps {
+		put := op.GetPut()
+		overwritten := func(other *api.Op) bool { return other.GetAdd() != nil && MayWrite(put, other.GetAdd().Key) }
+		switch {
+		case op.GetAdd() != nil:
+		case put == nil || put.KeepValue || put.ReturnPrevious:
+			return fmt.Errorf("operation %d: a commuting part has only adds and plain puts", i)
+		case slices.ContainsFunc(p.Batch.ThenOps, overwritten):
+			return fmt.Errorf("operation %d: a commuting part cannot both put a key and add to it", i)
+		}
+	}
+	return nil
+}
+
+// MayWrite reports whether put can write key, whatever is spliced into its own.
+func MayWrite(put *api.Put, key []byte) bool {
+	if len(put.KeySplices) == 0 {
+		return bytes.Equal(put.Key, key)
+	}
+	rest, shared := bytes.CutPrefix(key, put.Key[:put.KeySplices[0].Offset])
+	return shared && len(rest) > 0 && (rest[0] == '-' || '0' <= rest[0] && rest[0] <= '9')
+}
