@@ -17,8 +17,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"math"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -34,6 +32,7 @@ type Ledger struct {
 	// checks are those that follow a recovery, by merchant.
 	checks singleflight.Group
 	sweeps sweeps
+	lists  listCache
 	// pause is purgePause, except in tests.
 	pause time.Duration
 }
@@ -57,89 +56,6 @@ func (l *Ledger) Balance(ctx context.Context, m Merchant) (int64, error) {
 	}
 	h, _, err := m.parseHead(result.Ops[0])
 	return h.balance, err
-}
-
-// List returns m's latest limit entries, or all if there are fewer, newest first.
-func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, error) {
-	return l.ListWithin(ctx, m, limit, math.MaxInt)
-}
-
-// ListWithin is List, and also stops at the entry that brings the IDs and data to maxBytes.
-func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int) ([]Entry, error) {
-	if limit < 1 || limit > MaxList {
-		return nil, fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
-	}
-	if err := m.check(); err != nil {
-		return nil, err
-	}
-	// Entries never change, so reading them in several pages is as good as one.
-	// The newest is never archived, and the archive has whatever has left the
-	// live keys by the time that we look there.
-	var entries []Entry
-	in, last := l.history(m), int64(maxSeq)
-	for place := liveEntries; ; place = archiveEntries {
-		before := len(entries)
-		opts := client.ScanOptions{Reverse: true, MaxKeys: limit - len(entries)}
-		for kv, err := range in.listed(ctx, place, last, opts) {
-			if err != nil {
-				return nil, err
-			}
-			e, err := m.parseEntry(kv)
-			if err != nil {
-				return nil, err
-			}
-			switch {
-			case entries == nil:
-				entries = make([]Entry, 0, min(int64(limit), e.Seq))
-			case e.Seq == last+1:
-				continue // A copy with a lower stamp.
-			case e.Seq != last:
-				return nil, m.damaged("entry %d is missing", last)
-			}
-			entries, last = append(entries, e.Entry), e.Seq-1
-			if maxBytes -= len(e.ID) + len(e.Data); maxBytes <= 0 {
-				return entries, nil
-			}
-		}
-		if len(entries) == 0 || len(entries) == limit || last == 0 {
-			return entries, nil
-		}
-		if len(entries) == before {
-			return nil, m.damaged("entry %d is missing", last)
-		}
-	}
-}
-
-// listed yields a place's entries from last down. Of the archive it yields only one page.
-func (in *history) listed(ctx context.Context, place string, last int64, opts client.ScanOptions) iter.Seq2[*client.KeyValue, error] {
-	return func(yield func(*client.KeyValue, error) bool) {
-		for span := in.m.keys().entries(place, 1, last); span.Start < span.End && opts.MaxKeys > 0; {
-			kvs, resume, err := in.pageDown(ctx, place, span, opts)
-			if err != nil {
-				yield(nil, err)
-				return
-			}
-			for _, kv := range kvs {
-				if !yield(kv, nil) {
-					return
-				}
-			}
-			span.End, opts.MaxKeys = string(resume), opts.MaxKeys-len(kvs)
-		}
-	}
-}
-
-// pageDown returns a page of a reverse scan and, for the group, where the rest of it ends.
-func (in *history) pageDown(ctx context.Context, place string, span client.Span, opts client.ScanOptions) (_ []*client.KeyValue, resume []byte, _ error) {
-	if place == archiveEntries {
-		page, err := in.scanArchive(ctx, span, opts)
-		return page.KeyValues, nil, err
-	}
-	found, err := in.read(ctx, client.Scan(span, opts))
-	if err != nil {
-		return nil, nil, err
-	}
-	return found[0].Kvs, found[0].Resume, nil
 }
 
 // Lookup returns the entry that was posted with id, or ErrNotFound. If the post was

@@ -1,0 +1,158 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// List returns m's latest limit entries, or all if there are fewer, newest first.
+func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, error) {
+	return l.ListWithin(ctx, m, limit, math.MaxInt)
+}
+
+// ListWithin is List, and also stops at the entry that brings the IDs and data to maxBytes.
+func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int) ([]Entry, error) {
+	if limit < 1 || limit > MaxList {
+		return nil, fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
+	}
+	if err := m.check(); err != nil {
+		return nil, err
+	}
+	// The first read decides which entry is the newest, and that entry is never archived. Entries
+	// never change, so it does not matter when the older ones are read, or where they come from.
+	list := listing{history: l.history(m), limit: limit, bytesLeft: maxBytes, next: maxSeq}
+	moreInGroup, err := list.readNewest(ctx)
+	for err == nil && moreInGroup && !list.complete() {
+		moreInGroup, err = list.readGroup(ctx)
+	}
+	// Archiving copies before it deletes, so the archive has whatever the group lacked.
+	for err == nil && len(list.entries) > 0 && !list.complete() {
+		err = list.readArchive(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return list.entries, nil
+}
+
+// listing is one call of ListWithin.
+type listing struct {
+	*history
+	limit, bytesLeft int
+	// entries is the answer so far, and next is the highest number that may follow it.
+	entries []Entry
+	next    int64
+}
+
+func (list *listing) complete() bool {
+	return len(list.entries) == list.limit || len(list.entries) > 0 && (list.next == 0 || list.bytesLeft <= 0)
+}
+
+// rest asks for as many entries as the list still has room for.
+func (list *listing) rest() client.ScanOptions {
+	return client.ScanOptions{Reverse: true, MaxKeys: list.limit - len(list.entries)}
+}
+
+// readNewest makes the first read, and reports whether the group may have older entries. If the
+// cache has enough entries for the whole list, the read stops at the newest of them.
+func (list *listing) readNewest(ctx context.Context) (moreInGroup bool, _ error) {
+	cached, first := list.l.lists.get(list.m), int64(1)
+	if cached.canFill(list.limit) {
+		first = cached.newest().Seq
+	}
+	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, first, maxSeq), list.rest()))
+	if err != nil {
+		return false, err
+	}
+	if err := list.addStored(found[0].Kvs); err != nil {
+		return false, err
+	}
+	read := newestEntries{era: list.era, entries: list.entries, stored: found[0].Kvs}
+	list.l.lists.update(list.m, cached, read, list.limit)
+	if read.confirms(cached) {
+		list.addCached(cached)
+	}
+	return first > 1 || len(found[0].Resume) > 0, nil
+}
+
+// readGroup reads on in the key group, and reports whether that has still older entries.
+func (list *listing) readGroup(ctx context.Context) (more bool, _ error) {
+	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, 1, list.next), list.rest()))
+	if err != nil {
+		return false, err
+	}
+	return len(found[0].Resume) > 0, list.addStored(found[0].Kvs)
+}
+
+// readArchive reads one page of the archive, which must have the next entry.
+func (list *listing) readArchive(ctx context.Context) error {
+	wanted := list.next
+	page, err := list.scanArchive(ctx, list.m.keys().entries(archiveEntries, 1, wanted), list.rest())
+	if err == nil {
+		err = list.addStored(page.KeyValues)
+	}
+	if err == nil && list.next == wanted {
+		err = list.m.damaged("entry %d is missing", wanted)
+	}
+	return err
+}
+
+// addStored takes the keys of a reverse scan, until the list is complete.
+func (list *listing) addStored(kvs []*client.KeyValue) error {
+	for _, kv := range kvs {
+		e, err := list.m.parseEntry(kv)
+		switch {
+		case err != nil:
+			return err
+		case list.entries == nil:
+			list.entries = make([]Entry, 0, min(int64(list.limit), e.Seq))
+		case e.Seq == list.next+1:
+			continue // This is a copy with a lower stamp.
+		case e.Seq != list.next:
+			return list.m.damaged("entry %d is missing", list.next)
+		}
+		if list.add(e.Entry); list.complete() {
+			break
+		}
+	}
+	return nil
+}
+
+// addCached takes the entries of run that come next, until the list is complete.
+func (list *listing) addCached(run cachedRun) {
+	before := len(list.entries)
+	for _, e := range slices.Backward(run.entries) {
+		if list.complete() {
+			break
+		}
+		if e.Seq == list.next {
+			list.add(e)
+		}
+	}
+	unshareData(list.entries[before:])
+}
+
+func (list *listing) add(e Entry) {
+	list.entries, list.next = append(list.entries, e), e.Seq-1
+	list.bytesLeft -= len(e.ID) + len(e.Data)
+}
+
+// unshareData gives entries their own copies of their data, which the caller is free to change.
+func unshareData(entries []Entry) {
+	parts := make([][]byte, 0, 128) // This is on the stack, and holds a usual list.
+	for i := range entries {
+		parts = append(parts, entries[i].Data)
+	}
+	all := bytes.Join(parts, nil) // Unlike make, this does not clear the memory first.
+	if all == nil {
+		all = []byte{} // An entry with no data has an empty slice, wherever it comes from.
+	}
+	for i, part := range parts {
+		entries[i].Data, all = all[:len(part):len(part)], all[len(part):]
+	}
+}
