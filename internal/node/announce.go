@@ -41,7 +41,7 @@ func (m *member) announce(ctx context.Context) {
 	gossiping.Go(func() { m.gossip(ctx) })
 	system.Repeat(ctx, m.log, "recording this node's address", announceEvery, func(ctx context.Context) error {
 		// Until peers have had their say, this may be an old copy of a node that runs elsewhere.
-		if !m.misrecorded() || !m.store.Status().Vetted {
+		if !m.misrecorded() || !m.store.Monitor.Status().Vetted {
 			return nil
 		}
 		if err := m.lobby.formation.CheckOwnAddress(ctx); err != nil {
@@ -63,7 +63,7 @@ func (m *member) gossip(ctx context.Context) {
 	others := slices.DeleteFunc(slices.Clone(m.cfg.Join), func(addr string) bool { return addr == m.advertise })
 	began := time.Now()
 	for pause, running := minGossipPause, true; running; running = system.Pause(ctx, pause) {
-		unanswered := time.Since(began) >= announceEvery && !m.store.Status().Vetted
+		unanswered := time.Since(began) >= announceEvery && !m.store.Monitor.Status().Vetted
 		if !unanswered && !m.misrecorded() && !m.tracker.Stale() && !lacksAddresses(m.tracker.View()) {
 			pause = announceEvery
 			continue

@@ -51,7 +51,7 @@ func (w *diskWatch) tend(ctx context.Context) {
 	defer pulsing.Wait()
 	pulsing.Go(func() {
 		system.Repeat(ctx, w.log, "renewing the data directory's pulse", datadir.PulseEvery, func(context.Context) error {
-			return w.dir.Pulse(w.store.Synced())
+			return w.dir.Pulse(w.store.Peers.Synced())
 		})
 	})
 	pulsing.Go(func() {
@@ -72,7 +72,7 @@ func (w *diskWatch) tend(ctx context.Context) {
 
 // recordProof notes that a copy is current, once the store's peers have shown it.
 func (w *diskWatch) recordProof() error {
-	if !w.dir.Identity().Copied || !w.store.Status().Vetted {
+	if !w.dir.Identity().Copied || !w.store.Monitor.Status().Vetted {
 		return nil
 	}
 	if err := w.dir.ProveCurrent(); err != nil {
@@ -87,9 +87,9 @@ func (w *diskWatch) checkSpace() error {
 	if err != nil {
 		return err
 	}
-	w.store.Admission().SetDiskSize(usage.TotalBytes)
+	w.store.Server.Admission().SetDiskSize(usage.TotalBytes)
 	if was := w.space.full; was != w.space.judge(usage, w.engine.SealingSteps()) {
-		w.store.SetDiskFull(w.space.full)
+		w.store.Peers.SetDiskFull(w.space.full)
 		w.log.Warn("free disk space has crossed the reserve", "full", w.space.full, "free_bytes", usage.AvailBytes)
 	}
 	return w.keepBallast(usage)
@@ -103,7 +103,7 @@ func (w *diskWatch) reclaim(ctx context.Context) {
 	sweeping.Go(func() { w.sweep(ctx) })
 	sweeping.Go(func() {
 		system.Repeat(ctx, w.log, "flushing deletions", reclaimEvery, func(context.Context) error {
-			if roomy, err := w.canCompact(); !roomy || !w.store.Status().DiskFull {
+			if roomy, err := w.canCompact(); !roomy || !w.store.Monitor.Status().DiskFull {
 				return err
 			}
 			return w.engine.FlushDeletions()
@@ -113,7 +113,7 @@ func (w *diskWatch) reclaim(ctx context.Context) {
 		roomy, err := w.canCompact()
 		switch {
 		case !roomy:
-		case w.store.Status().DiskFull:
+		case w.store.Monitor.Status().DiskFull:
 			err = w.engine.Reclaim(ctx)
 		case round%roundsToTidy == 0:
 			err = w.engine.Tidy(ctx)

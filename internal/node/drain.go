@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/cluster/system"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -24,21 +24,21 @@ const (
 
 // awaitDrain returns once the leases have gone, or cannot go.
 func (m *member) awaitDrain(ctx context.Context) {
-	m.log.Info("handing over leases before stopping", "leases", m.store.Status().Leases)
+	m.log.Info("handing over leases before stopping", "leases", m.store.Monitor.Status().Leases)
 	ctx, cancel := context.WithTimeout(ctx, drainTime)
 	defer cancel()
 	var empty, unwanted time.Duration
 	for empty < handoverTime && unwanted < takerWait && system.Pause(ctx, statusEvery) {
 		empty, unwanted = empty+statusEvery, unwanted+statusEvery
-		status := m.store.Status()
+		status := m.store.Monitor.Status()
 		if status.Leases > 0 {
 			empty = 0
 		}
-		if slices.ContainsFunc(status.Peers, func(p store.PeerStatus) bool { return p.Fit }) {
+		if slices.ContainsFunc(status.Peers, func(p stats.PeerStatus) bool { return p.Fit }) {
 			unwanted = 0
 		}
 	}
-	if left := m.store.Status().Leases; left > 0 {
+	if left := m.store.Monitor.Status().Leases; left > 0 {
 		m.log.Warn("stopping with leases that no peer has taken", "leases", left)
 	}
 }

@@ -4,6 +4,12 @@ import (
 	"context"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -22,8 +28,8 @@ func (m *member) obeyView(ctx, stop context.Context) {
 	for stopping := stop.Done(); ; {
 		view, outdated := m.tracker.Watch()
 		self, _ := view.Node(m.id.Node)
-		m.store.SetPlacement(view.Rules.Table)
-		m.store.SetDraining(self.Draining || self.Decommissioning || stopping == nil)
+		m.store.Replicas.SetPlacement(view.Rules.Table)
+		m.store.Peers.SetDraining(self.Draining || self.Decommissioning || stopping == nil)
 		select {
 		case <-outdated:
 		case <-stopping:
@@ -64,7 +70,7 @@ func (m *member) beat(ctx context.Context) {
 		}
 	}
 	heart := membership.Heart{Node: m.id.Node, Do: m.router.Do, Clock: m.cfg.Clock, Vitals: func() membership.Vitals {
-		status := m.store.Status()
+		status := m.store.Monitor.Status()
 		vitals := membership.Vitals{Replicas: status.Replicas, Leases: status.Leases, Load: float64(status.Load), Full: status.DiskFull}
 		// Without a margin above the reserve, a node that had shed replicas would be filled again.
 		if usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir); err == nil {
@@ -78,7 +84,7 @@ func (m *member) beat(ctx context.Context) {
 	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.BeatEvery, func(ctx context.Context) error {
 		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
 		// A node with no replicas has no peers to hear.
-		if m.store.Stalled() || m.store.Status().Replicas > 0 && !m.store.Working() {
+		if m.store.Peers.Stalled() || m.store.Monitor.Status().Replicas > 0 && !m.store.Peers.Working() {
 			return nil
 		}
 		return heart.Beat(ctx)
@@ -100,7 +106,7 @@ func (m *member) refreshView(ctx context.Context) {
 // allocate splits and moves the ranges that the node holds.
 func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
-		Node: m.id.Node, Limits: m.cfg.Limits, Store: m.store, Engine: m.engine, Sampler: &m.sampler, Places: m.store.Admission().Places,
+		Node: m.id.Node, Limits: m.cfg.Limits, Store: allocatorsStore{m.store.Replicas, m.store}, Engine: m.engine, Sampler: &m.sampler, Places: m.store.Server.Admission().Places,
 		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)
@@ -108,3 +114,21 @@ func (m *member) allocate(ctx context.Context) {
 		Clock: m.cfg.Clock, Logger: m.log,
 	})
 }
+
+// allocatorsStore is the store as the allocator sees it.
+type allocatorsStore struct {
+	*replicas.Set
+	parts *store.Store
+}
+
+func (s allocatorsStore) Status() stats.Status { return s.parts.Monitor.Status() }
+
+func (s allocatorsStore) Now() clock.Wall { return s.parts.Peers.Now() }
+
+func (s allocatorsStore) Measure(id ranges.ID, done func(size int64, err error)) {
+	s.parts.Repairer.Measure(id, done)
+}
+
+func (s allocatorsStore) Forget(proofs ...*ranges.Descriptor) { s.parts.Lifecycle.Forget(proofs...) }
+
+func (s allocatorsStore) Leftovers(done func(stats.Leftovers)) { s.parts.Lifecycle.ListLeftovers(done) }

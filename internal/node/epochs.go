@@ -13,7 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 )
 
 // compareEvery is how often a node asks one other for its recovery epochs.
@@ -36,7 +36,7 @@ func (m *member) spreadEpochs(ctx context.Context) {
 		if !m.version.Allows(version.RecoveryEpochs) {
 			continue
 		}
-		known, err := m.store.ShareEpochs(ctx, nil)
+		known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
 		if err != nil {
 			return // The node is stopping.
 		}
@@ -60,7 +60,7 @@ func (m *member) spreadEpochs(ctx context.Context) {
 // decommissioned or not. A working peer is left out unless there is news for it: it would call if it had any.
 func (m *member) contacts(news bool) (all []contact) {
 	skipped := []string{"", m.advertise}
-	for _, peer := range m.store.Status().Peers {
+	for _, peer := range m.store.Monitor.Status().Peers {
 		if peer.Healthy && !news {
 			skipped = append(skipped, m.book.resolve(peer.Node))
 		}
@@ -115,7 +115,7 @@ func (m *member) answerEpochs(ctx context.Context, theirs *peerpb.KnownEpochs) (
 	for _, span := range theirs.GetSpans() {
 		news = append(news, ranges.EpochSpanFromProto(span))
 	}
-	known, err := m.store.ShareEpochs(ctx, news)
+	known, err := m.store.Lifecycle.ShareEpochs(ctx, news)
 	if err != nil {
 		return nil, err
 	}
@@ -129,7 +129,7 @@ func (m *member) answerEpochs(ctx context.Context, theirs *peerpb.KnownEpochs) (
 }
 
 func digestOf(known []ranges.EpochSpan) []byte {
-	sum := sha256.Sum256(store.EncodeEpochs(known))
+	sum := sha256.Sum256(lifecycle.EncodeEpochs(known))
 	return sum[:]
 }
 

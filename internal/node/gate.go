@@ -22,7 +22,7 @@ func (m *member) keepGate(ctx context.Context) {
 	for served, running := false, true; running; {
 		pause := gateRecheck
 		switch {
-		case !m.store.Status().Unable:
+		case !m.store.Monitor.Status().Unable:
 			served, failingSince, pause = true, time.Time{}, gateEvery
 			m.etcdWrites.Resume()
 			m.endpoint.TurnNewAway(false)

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -40,13 +40,13 @@ func (p *process) openMarker() *marker.Marker {
 
 // recordStart makes this process the latest of the data directory and of its marker.
 func (m *member) recordStart() error {
-	found := m.store.Started()
+	found := m.store.Peers.Started()
 	err := m.marker.Begin(m.id.Process, found, func() error { return m.dir.RecordStart(found) })
 	if errors.Is(err, marker.ErrBehind) {
-		return fmt.Errorf("%w: %w", store.ErrOldDisk, err)
+		return fmt.Errorf("%w: %w", loop.ErrOldDisk, err)
 	}
 	if m.marker.Confirmed() {
-		m.store.Confirm()
+		m.store.Peers.Confirm()
 	}
 	if err == nil && !m.marker.Kept() && !m.first {
 		m.log.Info("no reboot marker shows this disk to be current, so the node starts a new incarnation", "trust_disk", m.cfg.TrustDisk)
@@ -66,7 +66,7 @@ func (m *member) confirm() error {
 		}
 	}
 	m.marker.Confirm()
-	m.store.Confirm()
+	m.store.Peers.Confirm()
 	m.log.Warn("an operator has confirmed that this disk was not restored")
 	return nil
 }
@@ -76,7 +76,7 @@ func (m *member) logWaiting(ctx context.Context) {
 	// due is when to log next, or zero while no range waits.
 	var due time.Time
 	for logged := false; system.Pause(ctx, waitingLookEvery); {
-		waiting, now := admin.SumWaiting(admin.EncodeWaiting(m.store.Status().Waiting)), time.Now()
+		waiting, now := admin.SumWaiting(admin.EncodeWaiting(m.store.Monitor.Status().Waiting)), time.Now()
 		switch {
 		case waiting == nil:
 			if logged {

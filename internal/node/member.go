@@ -22,6 +22,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // callGrace is how long a stopping node lets calls in progress finish. Streams
@@ -63,7 +64,7 @@ type network struct {
 }
 
 func (n network) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
-	n.Transport.SendSnapshot(to, yielding{snap, n.member.store.Admission()}, done)
+	n.Transport.SendSnapshot(to, yielding{snap, n.member.store.Server.Admission()}, done)
 }
 
 func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Marker) (*member, error) {
@@ -86,7 +87,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
 		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log, Version: p.version,
-		Retention: store.Retention{Extended: store.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
+		Retention: loop.Retention{Extended: loop.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})
 	if err == nil {
 		err = m.stand()
@@ -95,10 +96,10 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		return nil, errors.Join(err, m.transport.Close(), m.engine.Close())
 	}
 	m.router = router.New(router.Config{
-		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(), InTransit: m.store.NoteTransit,
+		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(), InTransit: m.store.Peers.NoteTransit,
 	})
 	m.directory = directory.New(directory.Config{
-		Node: m.id.Node, Store: m.store, Members: m.tracker, Do: do, Ask: m.askToLocate, Routes: m.router, Clock: p.cfg.Clock, Logger: p.log,
+		Node: m.id.Node, Store: m.store.Replicas, Members: m.tracker, Do: do, Ask: m.askToLocate, Routes: m.router, Clock: p.cfg.Clock, Logger: p.log,
 	})
 	m.scrubber = m.newScrubber()
 	return m, nil

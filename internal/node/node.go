@@ -24,7 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // defaultStopTime bounds a whole stop. A stalled disk can hold up the rest for ever, and
@@ -189,7 +189,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		switch {
 		case errors.Is(err, errUnusable):
 			loss = err
-		case errors.Is(err, store.ErrOldDisk):
+		case errors.Is(err, loop.ErrOldDisk):
 			if err := p.dir.MarkOld(err.Error(), p.voted); err != nil {
 				return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 			}
@@ -216,7 +216,7 @@ var errUnusable = errors.New("the files cannot be opened")
 // damaged reports whether err is about what the files hold. A failing disk is not, and
 // would fail a new node as well.
 func damaged(err error) bool {
-	for _, kind := range []error{store.ErrOldDisk, raftlog.ErrCorrupt, state.ErrCorrupt, datadir.ErrLostFiles} {
+	for _, kind := range []error{loop.ErrOldDisk, raftlog.ErrCorrupt, state.ErrCorrupt, datadir.ErrLostFiles} {
 		if errors.Is(err, kind) {
 			return true
 		}
@@ -239,7 +239,7 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	} else if err != nil {
 		return err
 	}
-	defer func() { p.voted = m.store.Status().Vetted }()
+	defer func() { p.voted = m.store.Monitor.Status().Vetted }()
 	return m.run(ctx)
 }
 

@@ -92,7 +92,7 @@ func (m *member) viewForRecovery(ctx context.Context) *membership.View {
 	}
 	// A member with no address would be given up without being asked.
 	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
-		for desc := range m.store.Descriptors(space) {
+		for desc := range m.store.Replicas.Descriptors(space) {
 			for _, replica := range desc.Replicas {
 				if node, _ := stored.Node(replica.Node); node.Addr == "" {
 					return view
@@ -110,7 +110,7 @@ func (m *member) readOwnReplica(_ context.Context, req *api.Request) (*api.Respo
 	if key == nil {
 		key = op.GetScan().GetStart()
 	}
-	for desc := range m.store.Descriptors(api.Space_SPACE_SYSTEM) {
+	for desc := range m.store.Replicas.Descriptors(api.Space_SPACE_SYSTEM) {
 		if desc.Span.Contains(key) {
 			resp, err := m.engine.Read(req, desc)
 			if err == nil && resp.GetError() != nil {
@@ -155,11 +155,11 @@ func (m *member) barLost(ctx context.Context) {
 		view, outdated := m.tracker.Watch()
 		var lost []ranges.NodeID
 		for _, node := range view.Nodes {
-			if node.Lost && node.ID != m.id.Node && m.store.Witness(node.ID) != ranges.Barred {
+			if node.Lost && node.ID != m.id.Node && m.store.Peers.Witness(node.ID) != ranges.Barred {
 				lost = append(lost, node.ID)
 			}
 		}
-		if len(lost) > 0 && m.store.Bar(ctx, lost) != nil {
+		if len(lost) > 0 && m.store.Rebuilder.Bar(ctx, lost) != nil {
 			return // The node is stopping.
 		}
 		select {
@@ -173,7 +173,7 @@ func (m *member) barLost(ctx context.Context) {
 // countConflicts keeps the number of kept histories in the node's status current.
 func (m *member) countConflicts(ctx context.Context) {
 	system.Repeat(ctx, m.log, "listing the copies that have been kept", conflictsEvery, func(context.Context) error {
-		_, err := m.store.Conflicts()
+		_, err := m.store.Lifecycle.Conflicts()
 		return err
 	})
 }

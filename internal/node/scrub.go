@@ -6,7 +6,8 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/repair"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 // scrubFile keeps the scrub's place. It lies with the tables whose numbers it names.
@@ -15,13 +16,13 @@ const scrubFile = "SCRUB"
 func (m *member) newScrubber() *scrub.Scrubber {
 	return scrub.New(scrub.Config{
 		Node: m.id.Node, Engine: m.engine, Replicas: m.replicas, Held: m.held, Compare: m.compare, CompareAtHolder: m.compareAtHolder,
-		FS: m.cfg.FS, Path: m.cfg.FS.PathJoin(m.dir.StatePath(), scrubFile), Now: m.store.Now, Admission: m.store.Admission(), Logger: m.log,
+		FS: m.cfg.FS, Path: m.cfg.FS.PathJoin(m.dir.StatePath(), scrubFile), Now: m.store.Peers.Now, Admission: m.store.Server.Admission(), Logger: m.log,
 	})
 }
 
 func (m *member) replicas() (all []*ranges.Descriptor) {
 	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
-		for desc := range m.store.Descriptors(space) {
+		for desc := range m.store.Replicas.Descriptors(space) {
 			all = append(all, desc)
 		}
 	}
@@ -29,16 +30,16 @@ func (m *member) replicas() (all []*ranges.Descriptor) {
 }
 
 func (m *member) held() (all []*ranges.Descriptor) {
-	for _, lease := range m.store.Leases() {
+	for _, lease := range m.store.Replicas.Leases() {
 		all = append(all, lease.Desc)
 	}
 	return all
 }
 
 func (m *member) compare(ctx context.Context, id ranges.ID) (*api.CompareRangeResponse, error) {
-	var c store.Comparison
+	var c repair.Comparison
 	ended := make(chan error, 1)
-	m.store.Compare(id, func(result store.Comparison, err error) {
+	m.store.Repairer.Compare(id, func(result repair.Comparison, err error) {
 		c = result
 		ended <- err
 	})
@@ -60,9 +61,9 @@ func (m *member) compare(ctx context.Context, id ranges.ID) (*api.CompareRangeRe
 }
 
 func (m *member) compareAtHolder(ctx context.Context, desc *ranges.Descriptor) (*api.CompareRangeResponse, error) {
-	_, holder := m.store.Lookup(desc.Space, desc.Span.Start, false)
+	_, holder := m.store.Replicas.Lookup(desc.Space, desc.Span.Start, false)
 	if holder == 0 || holder == m.id.Node {
-		return nil, store.ErrNotHolder
+		return nil, replicas.ErrNotHolder
 	}
 	conn, err := m.transport.Conn(holder)
 	if err != nil {

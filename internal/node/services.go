@@ -29,7 +29,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/monitor"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const healthEvery = 500 * time.Millisecond
@@ -59,8 +62,8 @@ func (p namedProbe) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRe
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
+	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
+	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
 	local.OnConfirm = m.confirm
@@ -106,13 +109,14 @@ func (m *member) closed() string {
 
 // shownStore is the store as probes and operators see it.
 type shownStore struct {
-	*store.Store
+	*replicas.Set
+	*monitor.Service
 	closed   func() string
 	scrubber *scrub.Scrubber
 }
 
-func (s shownStore) Status() store.Status {
-	status := s.Store.Status()
+func (s shownStore) Status() stats.Status {
+	status := s.Service.Status()
 	status.Diverged = s.scrubber.Diverged()
 	if why := s.closed(); why != "" {
 		status.NotReady = why
@@ -122,11 +126,14 @@ func (s shownStore) Status() store.Status {
 
 func (s shownStore) Scrubbed() scrub.Status { return s.scrubber.Status() }
 
-func (m *member) shown() shownStore { return shownStore{m.store, m.closed, m.scrubber} }
+func (m *member) shown() shownStore {
+	return shownStore{m.store.Replicas, m.store.Monitor, m.closed, m.scrubber}
+}
 
 // sampledStore is the store as requests reach it, in view of the allocator.
 type sampledStore struct {
-	*store.Store
+	*serve.Server
+	*replicas.Set
 	sampler *allocator.Sampler
 	tracker *membership.Tracker
 }
@@ -134,12 +141,14 @@ type sampledStore struct {
 // Now is the time by which callers date their request IDs. After a restore it is never one that the
 // ranges refuse, since 6117f8f's client would fail its writes until the clock had caught up.
 func (s sampledStore) Now() clock.Wall {
-	return max(s.Store.Now(), s.tracker.View().Rules.Restore.FirstID)
+	return max(s.Server.Now(), s.tracker.View().Rules.Restore.FirstID)
 }
 
 func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response)) {
 	s.sampler.Observe(req)
-	s.Store.Serve(req, ticket, done)
+	s.Server.Serve(req, ticket, done)
 }
 
-func (m *member) sampled() sampledStore { return sampledStore{m.store, &m.sampler, m.tracker} }
+func (m *member) sampled() sampledStore {
+	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker}
+}

@@ -18,6 +18,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/recovery"
 	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 const (
@@ -34,7 +36,7 @@ func (m *member) examineSetAside(ctx context.Context) {
 	examined := digestOf(nil)
 	// An attempt has as long as it needs, since it may copy large ranges.
 	system.Repeat(ctx, m.log, "looking for writes that only data set aside has", examineEvery, func(context.Context) error {
-		known, err := m.store.ShareEpochs(ctx, nil)
+		known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
 		if err != nil || bytes.Equal(digestOf(known), examined) {
 			return err
 		}
@@ -62,7 +64,7 @@ func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store) error {
 		return err
 	}
 	kept := strings.Fields(string(list))
-	return store.OldFiles{Node: s.Node, FS: m.cfg.FS, LogDir: s.Log, StateDir: s.State}.Use(ctx, m.cfg.Clock, func(old *store.Store) error {
+	return store.OldFiles{Node: s.Node, FS: m.cfg.FS, LogDir: s.Log, StateDir: s.State}.Use(ctx, m.cfg.Clock, func(old *rebuild.Service) error {
 		found, err := old.Inventory(ctx)
 		if err != nil {
 			return err
@@ -77,7 +79,7 @@ func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store) error {
 			} else if !lacking {
 				continue
 			}
-			if err := m.store.KeepCopy(ctx, old, held); err != nil {
+			if err := m.store.Rebuilder.KeepCopy(ctx, old, held); err != nil {
 				return err
 			}
 			kept = append(kept, name)
@@ -94,7 +96,7 @@ func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, e
 	if held.GetRange().GetSpace() == api.Space_SPACE_SYSTEM {
 		return false, nil
 	}
-	spans, err := m.store.ShareEpochs(ctx, nil)
+	spans, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
 	if err != nil {
 		return false, err
 	}
@@ -117,7 +119,7 @@ func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, e
 		switch {
 		case known.Supersedes(current) || !current.Span.Contains(from):
 			return false, fmt.Errorf("the directory has yet to learn of the recovery of key %q", from)
-		case store.Lacks(current, held):
+		case lifecycle.Lacks(current, held):
 			return true, nil
 		case len(current.Span.End) == 0 || !span.Contains(current.Span.End):
 			return false, nil
@@ -131,7 +133,7 @@ func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, e
 // from them, and no lack of room is a reason to lose them.
 func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 	system.Repeat(ctx, m.log, "freeing data that was set aside", reclaimEvery, func(ctx context.Context) error {
-		if !m.store.Status().DiskFull {
+		if !m.store.Monitor.Status().DiskFull {
 			return nil
 		}
 		return m.deleteUnneeded(ctx, cluster.Remaining, m.preserve)
@@ -140,7 +142,7 @@ func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 
 // preserve returns nil once deleting s would lose no write that a recovery went on without.
 func (m *member) preserve(ctx context.Context, s datadir.Store) error {
-	known, err := m.store.ShareEpochs(ctx, nil)
+	known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
 	was, _ := m.tracker.View().Node(s.Node)
 	switch {
 	case err != nil:

@@ -12,11 +12,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // Without this a store would not wait for its slow peers at a start.
-var _ store.Dialer = network{}
+var _ loop.Dialer = network{}
 
 // stand records the start of a member whose store has opened and has yet to run, and
 // has it answer as its node.
@@ -29,7 +29,7 @@ func (m *member) stand() error {
 	}
 	m.id = m.dir.Identity()
 	for _, peer := range m.id.MisledBy {
-		m.store.Doubt(peer)
+		m.store.Lifecycle.Doubt(peer)
 	}
 	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
 		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
@@ -44,28 +44,28 @@ func (m *member) checkFiles() error {
 		reached = max(reached, starts[len(starts)-1].Position)
 	}
 	switch {
-	case m.store.Started() < reached:
-		return fmt.Errorf("%w: its log ends at write %d, and once had write %d", store.ErrOldDisk, m.store.Started(), reached)
-	case m.id.Copied && m.store.Status().Replicas == 0:
+	case m.store.Peers.Started() < reached:
+		return fmt.Errorf("%w: its log ends at write %d, and once had write %d", loop.ErrOldDisk, m.store.Peers.Started(), reached)
+	case m.id.Copied && m.store.Monitor.Status().Replicas == 0:
 		// Its original may since have been given replicas, and voted. A new ID costs it nothing.
-		return fmt.Errorf("%w: it is a copy with no replicas, so it has no peer that could prove it current", store.ErrOldDisk)
+		return fmt.Errorf("%w: it is a copy with no replicas, so it has no peer that could prove it current", loop.ErrOldDisk)
 	}
 	return nil
 }
 
 // party is what the member shows a peer in each handshake.
 func (m *member) party(peer ranges.NodeID) health.Party {
-	return health.Party{History: m.id.History, Saw: m.store.Witness(peer), Voting: m.store.Status().Vetted}
+	return health.Party{History: m.id.History, Saw: m.store.Peers.Witness(peer), Voting: m.store.Monitor.Status().Vetted}
 }
 
-func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", store.ErrOldDisk, proof)) }
+func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", loop.ErrOldDisk, proof)) }
 
 func (m *member) misledBy(peer ranges.NodeID) {
 	if !m.countsUnproved() {
 		return // The old disk did not count, or else its ranges began a new recovery epoch.
 	}
 	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
-	m.store.Doubt(peer)
+	m.store.Lifecycle.Doubt(peer)
 	m.misleaders.Store(peer, true)
 }
 

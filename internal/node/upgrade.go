@@ -56,7 +56,7 @@ func commonVersion(nodes []*peerpb.Candidate) version.Cluster {
 }
 
 func (m *member) serveUpgrades(s *transport.Servers, vitals api.AdminLocalServer) {
-	local := upgrade.Local{Gate: m.version, Raise: m.advance, Reports: m.store.Reports}
+	local := upgrade.Local{Gate: m.version, Raise: m.advance, Reports: m.store.Replicas.Reports}
 	api.RegisterUpgradeLocalServer(s.Nodes, local)
 	api.RegisterUpgradeServer(s.Clients, upgrade.NewService(m.tracker, func(id ranges.NodeID) (upgrade.Node, error) {
 		if id == m.id.Node {

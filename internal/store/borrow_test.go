@@ -22,6 +22,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
+	"tallybrook.example/leasekeeper/internal/store/repair"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // oldEntry returns an entry of format 1 under the lease of crashedUpgrade.
@@ -63,7 +66,7 @@ func crashedUpgrade(t *testing.T, log [][]byte, damaged ...[]int) *site {
 func crashedUpgradeOf(t *testing.T, logs [][][]byte, committed uint64, damaged [][]int) *site {
 	c, holder := newSite(t, voters(len(damaged))...)
 	first := replica.State{
-		Desc: holder.replicas[theRange].state.Desc, Applied: replica.Origin, Format1: true, Revision: 1,
+		Desc: holder.Replicas.Get(theRange).State.Desc, Applied: replica.Origin, Format1: true, Revision: 1,
 		Lease: lease.Lease{Holder: lease.Holder{Replica: 1, Process: 1}, Term: 1, Sequence: 1},
 	}
 	for i, n := range c.nodes {
@@ -97,7 +100,7 @@ func crashedUpgradeOf(t *testing.T, logs [][][]byte, committed uint64, damaged [
 		l.FinishWrite(write)
 		c.must(l.Close())
 
-		n.cfg.Version = version.NewGate(version.V2)
+		n.loop.Version = version.NewGate(version.V2)
 		c.boot(n, fs)
 	}
 	return c
@@ -109,7 +112,7 @@ func (c *site) expectServed(patience time.Duration, want map[string]string) {
 	c.t.Helper()
 	for key, value := range want {
 		holds := func(n *node) bool {
-			return !n.muted && slices.ContainsFunc(n.Leases(), func(h Held) bool { return h.Desc.Span.Contains([]byte(key)) })
+			return !n.muted && slices.ContainsFunc(n.Replicas.Leases(), func(h stats.Held) bool { return h.Desc.Span.Contains([]byte(key)) })
 		}
 		for deadline := c.now.Add(patience); !slices.ContainsFunc(c.nodes, holds); c.advance(step) {
 			if !c.now.Before(deadline) {
@@ -122,8 +125,8 @@ func (c *site) expectServed(patience time.Duration, want map[string]string) {
 	}
 	c.advance(20 * time.Second)
 	for _, n := range c.nodes {
-		if status := n.Status(); !n.muted && (status.Damaged > 0 || len(n.applier.writer.stops) > 0) {
-			c.t.Errorf("node %d has %d damaged replicas and %d stops", n.cfg.Node, status.Damaged, len(n.applier.writer.stops))
+		if status := n.Monitor.Status(); !n.muted && (status.Damaged > 0 || len(n.applier.Writer.Stops) > 0) {
+			c.t.Errorf("node %d has %d damaged replicas and %d stops", n.loop.Node, status.Damaged, len(n.applier.Writer.Stops))
 		}
 	}
 }
@@ -146,7 +149,7 @@ func TestAKeySurvivesThoughEachReplicaFailsAnOldEntryThatWritesIt(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := crashedUpgrade(t, tc.log, tc.damaged...)
-			c.expectServed(loanPatience-time.Second, eachKeyAddedTo)
+			c.expectServed(repair.LoanPatience-time.Second, eachKeyAddedTo)
 		})
 	}
 }
@@ -177,7 +180,7 @@ func TestRandomDamageUnderOldEntriesCostsNoKey(t *testing.T) {
 			crashed := c.nodes[random.IntN(5)]
 			c.await("idle workers", func() bool { return len(slices.Concat(crashed.jobs[:]...)) == 0 })
 			c.boot(crashed, c.image(crashed))
-			c.expectServed(loanPatience-time.Second, want)
+			c.expectServed(repair.LoanPatience-time.Second, want)
 		})
 	}
 }
@@ -190,14 +193,14 @@ func TestStoppedReplicasLendToTheSalvageOfOneThatFinishedALongLog(t *testing.T) 
 		log = append(log, oldAdds(t, 10+i, "g}total", fmt.Sprint("g}new", i)))
 	}
 	c := crashedUpgrade(t, log, []int{0}, []int{0}, []int{4})
-	c.expectServed(loanPatience-time.Second, map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
+	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
 }
 
 // The keys are in the right half of a split that no replica can reach by itself.
 func TestTheHalfOfASplitWaitsBehindItsParentsStop(t *testing.T) {
 	split := oldEntry(replica.Split, append(wire.Append(nil, theRange+1), "g}"...))
 	c := crashedUpgrade(t, append(addsToEachKey(t, 0, 1, 2), split), []int{0}, []int{1}, []int{2})
-	c.expectServed(loanPatience-time.Second, map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
+	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
 }
 
 // Only node 3 has g}1. Meanwhile the others take checkpoints, and restart.
@@ -205,22 +208,22 @@ func TestStoppedReplicasKeepTheirLogsUntilALenderReturns(t *testing.T) {
 	c := crashedUpgrade(t, addsToEachKey(t, 0, 1), []int{1}, []int{1}, []int{0})
 	lender, others := c.nodes[2], c.nodes[:2]
 	c.halt(lender)
-	c.advance(loanPatience + 15*time.Second)
+	c.advance(repair.LoanPatience + 15*time.Second)
 	for _, n := range others {
-		if n.serving() || n.Status().Stranded != 1 {
-			t.Fatalf("node %d serves: %v, and has %d stranded replicas", n.cfg.Node, n.serving(), n.Status().Stranded)
+		if n.serving() || n.Monitor.Status().Stranded != 1 {
+			t.Fatalf("node %d serves: %v, and has %d stranded replicas", n.loop.Node, n.serving(), n.Monitor.Status().Stranded)
 		}
-		taken := n.counters.Checkpoints
-		n.checkpoints.wanted = true
-		c.await("a checkpoint", func() bool { return n.counters.Checkpoints > taken })
-		if needless := n.durable(n.replicas[theRange].group.Key()); needless > 2 {
-			t.Errorf("node %d may drop its log through entry %d, and has stopped before entry 3", n.cfg.Node, needless)
+		taken := n.loop.Counters.Checkpoints
+		n.checkpoints.Wanted = true
+		c.await("a checkpoint", func() bool { return n.loop.Counters.Checkpoints > taken })
+		if needless := n.Lifecycle.Durable(n.Replicas.Get(theRange).Group.Key()); needless > 2 {
+			t.Errorf("node %d may drop its log through entry %d, and has stopped before entry 3", n.loop.Node, needless)
 		}
 	}
 	for _, n := range c.nodes {
 		c.boot(n, c.image(n))
 	}
-	c.expectServed(loanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // With node 3 down, node 2 cannot be elected until the stopped node has led and sent it the last entry.
@@ -228,7 +231,7 @@ func TestAStoppedReplicaLeadsWhileItAloneHasTheLastOldEntry(t *testing.T) {
 	log := addsToEachKey(t, 0, 1)
 	c := crashedUpgradeOf(t, [][][]byte{log, log[:1], log}, 1, [][]int{{0}, {}, {}})
 	c.halt(c.nodes[2])
-	c.expectServed(loanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // Nobody has g}1, so only a recovery gets the range past the entry that adds to it.
@@ -240,11 +243,11 @@ func TestARecoveryGoesPastAnOldEntryThatNobodyCanEvaluate(t *testing.T) {
 	c.advance(15 * time.Second)
 	// The first plan knows only of the damage itself.
 	c.call(func(ctx context.Context) error {
-		found, err := survivor.Inventory(ctx)
+		found, err := survivor.Rebuilder.Inventory(ctx)
 		if err != nil {
 			return err
 		}
-		return survivor.Prepare(ctx, []Rebuilding{{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}})
+		return survivor.Rebuilder.Prepare(ctx, []rebuild.Range{{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}})
 	})
 	c.rebuildAlone(survivor, true)
 	survivor.expectReads(map[string]string{"g}0": "2", "g}1": keysLost, "g}2": "2", "g}total": keysLost})
@@ -262,5 +265,5 @@ func TestReplicasThatCannotLendFallBackOnASalvage(t *testing.T) {
 	}
 	log := [][]byte{oldAdds(t, 0, oldKey(0)), oldEntry(replica.Request, data), oldAdds(t, 1, oldKey(1))}
 	c := crashedUpgrade(t, log, []int{1}, []int{0}, []int{0, 1})
-	c.expectServed(2*loanPatience, map[string]string{"g}0": "2", "g}1": "2"})
+	c.expectServed(2*repair.LoanPatience, map[string]string{"g}0": "2", "g}1": "2"})
 }

@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -41,8 +42,8 @@ type cluster struct {
 type node struct {
 	*Store
 	cluster *cluster
-	jobs    [EvaluateLane + 1][]func()
-	stalled [EvaluateLane + 1]bool
+	jobs    [loop.EvaluateLane + 1][]func()
+	stalled [loop.EvaluateLane + 1]bool
 	// muted loses all that the node sends, and deaf all that it is sent.
 	muted, deaf bool
 	disk        *vfs.MemFS
@@ -78,7 +79,7 @@ func newClusterAt(t testing.TB, v version.Cluster, first replica.State, fill fun
 		first.Desc = desc
 		w.SaveProgress(&first)
 		c.must(w.Commit())
-		n.Store, err = New(Config{
+		n.Store, err = New(loop.Config{
 			Node: member.Node, Process: 1, FS: fs, LogDir: "log", Engine: engine,
 			Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
 		})
@@ -121,23 +122,25 @@ func (n *node) watchDisk(op errorfs.Op) error {
 	return nil
 }
 
-func (n *node) Go(lane Lane, job func()) { n.jobs[lane] = append(n.jobs[lane], job) }
+func (n *node) Go(lane loop.Lane, job func()) { n.jobs[lane] = append(n.jobs[lane], job) }
 
 func (n *node) Send(to ranges.NodeID, frame []byte) {
 	c := n.cluster
 	if c.overhear != nil {
-		c.overhear(n.cfg.Node, to, frame)
+		c.overhear(n.loop.Node, to, frame)
 	}
 	if int(to) <= len(c.nodes) && !n.muted && !c.nodes[to-1].deaf {
-		c.nodes[to-1].Deliver(n.cfg.Node, frame)
+		c.nodes[to-1].Deliver(n.loop.Node, frame)
 	}
 }
 
 func (n *node) SendHeartbeat(to ranges.NodeID, frame []byte) { n.Send(to, frame) }
 
-func (n *node) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) { done(ErrStopped) }
+func (n *node) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) {
+	done(loop.ErrStopped)
+}
 
-func (n *node) serving() bool { return len(n.Leases()) > 0 }
+func (n *node) serving() bool { return len(n.Replicas.Leases()) > 0 }
 
 // turn stops at the first store that fails.
 func (c *cluster) turn() error {
@@ -176,12 +179,12 @@ func (c *cluster) await(what string, happened func() bool) {
 }
 
 // other returns some node but n.
-func (c *cluster) other(n *node) *node { return c.nodes[int(n.cfg.Node)%len(c.nodes)] }
+func (c *cluster) other(n *node) *node { return c.nodes[int(n.loop.Node)%len(c.nodes)] }
 
 // submit returns where the answer will be.
 func (n *node) submit(id *api.RequestID, op *api.Op) **api.Response {
 	answer := new(*api.Response)
-	n.Submit(&api.Request{Id: id, Batch: &api.Batch{ThenOps: []*api.Op{op}}}, func(resp *api.Response) { *answer = resp })
+	n.Server.Submit(&api.Request{Id: id, Batch: &api.Batch{ThenOps: []*api.Op{op}}}, func(resp *api.Response) { *answer = resp })
 	return answer
 }
 

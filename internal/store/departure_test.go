@@ -8,13 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // reconfigure returns in the turn in which the holder applies the step.
 func (c *site) reconfigure(holder *node, change ranges.Step) {
 	c.t.Helper()
 	var outcome []error
-	holder.Reconfigure(theRange, holder.replicas[theRange].state.Desc.Generation, change, func(err error) { outcome = append(outcome, err) })
+	holder.Replicas.Reconfigure(theRange, holder.Replicas.Get(theRange).State.Desc.Generation, change, func(err error) { outcome = append(outcome, err) })
 	c.await("a change of members", func() bool { return len(outcome) > 0 })
 	c.must(outcome[0])
 }
@@ -22,14 +24,14 @@ func (c *site) reconfigure(holder *node, change ranges.Step) {
 func (c *site) remove(holder, leaver *node) {
 	c.t.Helper()
 	c.advance(time.Second)
-	c.reconfigure(holder, ranges.Step{Kind: ranges.EnterJoint, Outgoing: leaver.cfg.Node})
+	c.reconfigure(holder, ranges.Step{Kind: ranges.EnterJoint, Outgoing: leaver.loop.Node})
 	c.reconfigure(holder, ranges.Step{Kind: ranges.LeaveJoint})
 }
 
 // withLogOf gives an earlier image of a node's disk the node's present log.
 func (c *site) withLogOf(n *node, image vfs.FS) vfs.FS {
 	c.must(image.RemoveAll("log"))
-	_, err := vfs.Clone(n.cfg.FS, image, "log", "log")
+	_, err := vfs.Clone(n.loop.FS, image, "log", "log")
 	c.must(err)
 	return image
 }
@@ -45,9 +47,9 @@ func TestAVoterThatIsReportedGoneIsNotNeededAfterAPowerCut(t *testing.T) {
 	listed, resumeAt := true, c.now.Add(200*time.Millisecond)
 	c.await("the voter to be reported gone", func() bool {
 		for _, n := range survivors {
-			n.stalled[LogLane] = c.now.Before(resumeAt)
+			n.stalled[loop.LogLane] = c.now.Before(resumeAt)
 		}
-		holder.Reports(func(all []Report) { _, listed = all[0].Desc.On(leaver.cfg.Node) })
+		holder.Replicas.Reports(func(all []stats.Report) { _, listed = all[0].Desc.On(leaver.loop.Node) })
 		return !listed
 	})
 	c.halt(holder, leaver)

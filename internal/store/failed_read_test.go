@@ -15,15 +15,15 @@ func TestARefusalAfterAFailedReadNamesNoProposedSplit(t *testing.T) {
 		"a write": {Op: &api.Op_Add{Add: &api.Add{Key: []byte("a"), Delta: 1}}},
 	} {
 		c, holder := newCluster(t, voters(3)...)
-		r := holder.replicas[theRange]
-		applied := r.state.Desc
+		r := holder.Replicas.Get(theRange)
+		applied := r.State.Desc
 		holder.muted = true
-		holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+		holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(error) {})
 		c.await("the split to be proposed", func() bool {
-			g := r.door.grant.Load()
-			return g.valid(c.now) && g.desc.Generation > applied.Generation
+			g := r.Door.Grant.Load()
+			return g.Valid(c.now) && g.Desc.Generation > applied.Generation
 		})
-		c.must(holder.cfg.Engine.NoteLost(applied.Space, applied.Span))
+		c.must(holder.loop.Engine.NoteLost(applied.Space, applied.Span))
 		answer := holder.submit(&api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}, op)
 		c.await("an answer", func() bool { return *answer != nil })
 		if got := (*answer).Error; got.GetCode() != api.Code_CODE_UNAVAILABLE || got.Range != nil && !proto.Equal(got.Range, applied.Proto()) {

@@ -12,6 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 var overrideSeeds = flag.Int("override-seeds", 20, "how many random runs of overrides to try")
@@ -49,7 +51,7 @@ func (n parted) SendHeartbeat(to ranges.NodeID, frame []byte) { n.Send(to, frame
 
 func (n parted) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
 	if !n.reaches(to) {
-		done(ErrStopped)
+		done(loop.ErrStopped)
 		return
 	}
 	n.courier.SendSnapshot(to, snap, done)
@@ -66,11 +68,11 @@ func (o *overrides) watch(length time.Duration) {
 	for range length / step {
 		o.advance(step)
 		for _, n := range o.nodes {
-			if !n.fences.unsaved && !n.fences.saving {
-				o.told[n] = max(o.told[n], n.fences.known.At(api.Space_SPACE_USER, nil, false).Epoch)
+			if !n.Lifecycle.Fences.Unsaved && !n.Lifecycle.Fences.Saving {
+				o.told[n] = max(o.told[n], n.Lifecycle.Fences.Known.At(api.Space_SPACE_USER, nil, false).Epoch)
 			}
-			if r := n.replicas[theRange]; r != nil && n.serving() && r.state.Desc.RecoveryEpoch() < o.told[n] {
-				o.t.Fatalf("node %d serves in epoch %d, and has known of epoch %d", n.cfg.Node, r.state.Desc.RecoveryEpoch(), o.told[n])
+			if r := n.Replicas.Get(theRange); r != nil && n.serving() && r.State.Desc.RecoveryEpoch() < o.told[n] {
+				o.t.Fatalf("node %d serves in epoch %d, and has known of epoch %d", n.loop.Node, r.State.Desc.RecoveryEpoch(), o.told[n])
 			}
 		}
 	}
@@ -96,19 +98,19 @@ func (o *overrides) recoverSide() {
 	source := o.anyNode()
 	side := append(o.beside(source), source)
 	canCommit := func(n *node) bool {
-		r := n.replicas[theRange]
-		return r != nil && r.state.Desc.Majority(func(member ranges.Replica) bool { return o.side[o.nodes[member.Node-1]] == o.side[n] })
+		r := n.Replicas.Get(theRange)
+		return r != nil && r.State.Desc.Majority(func(member ranges.Replica) bool { return o.side[o.nodes[member.Node-1]] == o.side[n] })
 	}
-	if len(source.replicas)+len(source.leftovers.remnants) > 0 && !slices.ContainsFunc(side, canCommit) {
+	if source.Replicas.Count()+len(source.Lifecycle.Leftovers.Remnants) > 0 && !slices.ContainsFunc(side, canCommit) {
 		o.highest = o.recoverFrom(source, false, o.beside(source)...).RecoveryEpoch()
 	}
 }
 
 // tell passes one node's epochs on to another, as their gossip would.
 func (o *overrides) tell(from, to *node) {
-	news := from.fences.known.All()
+	news := from.Lifecycle.Fences.Known.All()
 	o.call(func(ctx context.Context) error {
-		_, err := to.ShareEpochs(ctx, news)
+		_, err := to.Lifecycle.ShareEpochs(ctx, news)
 		return err
 	})
 }
@@ -123,12 +125,12 @@ func (o *overrides) act() {
 		o.recoverSide()
 	case 4:
 		o.boot(n, o.image(n))
-		o.watch(2 * witnessWait)
+		o.watch(2 * peer.WitnessWait)
 	case 5:
 		o.tell(n, o.anyNode())
 	case 6:
 		if i := slices.IndexFunc(o.nodes, (*node).serving); i >= 0 {
-			o.nodes[i].replicas[theRange].proposeEpoch(false, nil)
+			o.nodes[i].Replicas.Get(theRange).ProposeEpoch(false, nil)
 		}
 	}
 	o.watch(time.Duration(o.random.IntN(4000)) * time.Millisecond)
@@ -148,7 +150,7 @@ func (o *overrides) settle() (holder *node) {
 	holder = o.holderAmong(o.nodes...)
 	for range 3 {
 		for _, n := range o.nodes {
-			n.Forget(holder.replicas[theRange].state.Desc)
+			n.Lifecycle.Forget(holder.Replicas.Get(theRange).State.Desc)
 		}
 		o.watch(time.Second)
 	}
@@ -162,13 +164,13 @@ func TestWhateverIsOverriddenTheHighestEpochAloneServesAndNoWriteIsDestroyed(t *
 			c, _ := newSite(t, voters(5)...)
 			o := &overrides{site: c, random: rand.New(rand.NewPCG(seed, 0)), side: map[*node]int{}, told: map[*node]ranges.RecoveryEpoch{}}
 			for _, n := range c.nodes {
-				n.cfg.Network = parted{courier{n}, o}
+				n.loop.Network = parted{courier{n}, o}
 			}
 			for range 15 {
 				o.act()
 			}
 			holder := o.settle()
-			epoch := holder.replicas[theRange].state.Desc.RecoveryEpoch()
+			epoch := holder.Replicas.Get(theRange).State.Desc.RecoveryEpoch()
 			if epoch < o.highest || slices.ContainsFunc(o.around(holder), (*node).serving) {
 				t.Errorf("the holder is in epoch %d after epoch %d was started, or is not the only one", epoch, o.highest)
 			}

@@ -10,14 +10,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/go-cmp/cmp"
-	"github.com/google/go-cmp/cmp/cmpopts"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 // someEpoch is a little before the time at which a test's cluster begins.
@@ -30,16 +31,16 @@ func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ra
 	c.await("the end of the lease", func() bool { return !source.serving() })
 	var firstReplica ranges.ReplicaID
 	for _, n := range append([]*node{source}, others...) {
-		for _, e := range n.index.current {
-			firstReplica = max(firstReplica, e.desc.NextReplica+100)
+		for _, e := range n.Replicas.Index.Current {
+			firstReplica = max(firstReplica, e.Desc.NextReplica+100)
 		}
-		for _, m := range n.leftovers.remnants {
+		for _, m := range n.Lifecycle.Leftovers.Remnants {
 			firstReplica = max(firstReplica, m.State.Desc.NextReplica+100)
 		}
-		firstReplica = max(firstReplica, n.tombstones[theRange]+100)
+		firstReplica = max(firstReplica, n.Lifecycle.Tombstones[theRange]+100)
 	}
 	rebuild := func(ctx context.Context) error {
-		found, err := source.Inventory(ctx)
+		found, err := source.Rebuilder.Inventory(ctx)
 		if err != nil {
 			return err
 		}
@@ -51,11 +52,11 @@ func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ra
 		desc = &ranges.Descriptor{ID: theRange, Span: keys.Span{End: held.Span.End}, NextReplica: firstReplica}
 		desc.StartEpoch(epoch, ranges.FromProto(held.Range), from.GetTerm(), from.GetIndex())
 		for _, n := range append([]*node{source}, others...) {
-			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: n.cfg.Node})
+			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: desc.NextReplica, Node: n.loop.Node})
 			desc.NextReplica++
 		}
-		b := Rebuilding{Desc: desc, Source: held, Term: uint64(epoch), Revision: int64(epoch)}
-		return errors.Join(source.Prepare(ctx, []Rebuilding{b}), source.Rebuild(ctx, source.Store, b))
+		b := rebuild.Range{Desc: desc, Source: held, Term: uint64(epoch), Revision: int64(epoch)}
+		return errors.Join(source.Rebuilder.Prepare(ctx, []rebuild.Range{b}), source.Rebuilder.Rebuild(ctx, source.Rebuilder, b))
 	}
 	// Like the command, it goes on once the copy has been saved, if it must be.
 	c.call(func(ctx context.Context) (err error) {
@@ -82,7 +83,7 @@ func recoveredWithout(t *testing.T) (c *site, unknown, survivors []*node, rebuil
 	for _, n := range survivors {
 		c.boot(n, c.image(n))
 	}
-	c.advance(2 * witnessWait)
+	c.advance(2 * peer.WitnessWait)
 	rebuilt = c.recoverFrom(survivors[0], false, survivors[1])
 	c.result(c.holderAmong(survivors...).write("balance", "150"))
 	return c, unknown, survivors, rebuilt
@@ -92,7 +93,7 @@ func recoveredWithout(t *testing.T) (c *site, unknown, survivors []*node, rebuil
 func (n *node) askBalance(epoch ranges.RecoveryEpoch) *api.Response {
 	var answer *api.Response
 	get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte("balance")}}}
-	n.Submit(&api.Request{RecoveryEpoch: uint64(epoch), Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
+	n.Server.Submit(&api.Request{RecoveryEpoch: uint64(epoch), Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
 	n.cluster.await("an answer", func() bool { return answer != nil })
 	return answer
 }
@@ -106,7 +107,7 @@ func TestAMajorityThatARecoveryNeverKnewOfStopsForGoodAndKeepsItsWrite(t *testin
 		},
 		"a peer shares its epochs": func(c *site, holder *node, _ []*node, rebuilt *ranges.Descriptor) {
 			c.call(func(ctx context.Context) error {
-				_, err := holder.ShareEpochs(ctx, []ranges.EpochSpan{rebuilt.EpochSpan()})
+				_, err := holder.Lifecycle.ShareEpochs(ctx, []ranges.EpochSpan{rebuilt.EpochSpan()})
 				return err
 			})
 		},
@@ -118,8 +119,8 @@ func TestAMajorityThatARecoveryNeverKnewOfStopsForGoodAndKeepsItsWrite(t *testin
 		t.Run(name, func(t *testing.T) {
 			c, unknown, survivors, rebuilt := recoveredWithout(t)
 			for _, n := range survivors {
-				if n.Status().Conflicts > 0 {
-					t.Errorf("node %d, which had no later write, has kept a copy", n.cfg.Node)
+				if n.Monitor.Status().Conflicts > 0 {
+					t.Errorf("node %d, which had no later write, has kept a copy", n.loop.Node)
 				}
 			}
 			c.halt(survivors...)
@@ -146,11 +147,11 @@ func TestAMajorityThatARecoveryNeverKnewOfStopsForGoodAndKeepsItsWrite(t *testin
 			}
 			for _, n := range unknown {
 				for range 3 {
-					n.Forget(rebuilt)
+					n.Lifecycle.Forget(rebuilt)
 					c.advance(time.Second)
 				}
-				if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || len(n.replicas)+n.leftovers.count() > 0 {
-					t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.cfg.Node, kept, len(n.replicas), n.leftovers.count())
+				if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || n.Replicas.Count()+n.Lifecycle.Leftovers.Count() > 0 {
+					t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.loop.Node, kept, n.Replicas.Count(), n.Lifecycle.Leftovers.Count())
 				}
 			}
 		})
@@ -161,20 +162,20 @@ func TestACopyWithALaterWriteIsSavedBeforeASnapshotReplacesIt(t *testing.T) {
 	c, unknown, survivors, _ := recoveredWithout(t)
 	joiner := unknown[1]
 	c.boot(joiner, c.image(joiner))
-	c.reconfigure(c.holderAmong(survivors...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
-	c.await("a snapshot", func() bool { return joiner.Status().SnapshotsInstalled > 0 })
-	if got := c.copiesOf("balance", joiner); !slices.Equal(got, []string{"1000", "150"}) || joiner.Status().Conflicts != 1 {
-		t.Errorf("the kept and the live balances are %v, in %d files", got, joiner.Status().Conflicts)
+	c.reconfigure(c.holderAmong(survivors...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
+	c.await("a snapshot", func() bool { return joiner.Monitor.Status().SnapshotsInstalled > 0 })
+	if got := c.copiesOf("balance", joiner); !slices.Equal(got, []string{"1000", "150"}) || joiner.Monitor.Status().Conflicts != 1 {
+		t.Errorf("the kept and the live balances are %v, in %d files", got, joiner.Monitor.Status().Conflicts)
 	}
 }
 
 func TestASnapshotOrARemovalFromAnOlderEpochIsRefused(t *testing.T) {
 	c, unknown, survivors, rebuilt := recoveredWithout(t)
-	old, target := unknown[0].replicas[theRange].state, survivors[0]
+	old, target := unknown[0].Replicas.Get(theRange).State, survivors[0]
 	old.Desc = new(*old.Desc)
 	// With a clock that is far ahead, a recovery without an epoch could reach such a generation.
 	old.Desc.Generation, old.Desc.NextReplica = rebuilt.Generation+1, rebuilt.NextReplica+1
-	target.Forget(old.Desc)
+	target.Lifecycle.Forget(old.Desc)
 	if err := c.offer(target, unknown[0].urgentSnapshot(old, target)); err == nil || !strings.Contains(err.Error(), "recovery epoch") {
 		t.Errorf("the snapshot got %v", err)
 	}
@@ -186,7 +187,7 @@ func TestASnapshotOrARemovalFromAnOlderEpochIsRefused(t *testing.T) {
 // startEpoch has a range's leader start an epoch, as one does that only a confirmed disk has elected.
 func (c *site) startEpoch(leader *node) {
 	var outcome []error
-	leader.replicas[theRange].proposeEpoch(false, func(err error) { outcome = append(outcome, err) })
+	leader.Replicas.Get(theRange).ProposeEpoch(false, func(err error) { outcome = append(outcome, err) })
 	c.await("the epoch", func() bool { return len(outcome) > 0 })
 	c.must(outcome[0])
 }
@@ -196,7 +197,7 @@ func (c *site) startEpoch(leader *node) {
 func wronglyConfirmed(t *testing.T) (c *site, first, witness, forgetful *node, absent []*node) {
 	c, _ = newSite(t, voters(5)...)
 	for _, n := range c.nodes {
-		n.cfg.Incarnation = proof.NewIncarnation(uint64(n.cfg.Node)<<8, false)
+		n.loop.Incarnation = proof.NewIncarnation(uint64(n.loop.Node)<<8, false)
 		c.boot(n, c.image(n))
 	}
 	c.advance(5 * time.Second)
@@ -209,15 +210,15 @@ func wronglyConfirmed(t *testing.T) (c *site, first, witness, forgetful *node, a
 	c.result(first.write("balance", "1000"))
 	c.halt(first, witness)
 
-	forgetful.cfg.Incarnation = proof.NewIncarnation(1<<20, false)
+	forgetful.loop.Incarnation = proof.NewIncarnation(1<<20, false)
 	c.boot(forgetful, rolledBack)
-	forgetful.SetDraining(true)
+	forgetful.Peers.SetDraining(true)
 	for _, n := range absent {
 		c.boot(n, c.image(n))
 	}
 	c.advance(3 * time.Second)
-	forgetful.replicas[theRange].keeping.restraint = c.now.Mono.Add(time.Minute)
-	forgetful.Confirm()
+	forgetful.Replicas.Get(theRange).Keeping.Restraint = c.now.Mono.Add(time.Minute)
+	forgetful.Peers.Confirm()
 	return c, first, witness, forgetful, absent
 }
 
@@ -227,11 +228,11 @@ func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *te
 			c, first, witness, forgetful, absent := wronglyConfirmed(t)
 			if early {
 				// It does not reach the old disk, which it would prove old. Until it is back, that disk's answers are lost.
-				witness.cfg.Network, forgetful.cfg.Network = notTo{courier{witness}, forgetful}, notTo{courier{forgetful}, witness}
+				witness.loop.Network, forgetful.loop.Network = notTo{courier{witness}, forgetful}, notTo{courier{forgetful}, witness}
 				c.boot(witness, c.image(witness))
 				witness.muted = true
 				c.await("a leader", func() bool {
-					return slices.ContainsFunc(absent, func(n *node) bool { return n.replicas[theRange].group.Leading() })
+					return slices.ContainsFunc(absent, func(n *node) bool { return n.Replicas.Get(theRange).Group.Leading() })
 				})
 				witness.muted, forgetful.muted = false, true
 				c.advance(1500 * time.Millisecond)
@@ -240,14 +241,14 @@ func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *te
 			c.result(c.holderAmong(absent...).write("balance", "150"))
 
 			c.halt(forgetful)
-			witness.cfg.Network = courier{witness}
+			witness.loop.Network = courier{witness}
 			c.boot(first, c.image(first))
 			c.boot(witness, c.image(witness))
 			c.advance(15 * time.Second)
 			c.result(c.holderAmong(first, witness, absent[0], absent[1]).write("other", "a majority again"))
 			for _, n := range []*node{first, witness} {
-				if got := c.copiesOf("balance", n); !slices.Equal(got, []string{"1000", "150"}) || n.Status().Forked > 0 {
-					t.Errorf("node %d has the balances %v, and %d stopped replicas", n.cfg.Node, got, n.Status().Forked)
+				if got := c.copiesOf("balance", n); !slices.Equal(got, []string{"1000", "150"}) || n.Monitor.Status().Forked > 0 {
+					t.Errorf("node %d has the balances %v, and %d stopped replicas", n.loop.Node, got, n.Monitor.Status().Forked)
 				}
 			}
 		})
@@ -259,7 +260,7 @@ func TestAWriteThatAWronglyConfirmedDiskForgotIsKeptByEachReplicaThatHasIt(t *te
 func TestAWriteIsKeptWhenASuccessorInheritsAnEpochThatHasNotBegun(t *testing.T) {
 	c, first, witness, forgetful, absent := wronglyConfirmed(t)
 	c.await("a leader", func() bool {
-		return slices.ContainsFunc(absent, func(n *node) bool { return n.replicas[theRange].group.Leading() })
+		return slices.ContainsFunc(absent, func(n *node) bool { return n.Replicas.Get(theRange).Group.Leading() })
 	})
 	c.halt(forgetful)
 	c.advance(10 * time.Second)
@@ -269,7 +270,7 @@ func TestAWriteIsKeptWhenASuccessorInheritsAnEpochThatHasNotBegun(t *testing.T) 
 	c.advance(20 * time.Second)
 	for _, n := range []*node{first, witness} {
 		if got := c.copiesOf("balance", n); !slices.Contains(got, "1000") {
-			t.Errorf("node %d has only the balances %v", n.cfg.Node, got)
+			t.Errorf("node %d has only the balances %v", n.loop.Node, got)
 		}
 	}
 	c.recoverFrom(absent[0], true, absent[1], first, witness)
@@ -284,7 +285,7 @@ type notTo struct {
 }
 
 func (n notTo) Send(to ranges.NodeID, frame []byte) {
-	if to != n.peer.cfg.Node {
+	if to != n.peer.loop.Node {
 		n.courier.Send(to, frame)
 	}
 }
@@ -301,32 +302,32 @@ func TestAHalfThatOnlyAnOlderEpochHasLeavesNothingBehind(t *testing.T) {
 	holder := c.holderAmong(unknown...)
 	c.call(func(context.Context) error {
 		done := make(chan error, 1)
-		holder.Split(theRange, []byte("b"), theRange+1, func(err error) { done <- err })
+		holder.Replicas.Split(theRange, []byte("b"), theRange+1, func(err error) { done <- err })
 		return <-done
 	})
 	for _, n := range unknown {
 		for range 3 {
-			n.Forget(rebuilt)
+			n.Lifecycle.Forget(rebuilt)
 			c.advance(time.Second)
 		}
-		if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || len(n.replicas)+n.leftovers.count() > 0 {
-			t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.cfg.Node, kept, len(n.replicas), n.leftovers.count())
+		if kept := n.keptValues("balance"); !slices.Equal(kept, []string{"1000"}) || n.Replicas.Count()+n.Lifecycle.Leftovers.Count() > 0 {
+			t.Errorf("node %d keeps %v, %d replicas and %d leftovers", n.loop.Node, kept, n.Replicas.Count(), n.Lifecycle.Leftovers.Count())
 		}
 	}
 }
 
 func TestASplitThatNeverCommittedLeavesNoLiveHalf(t *testing.T) {
 	for name, leave := range map[string]func(*node){
-		"its replica stops": func(n *node) { n.replicas[theRange].stopForked() },
-		"it is fenced, and knows the epoch of only its first key": func(n *node) { n.learnEpoch(epochOfKey(api.Space_SPACE_USER, nil, someEpoch)) },
+		"its replica stops": func(n *node) { n.Lifecycle.StopForked(n.Replicas.Get(theRange)) },
+		"it is fenced, and knows the epoch of only its first key": func(n *node) { n.Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_USER, nil, someEpoch)) },
 	} {
 		c, holder := newSite(t, voters(3)...)
 		c.halt(c.around(holder)...)
-		holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+		holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(error) {})
 		c.advance(5 * step)
 		leave(holder)
-		if c.advance(time.Second); len(holder.replicas) > 0 || len(holder.leftovers.remnants) != 2 {
-			t.Errorf("%s: the node has %d replicas and %d remnants", name, len(holder.replicas), len(holder.leftovers.remnants))
+		if c.advance(time.Second); holder.Replicas.Count() > 0 || len(holder.Lifecycle.Leftovers.Remnants) != 2 {
+			t.Errorf("%s: the node has %d replicas and %d remnants", name, holder.Replicas.Count(), len(holder.Lifecycle.Leftovers.Remnants))
 		}
 	}
 }
@@ -351,11 +352,11 @@ func TestAnEpochThatLosesNoWriteLeavesNoFile(t *testing.T) {
 	c.boot(away, c.image(away))
 	c.advance(10 * time.Second)
 	for _, n := range c.nodes {
-		if r := n.replicas[theRange]; r == nil || uint64(r.state.Desc.RecoveryEpoch()) != epoch || n.Status().Conflicts > 0 {
-			t.Errorf("node %d is not in the epoch, or keeps %d copies", n.cfg.Node, n.Status().Conflicts)
+		if r := n.Replicas.Get(theRange); r == nil || uint64(r.State.Desc.RecoveryEpoch()) != epoch || n.Monitor.Status().Conflicts > 0 {
+			t.Errorf("node %d is not in the epoch, or keeps %d copies", n.loop.Node, n.Monitor.Status().Conflicts)
 		}
-		if n != away && n.Status().SnapshotsInstalled > 0 {
-			t.Errorf("node %d had the epoch in its log, and was fenced", n.cfg.Node)
+		if n != away && n.Monitor.Status().SnapshotsInstalled > 0 {
+			t.Errorf("node %d had the epoch in its log, and was fenced", n.loop.Node)
 		}
 	}
 }
@@ -375,18 +376,18 @@ func TestAnEpochFencesOnlyTheRangesThatHaveItsKeys(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	c.call(func(context.Context) error {
 		done := make(chan error, 1)
-		holder.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
+		holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
 		return <-done
 	})
 	// The followers have the split in their logs, and may not have heard of its commit.
 	right := ranges.EpochSpan{Span: keys.Span{Start: []byte("m")}, Epoch: someEpoch}
 	for _, n := range c.nodes {
-		n.learnEpoch(right)
+		n.Lifecycle.LearnEpoch(right)
 	}
 	c.advance(2 * time.Second)
 	for _, n := range c.nodes {
-		if n.replicas[theRange] == nil || n.replicas[theRange+1] != nil || n.Status().SnapshotsInstalled > 0 {
-			t.Errorf("node %d has the ranges %v", n.cfg.Node, n.replicas)
+		if n.Replicas.Get(theRange) == nil || n.Replicas.Get(theRange+1) != nil || n.Monitor.Status().SnapshotsInstalled > 0 {
+			t.Errorf("node %d has the ranges %v", n.loop.Node, n.Replicas)
 		}
 	}
 	c.result(c.holderAmong(c.nodes...).write("a", "the left half serves"))
@@ -395,27 +396,12 @@ func TestAnEpochFencesOnlyTheRangesThatHaveItsKeys(t *testing.T) {
 func TestARecoveryWithNoEpochIsRefusedOnceTheClusterHasThem(t *testing.T) {
 	for v, refused := range map[version.Cluster]bool{version.V2: false, version.V3: true} {
 		c, survivor := newTrustingSite(t, v, voters(3)...)
-		b := Rebuilding{Term: 1 << 16, Desc: &ranges.Descriptor{ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100}}
+		b := rebuild.Range{Term: 1 << 16, Desc: &ranges.Descriptor{ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100}}
 		c.call(func(ctx context.Context) error {
-			if err := survivor.Prepare(ctx, []Rebuilding{b}); (err != nil) != refused {
+			if err := survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}); (err != nil) != refused {
 				return fmt.Errorf("at version %d, refused is not %t: %w", v, refused, err)
 			}
 			return nil
 		})
 	}
-}
-
-func FuzzEpochs(f *testing.F) {
-	f.Add(EncodeEpochs(nil))
-	f.Add(EncodeEpochs([]ranges.EpochSpan{{Epoch: 7}, {Space: api.Space_SPACE_SYSTEM, Span: keys.Span{Start: []byte("a"), End: []byte("b")}, Epoch: someEpoch}}))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		all, err := decodeEpochs(data)
-		if err != nil {
-			return
-		}
-		again, err := decodeEpochs(EncodeEpochs(all))
-		if diff := cmp.Diff(all, again, cmpopts.EquateEmpty()); diff != "" || err != nil {
-			t.Fatalf("error %v (-decoded +decoded again):\n%s", err, diff)
-		}
-	})
 }

@@ -11,13 +11,15 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
 func newTrustingSite(t *testing.T, v version.Cluster, roles ...api.Role) (*site, *node) {
 	c, holder := newClusterAt(t, v, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
 	for _, n := range c.nodes {
-		n.cfg.Network, n.cfg.TrustDisk = courier{n}, true
+		n.loop.Network, n.loop.TrustDisk = courier{n}, true
 	}
 	return &site{c}, holder
 }
@@ -39,7 +41,7 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 		left := theRange + ranges.ID(i)
 		c.call(func(context.Context) error {
 			done := make(chan error, 1)
-			holder.Split(left, []byte(key), left+1, func(err error) { done <- err })
+			holder.Replicas.Split(left, []byte(key), left+1, func(err error) { done <- err })
 			return <-done
 		})
 		c.advance(time.Second)
@@ -48,8 +50,8 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 
 	c.boot(second, missed)
 	c.boot(forgetful, rolledBack)
-	forgetful.SetDraining(secondLeads)
-	second.SetDraining(!secondLeads)
+	forgetful.Peers.SetDraining(secondLeads)
+	second.Peers.SetDraining(!secondLeads)
 	c.advance(2 * time.Second)
 	for _, value := range values {
 		c.result(c.holderAmong(second, forgetful).write("z", value))
@@ -63,8 +65,8 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 
 // urgentSnapshot returns the node's keys under the given state, as a range with no majority would send them to another node.
 func (n *node) urgentSnapshot(st replica.State, to *node) []byte {
-	member, _ := st.Desc.On(to.cfg.Node)
-	snap := n.cfg.Engine.Snapshot(st, member.ID)
+	member, _ := st.Desc.On(to.loop.Node)
+	snap := n.loop.Engine.Snapshot(st, member.ID)
 	defer snap.Close()
 	snap.Urgent = true
 	var stream bytes.Buffer
@@ -91,9 +93,9 @@ func (c *site) oldDisk(others ...*node) *node {
 func (c *site) copiesOf(key string, nodes ...*node) (values []string) {
 	for _, n := range nodes {
 		values = append(values, n.keptValues(key)...)
-		if desc, _ := n.Lookup(api.Space_SPACE_USER, []byte(key), false); desc != nil {
+		if desc, _ := n.Replicas.Lookup(api.Space_SPACE_USER, []byte(key), false); desc != nil {
 			get := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte(key)}}}}}
-			resp, err := n.cfg.Engine.Read(&api.Request{Batch: get}, desc)
+			resp, err := n.loop.Engine.Read(&api.Request{Batch: get}, desc)
 			c.must(err)
 			for _, kv := range resp.GetResult().GetResults()[0].GetKvs() {
 				values = append(values, string(kv.Value))
@@ -113,10 +115,10 @@ func (c *site) expectNoWinner(key string, both []string, nodes ...*node) {
 	for _, n := range nodes {
 		answer := n.get(key)
 		if c.advance(2 * time.Second); (*answer).GetResult() != nil {
-			c.t.Errorf("node %d answers %v", n.cfg.Node, *answer)
+			c.t.Errorf("node %d answers %v", n.loop.Node, *answer)
 		}
 	}
-	if !slices.ContainsFunc(nodes, func(n *node) bool { return n.Status().Forked > 0 && n.Status().Conflicts > 0 }) {
+	if !slices.ContainsFunc(nodes, func(n *node) bool { return n.Monitor.Status().Forked > 0 && n.Monitor.Status().Conflicts > 0 }) {
 		c.t.Error("no node reports the conflict")
 	}
 }
@@ -143,13 +145,13 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 				c.boot(first, c.image(first))
 				c.boot(second, c.image(second))
 			}
-			c.advance(2 * witnessWait)
+			c.advance(2 * peer.WitnessWait)
 			c.recoverFrom(second, true, first)
 			c.advance(15 * time.Second)
 			if got, all := c.holderAmong(first, second).valueOf("z"), c.copiesOf("z", first, second); got != "second" || !slices.Equal(all, both) {
 				t.Errorf("the key has %q, and the kept and the live values are %v", got, all)
 			}
-			if first.Status().Forked+second.Status().Forked > 0 {
+			if first.Monitor.Status().Forked+second.Monitor.Status().Forked > 0 {
 				t.Error("a replica is still stopped")
 			}
 		})
@@ -161,9 +163,9 @@ func TestAParentIsKeptWhenOnlyTheSenderOfItsHalvesKnowsOfAnOldDisk(t *testing.T)
 	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
 	c.boot(second, c.image(second))
 	for _, n := range []*node{first, second} {
-		n.replicas[theRange].keeping.restraint = c.now.Mono.Add(3 * time.Second)
+		n.Replicas.Get(theRange).Keeping.Restraint = c.now.Mono.Add(3 * time.Second)
 	}
-	first.Doubt(c.oldDisk(first, second).cfg.Node)
+	first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
 	c.advance(20 * time.Second)
 	c.expectNoWinner("z", []string{"first", "second"}, first, second)
 }
@@ -172,13 +174,13 @@ func TestAParentIsKeptWhenOnlyTheSenderOfItsHalvesKnowsOfAnOldDisk(t *testing.T)
 func TestAnotherHistorysRemovalDeletesNothing(t *testing.T) {
 	c, first, second := forkWithSplits(t, true, nil, "second")
 	c.halt(second)
-	first.Doubt(c.oldDisk(first, second).cfg.Node)
-	proof := *second.replicas[theRange].state.Desc
+	first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
+	proof := *second.Replicas.Get(theRange).State.Desc
 	proof.Generation++
-	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.cfg.Node })
+	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.loop.Node })
 	for range 3 {
 		c.advance(2 * time.Second)
-		first.Forget(&proof)
+		first.Lifecycle.Forget(&proof)
 	}
 	c.advance(time.Second)
 	c.expectNoWinner("z", []string{"first"}, first)
@@ -197,12 +199,14 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 		"a half that the parent has gone past": {nil, func(_ *site, first, _ *node, st *replica.State) {
 			st.Desc.ID, st.Desc.Span.Start, st.Born = 70, []byte("m"), replica.Position{Index: 2, Term: 1}
 		}},
-		"the range has an old disk": {nil, func(c *site, first, second *node, _ *replica.State) { first.Doubt(c.oldDisk(first, second).cfg.Node) }},
+		"the range has an old disk": {nil, func(c *site, first, second *node, _ *replica.State) {
+			first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, first, second := forkWithSplits(t, true, tc.splits, "second")
 			c.halt(second)
-			later := second.replicas[theRange].state
+			later := second.Replicas.Get(theRange).State
 			later.Desc = new(*later.Desc)
 			later.Desc.Generation += 2
 			later.Applied = replica.Position{Index: later.Applied.Index + 20, Term: later.Applied.Term + 5}
@@ -225,15 +229,15 @@ func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *
 	second, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(second)
 	missed, rolledBack := c.image(second), c.image(forgetful)
-	first.replicas[theRange].group.StepDown()
-	first.replicas[theRange].group.Stand()
+	first.Replicas.Get(theRange).Group.StepDown()
+	first.Replicas.Get(theRange).Group.Stand()
 	c.advance(time.Second)
 	goOn(c, first, forgetful)
 	c.halt(first)
 
 	c.boot(second, missed)
 	c.boot(forgetful, rolledBack)
-	second.SetDraining(true)
+	second.Peers.SetDraining(true)
 	c.advance(2 * time.Second)
 	for _, value := range []string{"1", "last"} {
 		c.result(c.holderAmong(forgetful).write("z", value))
@@ -241,7 +245,7 @@ func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *
 	c.halt(forgetful)
 	c.boot(first, c.image(first))
 	if told {
-		second.Doubt(forgetful.cfg.Node)
+		second.Lifecycle.Doubt(forgetful.loop.Node)
 	}
 	c.advance(15 * time.Second)
 	return second.keptValues("z")
@@ -250,7 +254,7 @@ func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *
 func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
 	kept := keptOfLastWrite(t, false, func(c *site, holder, other *node) {
 		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
-			move[0].Transfer(theRange, move[1].cfg.Node, func(error) {})
+			move[0].Replicas.Transfer(theRange, move[1].loop.Node, func(error) {})
 			c.advance(time.Second)
 		}
 	})
@@ -263,11 +267,11 @@ func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
 func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
 	kept := keptOfLastWrite(t, true, func(c *site, holder, other *node) {
 		c.result(holder.write("a", "first"))
-		r := holder.replicas[theRange]
-		r.group.StepDown()
-		r.markDamaged() // So that it does not acquire before the crash.
-		r.group.Stand()
-		c.await("a leader", r.group.Leading)
+		r := holder.Replicas.Get(theRange)
+		r.Group.StepDown()
+		r.Upkeep.MarkDamaged() // So that it does not acquire before the crash.
+		r.Group.Stand()
+		c.await("a leader", r.Group.Leading)
 		c.halt(other)
 		c.advance(100 * time.Millisecond)
 	})
@@ -286,7 +290,7 @@ func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, t
 	c.halt(theirs...)
 	rolledBack := c.image(forgetful)
 	goOnWithout := func(absent, present []*node, value string) {
-		forgetful.SetDraining(true)
+		forgetful.Peers.SetDraining(true)
 		c.advance(3 * time.Second)
 		holder := c.holderAmong(present...)
 		for _, n := range absent {
@@ -310,7 +314,7 @@ func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, t
 	c.halt(forgetful)
 	for _, n := range ours {
 		c.boot(n, c.image(n))
-		n.Doubt(forgetful.cfg.Node)
+		n.Lifecycle.Doubt(forgetful.loop.Node)
 	}
 	c.advance(5 * time.Second)
 	return c, ours, theirs
@@ -319,18 +323,18 @@ func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, t
 // choose does what the recover command does for two histories, in favour of the one that the nodes serve.
 func (c *site) choose(nodes ...*node) (chosen *ranges.Descriptor) {
 	holder := c.holderAmong(nodes...)
-	chosen = holder.replicas[theRange].state.Desc
+	chosen = holder.Replicas.Get(theRange).State.Desc
 	for _, n := range c.nodes {
 		if !n.muted {
 			c.call(func(context.Context) error {
 				done := make(chan error, 1)
-				n.Choose(chosen, n == holder, func(err error) { done <- err })
+				n.Lifecycle.Choose(chosen, n == holder, func(err error) { done <- err })
 				return <-done
 			})
 		}
 	}
 	c.advance(5 * time.Second)
-	return holder.replicas[theRange].state.Desc
+	return holder.Replicas.Get(theRange).State.Desc
 }
 
 func TestOfTwoHistoriesWithNoMemberInCommonTheChosenOneGoesOnAndTheOtherIsKept(t *testing.T) {
@@ -342,9 +346,9 @@ func TestOfTwoHistoriesWithNoMemberInCommonTheChosenOneGoesOnAndTheOtherIsKept(t
 		}
 		c.expectNoWinner("z", []string{"second"}, theirs...)
 		for _, n := range theirs {
-			n.Forget(proof)
-			if c.advance(time.Second); n.leftovers.count() > 0 || !slices.Equal(n.keptValues("z"), []string{"second"}) {
-				t.Errorf("at version %d, node %d has %d leftovers, and keeps %v", v, n.cfg.Node, n.leftovers.count(), n.keptValues("z"))
+			n.Lifecycle.Forget(proof)
+			if c.advance(time.Second); n.Lifecycle.Leftovers.Count() > 0 || !slices.Equal(n.keptValues("z"), []string{"second"}) {
+				t.Errorf("at version %d, node %d has %d leftovers, and keeps %v", v, n.loop.Node, n.Lifecycle.Leftovers.Count(), n.keptValues("z"))
 			}
 		}
 		if got, all := c.holderAmong(ours...).valueOf("z"), c.copiesOf("z", ours...); got != "first" || len(all) != 1 {
@@ -363,12 +367,12 @@ func TestAStoppedReplicaTakesNoSnapshotUntilTheRangeHasBeenOverridden(t *testing
 	for _, v := range []version.Cluster{version.V2, version.V3} {
 		c, ours, theirs := forkApart(t, v, true)
 		joiner := theirs[0]
-		c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
-		if c.advance(10 * time.Second); len(joiner.replicas) > 0 || joiner.Status().Forked != 1 {
-			t.Fatalf("at version %d, the node has %d replicas, and %d have stopped", v, len(joiner.replicas), joiner.Status().Forked)
+		c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
+		if c.advance(10 * time.Second); joiner.Replicas.Count() > 0 || joiner.Monitor.Status().Forked != 1 {
+			t.Fatalf("at version %d, the node has %d replicas, and %d have stopped", v, joiner.Replicas.Count(), joiner.Monitor.Status().Forked)
 		}
 		c.choose(ours...)
-		c.await("a snapshot", func() bool { return len(joiner.replicas) > 0 })
+		c.await("a snapshot", func() bool { return joiner.Replicas.Count() > 0 })
 		if got := c.copiesOf("z", joiner); !slices.Equal(got, []string{"first", "second"}) {
 			t.Errorf("at version %d, the kept and the live values are %v", v, got)
 		}
@@ -385,8 +389,8 @@ func TestChoosingARangesOnlyHistoryStopsNoReplica(t *testing.T) {
 	c.advance(2 * time.Second)
 	c.choose(holder)
 	for _, n := range c.nodes {
-		if status := n.Status(); status.Forked+status.Conflicts > 0 {
-			t.Errorf("node %d has stopped %d replicas, and keeps %d", n.cfg.Node, status.Forked, status.Conflicts)
+		if status := n.Monitor.Status(); status.Forked+status.Conflicts > 0 {
+			t.Errorf("node %d has stopped %d replicas, and keeps %d", n.loop.Node, status.Forked, status.Conflicts)
 		}
 	}
 }
@@ -399,17 +403,17 @@ func TestALearnerThatMeetsAnotherHistorysTombstoneIsReportedAndWorksUnderANewID(
 	c.choose(holder)
 	holder = c.holderAmong(c.nodes...)
 	c.advance(5 * time.Second)
-	joiner.tombstones[theRange] = holder.replicas[theRange].state.Desc.NextReplica
+	joiner.Lifecycle.Tombstones[theRange] = holder.Replicas.Get(theRange).State.Desc.NextReplica
 	refused := func() bool {
-		return slices.ContainsFunc(holder.replicas[theRange].report().Followers, func(f FollowerReport) bool { return f.Refused })
+		return slices.ContainsFunc(holder.Replicas.Get(theRange).Report().Followers, func(f stats.FollowerReport) bool { return f.Refused })
 	}
 
-	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
+	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
 	c.await("the refusal", refused)
 
-	c.reconfigure(holder, ranges.Step{Kind: ranges.RemoveLearner, Node: joiner.cfg.Node})
-	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.cfg.Node})
-	c.await("a snapshot", func() bool { return joiner.replicas[theRange] != nil })
+	c.reconfigure(holder, ranges.Step{Kind: ranges.RemoveLearner, Node: joiner.loop.Node})
+	c.reconfigure(holder, ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
+	c.await("a snapshot", func() bool { return joiner.Replicas.Get(theRange) != nil })
 	if c.advance(time.Second); refused() {
 		t.Error("the new learner counts as refused")
 	}

@@ -12,9 +12,9 @@ import (
 // overhearWrite returns the frames that the holder and another node send each other
 // for a write, by whether they go to the holder.
 func overhearWrite(c *cluster, holder *node) map[bool][][]byte {
-	frames, other := make(map[bool][][]byte), c.other(holder).cfg.Node
+	frames, other := make(map[bool][][]byte), c.other(holder).loop.Node
 	c.overhear = func(from, to ranges.NodeID, frame []byte) {
-		if from+to == holder.cfg.Node+other {
+		if from+to == holder.loop.Node+other {
 			frames[from == other] = append(frames[from == other], slices.Clone(frame))
 		}
 	}
@@ -34,8 +34,8 @@ func TestFrameThatIsCutShortIsCountedAndDoesNoHarm(t *testing.T) {
 	}
 	sum := holder.add("k")
 	c.advance(time.Second)
-	if sum != 1 || !holder.serving() || holder.counters.BadFrames == 0 || other.counters.BadFrames == 0 {
-		t.Errorf("the sum is %d, the holder serves %v, and it counted %d bad frames", sum, holder.Leases(), holder.counters.BadFrames)
+	if sum != 1 || !holder.serving() || holder.loop.Counters.BadFrames == 0 || other.loop.Counters.BadFrames == 0 {
+		t.Errorf("the sum is %d, the holder serves %v, and it counted %d bad frames", sum, holder.Replicas.Leases(), holder.loop.Counters.BadFrames)
 	}
 }
 
@@ -54,7 +54,7 @@ func FuzzFrame(f *testing.F) {
 		if toHolder {
 			from, to = to, from
 		}
-		to.Deliver(from.cfg.Node, frame)
+		to.Deliver(from.loop.Node, frame)
 		for range 2 * health.Silence / step {
 			if c.turn() != nil {
 				return

@@ -17,11 +17,11 @@ func (idleJob) Refuse(*admission.Refusal) {}
 func TestALongReadThatMakesProgressIsNotAStalledDisk(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	var ticket admission.Ticket
-	reader := holder.Admission().NewClient(nil)
+	reader := holder.Server.Admission().NewClient(nil)
 	if refused := reader.Add(&ticket, idleJob{}, &api.Request{Space: api.Space_SPACE_SYSTEM}, reader.Now()); refused != nil {
 		t.Fatal(refused)
 	}
-	holder.board.readsStarted.Add(1)
+	holder.Server.Counts.ReadsStarted.Add(1)
 	for range 150 {
 		c.must(ticket.Proceed(admission.Work{}))
 		if c.advance(100 * time.Millisecond); !holder.serving() {

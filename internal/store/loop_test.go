@@ -4,6 +4,8 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 func TestLoopThatIsNeverIdleLengthensItsRounds(t *testing.T) {
@@ -13,16 +15,16 @@ func TestLoopThatIsNeverIdleLengthensItsRounds(t *testing.T) {
 	turns := 0
 	var overrun func()
 	overrun = func() {
-		time.Sleep(2 * maxRound)
+		time.Sleep(2 * loop.MaxRound)
 		if turns++; turns == 10 {
 			cancel()
 		}
-		holder.inbox.post(overrun, nil)
-		signal(holder.inbox.prompt)
+		holder.loop.Post(overrun, nil)
+		loop.Signal(holder.loop.Prompt)
 	}
-	holder.inbox.post(overrun, nil)
+	holder.loop.Post(overrun, nil)
 	c.must(holder.Run(ctx))
-	if got, want := holder.pulse.round, minRound+9*roundGrowth; got != want {
+	if got, want := holder.loop.Pulse.Round, loop.MinRound+9*loop.RoundGrowth; got != want {
 		t.Errorf("after nine rounds that overran, a round takes %v, want %v", got, want)
 	}
 }

@@ -12,6 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 var lostFromBToY = keys.Span{Start: []byte("b"), End: []byte("y")}
@@ -52,18 +54,18 @@ func (n *node) changeLoss(start, end string, lost bool, restored ...string) **ap
 func (c *site) rebuildAlone(n *node, markLost bool) {
 	const self = 100
 	c.call(func(ctx context.Context) error {
-		found, err := n.Inventory(ctx)
+		found, err := n.Rebuilder.Inventory(ctx)
 		if err != nil {
 			return err
 		}
 		held := found.Copies[0]
-		b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32, MarkLost: markLost}
+		b := rebuild.Range{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32, MarkLost: markLost}
 		b.Desc.Generation, b.Desc.NextReplica = self, self+1
 		if found.StartsEpochs {
 			b.Desc.StartEpoch(ranges.NextRecoveryEpoch(c.Now().Wall.Time(), held.Range.Generation), nil, held.Last.Term, held.Last.Index)
 		}
-		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.cfg.Node, Role: api.Role_ROLE_VOTER}}
-		return errors.Join(n.Prepare(ctx, []Rebuilding{b}), n.Rebuild(ctx, n.Store, b))
+		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.loop.Node, Role: api.Role_ROLE_VOTER}}
+		return errors.Join(n.Rebuilder.Prepare(ctx, []rebuild.Range{b}), n.Rebuilder.Rebuild(ctx, n.Rebuilder, b))
 	})
 	n.cluster.await("the lease", n.serving)
 }
@@ -87,8 +89,8 @@ func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
 			}
 			c.halt(c.around(survivor)...)
 			c.advance(15 * time.Second)
-			c.must(survivor.cfg.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
-			survivor.cfg.Version = version.NewGate(tc.gate)
+			c.must(survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
+			survivor.loop.Version = version.NewGate(tc.gate)
 			c.rebuildAlone(survivor, tc.told)
 			want := map[string]string{"a": "kept", "aa": "absent", "c": tc.want, "x": tc.want, "z": "kept"}
 			survivor.expectReads(want)
@@ -116,8 +118,8 @@ func TestLostKeysOutlastAFailoverAndASplit(t *testing.T) {
 	want := map[string]string{"a": "absent", "b": keysLost, "c": "restored", "cc": "absent", "d": keysLost, "m": keysLost, "y": "absent"}
 	holder.expectReads(want)
 
-	holder.Split(theRange, []byte("m"), theRange+1, func(err error) { c.must(err) })
-	c.await("both leases", func() bool { return len(holder.Leases()) == 2 })
+	holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(err error) { c.must(err) })
+	c.await("both leases", func() bool { return len(holder.Replicas.Leases()) == 2 })
 	holder.expectReads(want)
 	if resume := c.result(holder.changeLoss("", "", false)).Resume; string(resume) != "m" {
 		t.Errorf("the release stopped at %q", resume)
@@ -127,13 +129,13 @@ func TestLostKeysOutlastAFailoverAndASplit(t *testing.T) {
 
 func TestAKeyThatIsBeingRestoredNeverReadsAsAbsent(t *testing.T) {
 	c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Lost: keys.NewSet(lostFromBToY)}, func(*node) {}, voters(3)...)
-	holder.stalled[ApplyLane] = true
+	holder.stalled[loop.ApplyLane] = true
 	restore := holder.changeLoss("b", "y", false, "c")
-	c.await("the entry to apply", func() bool { return holder.replicas[theRange].state.Lost == nil })
-	holder.replicas[theRange].publishGrant() // As any renewal would.
+	c.await("the entry to apply", func() bool { return holder.Replicas.Get(theRange).State.Lost == nil })
+	holder.Replicas.Get(theRange).PublishGrant() // As any renewal would.
 	read := holder.get("c")
 	c.advance(5 * step)
-	holder.stalled[ApplyLane] = false
+	holder.stalled[loop.ApplyLane] = false
 	if c.result(restore); c.outcome(read) != "restored" {
 		t.Errorf("the key read as %s", c.outcome(read))
 	}

@@ -15,6 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 // roomToOpen holds two write buffers. An engine that cannot write its manifest ends the process.
@@ -30,7 +32,7 @@ type OldFiles struct {
 // Use runs a store on the files for as long as use takes. That store reaches no peer, and
 // is good for an inventory and as the source of a rebuild. It has whatever can be read of
 // the log, in memory, and never changes the log's files.
-func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) error) (err error) {
+func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*rebuild.Service) error) (err error) {
 	// Opening a state that is missing would create one.
 	if _, err := f.FS.Stat(f.StateDir); err != nil {
 		return err
@@ -46,7 +48,7 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) err
 		return err
 	}
 	defer func() { err = errors.Join(err, engine.Close()) }()
-	cfg := Config{
+	cfg := loop.Config{
 		Node: f.Node, Process: 1, FS: vfs.NewMem(), LogDir: "log", Engine: engine,
 		Clock: now, Network: nowhere{}, Logger: slog.New(slog.DiscardHandler), Copied: true,
 		Version: version.NewGate(version.Oldest),
@@ -62,20 +64,20 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*Store) err
 	stopped := make(chan error, 1)
 	go func() { stopped <- s.Run(running) }()
 	// A half that has a log is born only once its parent has applied the split.
-	err = s.onLoop(ctx, func(done func(error)) {
-		s.host.Process()
-		s.index.publish()
+	err = s.loop.OnLoop(ctx, func(done func(error)) {
+		s.loop.Host.Process()
+		s.Replicas.PublishIndex()
 		done(nil)
 	})
 	if err == nil {
-		err = use(s)
+		err = use(s.Rebuilder)
 	}
 	stop()
 	return errors.Join(err, <-stopped)
 }
 
 // salvageLog gives cfg a log with the entries that follow each replica's state, and those of the halves that they split off.
-func (f OldFiles) salvageLog(cfg Config) error {
+func (f OldFiles) salvageLog(cfg loop.Config) error {
 	states, _, err := cfg.Engine.Load()
 	if err != nil {
 		return err
@@ -127,4 +129,6 @@ func (nowhere) Send(ranges.NodeID, []byte) {}
 
 func (nowhere) SendHeartbeat(ranges.NodeID, []byte) {}
 
-func (nowhere) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) { done(ErrStopped) }
+func (nowhere) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) {
+	done(loop.ErrStopped)
+}

@@ -9,6 +9,8 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 // The engine on disk has only the parent, so each half's writes are in a log that no stored replica names.
@@ -21,7 +23,7 @@ func TestOldFilesHaveTheWritesToHalvesThatWereNeverFlushed(t *testing.T) {
 		left := theRange + ranges.ID(i)
 		c.call(func(context.Context) error {
 			done := make(chan error, 1)
-			holder.Split(left, []byte(key), left+1, func(err error) { done <- err })
+			holder.Replicas.Split(left, []byte(key), left+1, func(err error) { done <- err })
 			return <-done
 		})
 		c.advance(time.Second)
@@ -32,11 +34,11 @@ func TestOldFilesHaveTheWritesToHalvesThatWereNeverFlushed(t *testing.T) {
 	c.halt(holder)
 
 	keeper := c.other(holder)
-	files := OldFiles{Node: holder.cfg.Node, FS: c.withLogOf(holder, unsplit), LogDir: "log", StateDir: "state"}
-	c.must(files.Use(t.Context(), clock.System{}, func(old *Store) error {
+	files := OldFiles{Node: holder.loop.Node, FS: c.withLogOf(holder, unsplit), LogDir: "log", StateDir: "state"}
+	c.must(files.Use(t.Context(), clock.System{}, func(old *rebuild.Service) error {
 		found, err := old.Inventory(t.Context())
 		for _, held := range found.Copies {
-			c.must(keeper.KeepCopy(t.Context(), old, held))
+			c.must(keeper.Rebuilder.KeepCopy(t.Context(), old, held))
 		}
 		return err
 	}))
@@ -56,7 +58,7 @@ func TestACopyFromAnUnrelatedRecoveryIsKeptWhicheverEpochIsHigher(t *testing.T) 
 	}
 	for epoch, want := range map[ranges.RecoveryEpoch]bool{someEpoch - 1: true, someEpoch: false, someEpoch + 1: true} {
 		held := &api.RangeCopy{Range: recovered(epoch).Proto(), Head: &api.LogPosition{Term: uint64(epoch), Index: 12}}
-		if got := Lacks(recovered(someEpoch), held); got != want {
+		if got := lifecycle.Lacks(recovered(someEpoch), held); got != want {
 			t.Errorf("a copy in epoch %d is kept: %t, want %t", epoch, got, want)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestNodeWithAFullDiskGivesItsLeaseAway(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
-	holder.SetDiskFull(true)
+	holder.Peers.SetDiskFull(true)
 	c.await("another holder", func() bool { return c.other(holder).serving() || c.other(c.other(holder)).serving() })
 }
 
@@ -19,10 +19,10 @@ func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
 		c, holder := newCluster(t, voters(3)...)
 		for n := holder; fullPeers > 0; fullPeers-- {
 			n = c.other(n)
-			n.SetDiskFull(true)
+			n.Peers.SetDiskFull(true)
 		}
 		c.advance(2 * health.Beat)
-		holder.SetDiskFull(true)
+		holder.Peers.SetDiskFull(true)
 		id := &api.RequestID{UnixMilli: clock.Wall(1e18).UnixMilli(), Nonce: make([]byte, 16)}
 		answer := holder.submit(id, &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte("k")}}})
 		c.await("an answer", func() bool { return *answer != nil })
@@ -42,7 +42,7 @@ func TestFullDiskStillGivesARepeatItsFirstResult(t *testing.T) {
 	}
 	first := add(1)
 	for _, n := range c.nodes {
-		n.SetDiskFull(true)
+		n.Peers.SetDiskFull(true)
 	}
 	c.advance(2 * health.Beat)
 	if got := add(2); got.Error.GetCode() != api.Code_CODE_DISK_FULL {

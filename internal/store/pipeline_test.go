@@ -28,8 +28,8 @@ func TestASmallWriteGoesAheadOfLargeOnesThatWait(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	controller := admission.New(admission.Config{Threads: 16})
 	defer controller.Close()
-	p := holder.replicas[theRange].writes.open.Load()
-	p.busy = true // as while a costly write is evaluated
+	p := holder.Replicas.Get(theRange).Door.Pipeline.Load()
+	p.Busy = true // as while a costly write is evaluated
 	var order []int
 	for i, size := range []int{40 << 10, 40 << 10, 40 << 10, 10} {
 		req := &api.Request{
@@ -37,7 +37,7 @@ func TestASmallWriteGoesAheadOfLargeOnesThatWait(t *testing.T) {
 			Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: []byte("a"), Value: make([]byte, size)}}}}},
 		}
 		job := &servedJob{taken: make(chan struct{}), serve: func(ticket *admission.Ticket) {
-			holder.Serve(req, ticket, func(*api.Response) { order = append(order, i) })
+			holder.Server.Serve(req, ticket, func(*api.Response) { order = append(order, i) })
 		}}
 		from := controller.NewClient(nil)
 		if refused := from.Add(&job.ticket, job, req, from.Now()); refused != nil {
@@ -46,7 +46,7 @@ func TestASmallWriteGoesAheadOfLargeOnesThatWait(t *testing.T) {
 		from.Start()
 		<-job.taken
 	}
-	p.drain()
+	p.Drain()
 	c.await("four answers", func() bool { return len(order) == 4 })
 	if want := []int{3, 0, 1, 2}; !slices.Equal(order, want) {
 		t.Errorf("the writes applied in the order %v, want %v", order, want)
@@ -70,9 +70,9 @@ func TestLargestWriteReachesEveryReplica(t *testing.T) {
 		}
 	}
 	answer := new(*api.Response)
-	holder.Submit(&api.Request{Id: id(values), Batch: &api.Batch{ThenOps: ops}}, func(resp *api.Response) { *answer = resp })
+	holder.Server.Submit(&api.Request{Id: id(values), Batch: &api.Batch{ThenOps: ops}}, func(resp *api.Response) { *answer = resp })
 	c.result(answer)
 	for _, n := range c.nodes {
-		c.await("the write to apply", func() bool { return n.replicas[theRange].state.Revision == (*answer).Revision })
+		c.await("the write to apply", func() bool { return n.Replicas.Get(theRange).State.Revision == (*answer).Revision })
 	}
 }

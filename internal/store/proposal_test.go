@@ -11,7 +11,7 @@ func TestNoCommandOfVersion3IsLoggedWhileThePreviousReleaseMayBeAMember(t *testi
 	_, holder := newClusterAt(t, version.V2, replica.State{Applied: replica.Origin}, func(*node) {}, voters(3)...)
 	refused := func(c replica.Command) (panicked bool) {
 		defer func() { panicked = recover() != nil }()
-		holder.replicas[theRange].encode(&c)
+		holder.Replicas.Get(theRange).Encode(&c)
 		return false
 	}
 	later := []replica.Command{{Kind: replica.Prove}, {Kind: replica.NewEpoch}, {Kind: replica.Write, Loss: new(replica.LossChange)}}
@@ -23,7 +23,7 @@ func TestNoCommandOfVersion3IsLoggedWhileThePreviousReleaseMayBeAMember(t *testi
 	if refused(replica.Command{Kind: replica.Outbid}) {
 		t.Error("a command of version 2 was refused")
 	}
-	holder.cfg.Version.Advance(version.Stage{Floor: version.V3})
+	holder.loop.Version.Advance(version.Stage{Floor: version.V3})
 	for _, c := range later {
 		if refused(c) {
 			t.Errorf("a command of kind %d was refused after the floor had risen", c.Kind)

@@ -18,6 +18,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/checkpoint"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 // courier is a node's network. It carries snapshots too, and nothing to a halted node.
@@ -32,7 +37,7 @@ func (n courier) Send(to ranges.NodeID, frame []byte) {
 func (n courier) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
 	var stream bytes.Buffer
 	if _, err := snap.WriteTo(&stream); err != nil || n.muted {
-		done(errors.Join(err, ErrStopped))
+		done(errors.Join(err, loop.ErrStopped))
 		return
 	}
 	n.cluster.nodes[to-1].ReceiveSnapshot(&stream, done)
@@ -44,17 +49,17 @@ type site struct{ *cluster }
 func newSite(t *testing.T, roles ...api.Role) (*site, *node) {
 	c, holder := newCluster(t, roles...)
 	for _, n := range c.nodes {
-		n.cfg.Network = courier{n}
+		n.loop.Network = courier{n}
 	}
 	return &site{c}, holder
 }
 
 // image returns a copy of a node's disk.
 func (c *site) image(n *node) vfs.FS {
-	c.must(n.cfg.Engine.Flush())
+	c.must(n.loop.Engine.Flush())
 	image := vfs.NewMem()
-	for _, dir := range []string{"log", "state", conflictsName} {
-		_, err := vfs.Clone(n.cfg.FS, image, dir, dir)
+	for _, dir := range []string{"log", "state", lifecycle.ConflictsName} {
+		_, err := vfs.Clone(n.loop.FS, image, dir, dir)
 		c.must(err)
 	}
 	return image
@@ -63,13 +68,13 @@ func (c *site) image(n *node) vfs.FS {
 // halt makes nodes stop writing, sending and receiving.
 func (c *site) halt(nodes ...*node) {
 	for _, n := range nodes {
-		n.muted, n.stalled[LogLane] = true, true
+		n.muted, n.stalled[loop.LogLane] = true, true
 	}
 }
 
 // boot starts a node's next process on the given disk.
 func (c *site) boot(n *node, fs vfs.FS) {
-	cfg := n.cfg
+	cfg := n.loop.Config
 	c.must(n.Stop())
 	engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	c.must(err)
@@ -77,7 +82,7 @@ func (c *site) boot(n *node, fs vfs.FS) {
 	clear(n.jobs[:])
 	n.Store, err = New(cfg)
 	c.must(err)
-	n.muted, n.stalled[LogLane] = false, false
+	n.muted, n.stalled[loop.LogLane] = false, false
 	booted := n.Store
 	c.t.Cleanup(func() { c.must(errors.Join(booted.Stop(), engine.Close())) })
 }
@@ -120,10 +125,10 @@ func (n *node) valueOf(key string) string {
 
 // keptValues returns the key's value in each history that the node has kept.
 func (n *node) keptValues(key string) (values []string) {
-	paths, err := n.Conflicts()
+	paths, err := n.Lifecycle.Conflicts()
 	n.cluster.must(err)
 	for _, path := range paths {
-		data, err := disk.ReadFile(n.cfg.FS, path)
+		data, err := disk.ReadFile(n.loop.FS, path)
 		n.cluster.must(err)
 		_, err = state.ReadSnapshot(bytes.NewReader(data), func(kv *api.KeyValue) error {
 			if string(kv.Key) == key {
@@ -148,7 +153,7 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 		{name: "it has split the range", after: func(c *site, holder *node) {
 			c.call(func(context.Context) error {
 				done := make(chan error, 1)
-				holder.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
+				holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(err error) { done <- err })
 				return <-done
 			})
 			c.advance(time.Second)
@@ -168,7 +173,7 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 			}
 			// The crash takes the holder's engine back to its last flush.
 			c.must(unflushed.RemoveAll("log"))
-			_, err := vfs.Clone(holder.cfg.FS, unflushed, "log", "log")
+			_, err := vfs.Clone(holder.loop.FS, unflushed, "log", "log")
 			c.must(err)
 			c.halt(holder)
 			c.boot(absent, missed)
@@ -179,7 +184,7 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 			// The forgetful node is found out, and takes no further part.
 			c.halt(forgetful)
 			c.boot(holder, unflushed)
-			holder.Doubt(forgetful.cfg.Node)
+			holder.Lifecycle.Doubt(forgetful.loop.Node)
 			c.advance(15 * time.Second)
 			c.expectNoWinner("balance", []string{"1000", "150"}, holder, absent)
 		})
@@ -205,7 +210,7 @@ func forkInOneTerm(t *testing.T, leaderLasts bool) {
 		c.result(holder.write("balance", value))
 		c.result(holder.write("commit", value))
 		c.advance(time.Second)
-		return holder.replicas[theRange].state.Lease.Term
+		return holder.Replicas.Get(theRange).State.Lease.Term
 	}
 	c.boot(first, c.image(first))
 	firstTerm := writeIn("1000", first, forgetful)
@@ -213,7 +218,7 @@ func forkInOneTerm(t *testing.T, leaderLasts bool) {
 	c.boot(absent, missed)
 	c.boot(forgetful, rolledBack)
 	// The node that is about to be found out must not be the one that leads.
-	forgetful.SetDraining(true)
+	forgetful.Peers.SetDraining(true)
 	if secondTerm := writeIn("150", absent, forgetful); secondTerm != firstTerm {
 		t.Fatalf("the histories are in terms %d and %d", firstTerm, secondTerm)
 	}
@@ -221,7 +226,7 @@ func forkInOneTerm(t *testing.T, leaderLasts bool) {
 	want := []string{"1000", "150"}
 	if leaderLasts {
 		// The two never meet, so the forgetful one goes on giving the leader its majority.
-		first.cfg.Network, forgetful.cfg.Network = onlyTo{courier{first}, absent}, onlyTo{courier{forgetful}, absent}
+		first.loop.Network, forgetful.loop.Network = onlyTo{courier{first}, absent}, onlyTo{courier{forgetful}, absent}
 	} else {
 		// This log is the longer, and its last write follows an entry that the other seems to have.
 		c.result(absent.write("balance", "200"))
@@ -231,7 +236,7 @@ func forkInOneTerm(t *testing.T, leaderLasts bool) {
 	}
 	c.boot(first, c.image(first))
 	c.advance(10 * time.Second)
-	if both := c.copiesOf("balance", first, absent); !slices.Equal(both, want) || first.Status().Forked+absent.Status().Forked == 0 {
+	if both := c.copiesOf("balance", first, absent); !slices.Equal(both, want) || first.Monitor.Status().Forked+absent.Monitor.Status().Forked == 0 {
 		t.Errorf("no replica has stopped, or the kept and the live balances are %v", both)
 	}
 }
@@ -243,7 +248,7 @@ type onlyTo struct {
 }
 
 func (n onlyTo) Send(to ranges.NodeID, frame []byte) {
-	if to == n.peer.cfg.Node {
+	if to == n.peer.loop.Node {
 		n.courier.Send(to, frame)
 	}
 }
@@ -265,24 +270,24 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 			c.halt(c.around(survivor)...)
 			c.advance(15 * time.Second)
 			// Only system ranges have spares. Like them, a user range at this version marks no key as lost.
-			survivor.cfg.Version = version.NewGate(version.V2)
+			survivor.loop.Version = version.NewGate(version.V2)
 			c.call(func(ctx context.Context) error {
-				err := survivor.cfg.Engine.NoteLost(api.Space_SPACE_USER, tc.lost)
-				found, listErr := survivor.Inventory(ctx)
+				err := survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, tc.lost)
+				found, listErr := survivor.Rebuilder.Inventory(ctx)
 				if err := errors.Join(err, listErr); err != nil {
 					return err
 				}
 				held := found.Copies[0]
-				b := Rebuilding{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32}
+				b := rebuild.Range{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32}
 				b.Desc.NextReplica = 101
 				b.Desc.StartEpoch(someEpoch, nil, held.Last.Term, held.Last.Index)
-				b.Desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
+				b.Desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.loop.Node, Role: api.Role_ROLE_VOTER}}
 				for _, key := range []string{"a", "b", "d"} {
 					b.Spares = append(b.Spares, &api.KeyValue{Key: []byte(key), Value: []byte("spare"), CreateRevision: 1, ModRevision: 1, Version: 1})
 				}
-				return errors.Join(survivor.Prepare(ctx, []Rebuilding{b}), survivor.Rebuild(ctx, survivor.Store, b))
+				return errors.Join(survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}), survivor.Rebuilder.Rebuild(ctx, survivor.Rebuilder, b))
 			})
-			c.await("the lease", func() bool { return len(survivor.Leases()) == 1 })
+			c.await("the lease", func() bool { return len(survivor.Replicas.Leases()) == 1 })
 			var got []string
 			for _, key := range all {
 				got = append(got, survivor.valueOf(key))
@@ -296,16 +301,16 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 
 func TestARangeStartsEmptyWhereTheEngineHasLostKeys(t *testing.T) {
 	c, survivor := newSite(t, voters(3)...)
-	b := Rebuilding{Term: 1 << 16, Revision: 1 << 32, Desc: &ranges.Descriptor{
+	b := rebuild.Range{Term: 1 << 16, Revision: 1 << 32, Desc: &ranges.Descriptor{
 		ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: someEpoch, NextReplica: 101, Recoveries: []ranges.Recovery{{Epoch: someEpoch}},
-		Replicas: []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}},
+		Replicas: []ranges.Replica{{ID: 100, Node: survivor.loop.Node, Role: api.Role_ROLE_VOTER}},
 	}}
 	c.call(func(ctx context.Context) error {
-		return errors.Join(survivor.cfg.Engine.NoteLost(b.Desc.Space, keys.Span{Start: []byte("b"), End: []byte("d")}),
-			survivor.Prepare(ctx, []Rebuilding{b}), survivor.Rebuild(ctx, survivor.Store, b))
+		return errors.Join(survivor.loop.Engine.NoteLost(b.Desc.Space, keys.Span{Start: []byte("b"), End: []byte("d")}),
+			survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}), survivor.Rebuilder.Rebuild(ctx, survivor.Rebuilder, b))
 	})
-	if lost, _ := survivor.cfg.Engine.LossesIn(b.Desc.Space, b.Desc.Span); survivor.replicas[b.Desc.ID] == nil || len(lost) > 0 {
-		t.Errorf("the replica is %v, and %v is lost", survivor.replicas[b.Desc.ID], lost)
+	if lost, _ := survivor.loop.Engine.LossesIn(b.Desc.Space, b.Desc.Span); survivor.Replicas.Get(b.Desc.ID) == nil || len(lost) > 0 {
+		t.Errorf("the replica is %v, and %v is lost", survivor.Replicas.Get(b.Desc.ID), lost)
 	}
 }
 
@@ -318,34 +323,34 @@ func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 	survivor.write("y", "logged")
 	survivor.write("a", "logged too")
 	c.advance(5 * step)
-	survivor.Split(theRange, []byte("m"), theRange+1, func(error) {})
+	survivor.Replicas.Split(theRange, []byte("m"), theRange+1, func(error) {})
 	c.advance(5 * step)
 	c.advance(15 * time.Second)
 
-	var found Inventory
+	var found rebuild.Inventory
 	c.call(func(ctx context.Context) (err error) {
-		found, err = survivor.Inventory(ctx)
-		return errors.Join(err, survivor.Bar(ctx, []ranges.NodeID{lost[0].cfg.Node, lost[1].cfg.Node}))
+		found, err = survivor.Rebuilder.Inventory(ctx)
+		return errors.Join(err, survivor.Rebuilder.Bar(ctx, []ranges.NodeID{lost[0].loop.Node, lost[1].loop.Node}))
 	})
-	var all []Rebuilding
+	var all []rebuild.Range
 	for _, held := range found.Copies {
 		desc := ranges.FromProto(held.Range)
 		desc.NextReplica = 101
 		desc.StartEpoch(someEpoch, nil, held.Last.Term, held.Last.Index)
-		desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.cfg.Node, Role: api.Role_ROLE_VOTER}}
-		all = append(all, Rebuilding{Desc: desc, Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32})
+		desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.loop.Node, Role: api.Role_ROLE_VOTER}}
+		all = append(all, rebuild.Range{Desc: desc, Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32})
 	}
-	if len(all) != 2 || survivor.replicas[theRange+1] != nil {
-		t.Fatalf("the inventory has %d copies, and the store %d replicas", len(all), len(survivor.replicas))
+	if len(all) != 2 || survivor.Replicas.Get(theRange+1) != nil {
+		t.Fatalf("the inventory has %d copies, and the store %d replicas", len(all), survivor.Replicas.Count())
 	}
 	// It crashes after each step.
-	c.call(func(ctx context.Context) error { return survivor.Prepare(ctx, all) })
+	c.call(func(ctx context.Context) error { return survivor.Rebuilder.Prepare(ctx, all) })
 	for _, b := range all {
 		c.boot(survivor, c.image(survivor))
-		c.advance(2 * witnessWait)
-		c.call(func(ctx context.Context) error { return survivor.Rebuild(ctx, survivor.Store, b) })
+		c.advance(2 * peer.WitnessWait)
+		c.call(func(ctx context.Context) error { return survivor.Rebuilder.Rebuild(ctx, survivor.Rebuilder, b) })
 	}
-	c.await("both leases", func() bool { return len(survivor.Leases()) == 2 })
+	c.await("both leases", func() bool { return len(survivor.Replicas.Leases()) == 2 })
 	for key, want := range map[string]string{"z": "committed", "y": "logged", "a": "logged too"} {
 		if got := survivor.valueOf(key); got != want {
 			t.Errorf("%s reads %q, want %q", key, got, want)
@@ -357,7 +362,7 @@ func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 		c.boot(n, c.image(n))
 	}
 	for range 200 {
-		if err := c.turn(); errors.Is(err, ErrOldDisk) {
+		if err := c.turn(); errors.Is(err, loop.ErrOldDisk) {
 			return
 		}
 	}
@@ -376,7 +381,7 @@ func TestAReplicaWithAHoleInItsLogCountsOnlyAfterASnapshot(t *testing.T) {
 		c.result(holder.write("later", fmt.Sprint(i)))
 	}
 	c.must(harmed.RemoveAll("log"))
-	_, err := vfs.Clone(holed.cfg.FS, harmed, "log", "log")
+	_, err := vfs.Clone(holed.loop.FS, harmed, "log", "log")
 	c.must(err)
 	c.smudgeLog(harmed, "a value to damage")
 	c.halt(holder)
@@ -384,14 +389,14 @@ func TestAReplicaWithAHoleInItsLogCountsOnlyAfterASnapshot(t *testing.T) {
 	c.boot(holed, harmed)
 	// It stays absent after a restart too, and the other's snapshot is too old for it.
 	for range 2 {
-		if c.advance(10 * time.Second); away.serving() || holed.replicas[theRange] != nil {
+		if c.advance(10 * time.Second); away.serving() || holed.Replicas.Get(theRange) != nil {
 			t.Fatal("a replica that lacks an acknowledged write takes part")
 		}
 		c.boot(holed, c.image(holed))
 	}
 
 	c.boot(holder, c.image(holder))
-	c.await("a snapshot", func() bool { return holed.replicas[theRange] != nil })
+	c.await("a snapshot", func() bool { return holed.Replicas.Get(theRange) != nil })
 	c.advance(2 * time.Second)
 	c.halt(holder)
 	c.advance(2 * time.Second)
@@ -420,10 +425,10 @@ func TestAFollowerThatNeedsADamagedEntryGetsASnapshot(t *testing.T) {
 	c.result(holder.write("key", "a value to damage"))
 	c.advance(time.Second)
 
-	c.smudgeLog(holder.cfg.FS, "a value to damage")
+	c.smudgeLog(holder.loop.FS, "a value to damage")
 	c.boot(behind, missed)
-	c.advance(tidyEvery)
-	c.await("a snapshot", func() bool { return behind.Status().SnapshotsInstalled > 0 })
+	c.advance(checkpoint.TidyEvery)
+	c.await("a snapshot", func() bool { return behind.Monitor.Status().SnapshotsInstalled > 0 })
 	if got := holder.valueOf("key"); got != "a value to damage" {
 		t.Errorf("the key reads %q", got)
 	}
@@ -431,7 +436,7 @@ func TestAFollowerThatNeedsADamagedEntryGetsASnapshot(t *testing.T) {
 	c.advance(10 * time.Second)
 	c.result(holder.write("other", ""))
 	c.advance(step)
-	if c.boot(holder, c.image(holder)); holder.log.Skipped() == 0 {
+	if c.boot(holder, c.image(holder)); holder.loop.Log.Skipped() == 0 {
 		t.Error("no write was skipped")
 	}
 }
@@ -441,16 +446,16 @@ func TestADoubtedSourceIsKeptIfARangeIsRebuiltFromPartOfIt(t *testing.T) {
 		c, survivor := newTrustingSite(t, version.Latest, voters(3)...)
 		c.result(survivor.write("z", "acknowledged"))
 		c.halt(c.around(survivor)...)
-		survivor.Doubt(c.other(survivor).cfg.Node)
+		survivor.Lifecycle.Doubt(c.other(survivor).loop.Node)
 		c.advance(15 * time.Second)
 		c.call(func(ctx context.Context) error {
-			found, err := survivor.Inventory(ctx)
+			found, err := survivor.Rebuilder.Inventory(ctx)
 			if err != nil {
 				return err
 			}
-			b := Rebuilding{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}
+			b := rebuild.Range{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}
 			b.Desc.Generation, b.Desc.Span.End = 100, []byte(end)
-			return survivor.Prepare(ctx, []Rebuilding{b})
+			return survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b})
 		})
 		if kept := survivor.keptValues("z"); !slices.Equal(kept, want) {
 			t.Errorf("with a range that ends at %q, the kept histories have %v", end, kept)

@@ -10,7 +10,7 @@ import (
 func TestAWriteSurvivesARollbackWithNoWitnessInReach(t *testing.T) {
 	c, _ := newSite(t, voters(3)...)
 	for i, n := range c.nodes {
-		n.cfg.Incarnation = proof.NewIncarnation(uint64(i+1)<<8, false)
+		n.loop.Incarnation = proof.NewIncarnation(uint64(i+1)<<8, false)
 		c.boot(n, c.image(n))
 	}
 	holder := c.holderAmong(c.nodes...)
@@ -23,7 +23,7 @@ func TestAWriteSurvivesARollbackWithNoWitnessInReach(t *testing.T) {
 	c.result(holder.write("balance", "1000"))
 	c.halt(holder)
 	c.boot(absent, missed)
-	forgetful.cfg.Incarnation = proof.NewIncarnation(1<<40, false)
+	forgetful.loop.Incarnation = proof.NewIncarnation(1<<40, false)
 	c.boot(forgetful, rolledBack)
 	if c.advance(20 * time.Second); absent.serving() || forgetful.serving() {
 		t.Fatal("two nodes that lack the write serve the range")

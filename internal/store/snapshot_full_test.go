@@ -11,14 +11,14 @@ func TestAFullDiskTakesAnUrgentSnapshotOnlyOfARangeThatIsShortOfReplicas(t *test
 	for replicas, taken := range map[int]bool{3: true, 5: false} {
 		c, holder := newSite(t, voters(replicas)...)
 		full := c.other(holder)
-		full.SetDiskFull(true)
+		full.Peers.SetDiskFull(true)
 		c.advance(time.Second)
-		later := holder.replicas[theRange].state
+		later := holder.Replicas.Get(theRange).State
 		later.Applied.Index += 20
 		c.halt(c.around(full)...)
 		snapshot := holder.urgentSnapshot(later, full)
 		err := c.offer(full, snapshot)
-		if got := full.replicas[theRange].state.Applied.Index == later.Applied.Index; got != taken {
+		if got := full.Replicas.Get(theRange).State.Applied.Index == later.Applied.Index; got != taken {
 			t.Errorf("with %d replicas, taking the snapshot is %t: %v", replicas, got, err)
 		}
 	}
@@ -42,19 +42,19 @@ func TestAFullDiskTakesASnapshotThatFreesSpace(t *testing.T) {
 			full := c.other(holder)
 			holder.put(1, "a", tc.before)
 			holder.put(2, "z", random[:1000])
-			full.SetDiskFull(true)
+			full.Peers.SetDiskFull(true)
 			c.advance(5 * time.Second)
-			c.must(full.cfg.Engine.Flush())
+			c.must(full.loop.Engine.Flush())
 			full.deaf = true
 			holder.put(3, "a", tc.after)
 			if tc.split {
-				holder.Split(theRange, []byte("m"), theRange+1, c.must)
+				holder.Replicas.Split(theRange, []byte("m"), theRange+1, c.must)
 				c.advance(time.Second)
-				holder.Measure(theRange, func(_ int64, err error) { c.must(err) })
+				holder.Repairer.Measure(theRange, func(_ int64, err error) { c.must(err) })
 			}
 			c.advance(5 * time.Second)
 
-			later := holder.replicas[theRange].state
+			later := holder.Replicas.Get(theRange).State
 			err := c.offer(full, holder.urgentSnapshot(later, full))
 			if taken := full.applied() == later.Applied.Index; taken != tc.taken {
 				t.Errorf("taking the snapshot is %t: %v", taken, err)

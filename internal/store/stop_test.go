@@ -10,7 +10,7 @@ import (
 func TestRunOutlastsAReadThatWaitsOnTheDisk(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	holder.add("k")
-	c.must(holder.cfg.Engine.Flush())
+	c.must(holder.loop.Engine.Flush())
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 

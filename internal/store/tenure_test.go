@@ -8,20 +8,21 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 func TestNewHolderWaitsForItsEngine(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	target := c.other(holder)
-	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
-	target.stalled[ApplyLane] = true
+	c.await("a fit target", func() bool { return holder.Peers.Node(target.loop.Node).Condition == health.Fit })
+	target.stalled[loop.ApplyLane] = true
 	holder.add("k")
-	holder.Transfer(theRange, target.cfg.Node, c.must)
-	c.await("the acquisition", target.replicas[theRange].holding)
+	holder.Replicas.Transfer(theRange, target.loop.Node, c.must)
+	c.await("the acquisition", target.Replicas.Get(theRange).Holding)
 
 	answer := target.get("k")
 	c.advance(health.Beat)
-	target.stalled[ApplyLane] = false
+	target.stalled[loop.ApplyLane] = false
 	if kvs := c.result(answer).Kvs; len(kvs) != 1 {
 		t.Errorf("a read missed an acknowledged write: got %v", kvs)
 	}
@@ -30,19 +31,19 @@ func TestNewHolderWaitsForItsEngine(t *testing.T) {
 func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	target := c.other(holder)
-	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
-	holder.Transfer(theRange, target.cfg.Node, c.must)
-	r := target.replicas[theRange]
-	c.await("the acquisition to be proposed", r.acquiring)
-	target.stalled[LogLane] = true // So that it cannot apply.
+	c.await("a fit target", func() bool { return holder.Peers.Node(target.loop.Node).Condition == health.Fit })
+	holder.Replicas.Transfer(theRange, target.loop.Node, c.must)
+	r := target.Replicas.Get(theRange)
+	c.await("the acquisition to be proposed", r.Acquiring)
+	target.stalled[loop.LogLane] = true // So that it cannot apply.
 
 	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
 	write, read := target.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}}), target.get("k")
 	c.advance(2 * step) // One to admit the write, and one to propose it once it is evaluated.
-	if !r.acquiring() || target.counters.Writes != 1 || *write != nil || *read != nil {
-		t.Fatalf("it has proposed %d writes, and answered %v and %v", target.counters.Writes, *write, *read)
+	if !r.Acquiring() || target.loop.Counters.Writes != 1 || *write != nil || *read != nil {
+		t.Fatalf("it has proposed %d writes, and answered %v and %v", target.loop.Counters.Writes, *write, *read)
 	}
-	target.stalled[LogLane] = false
+	target.stalled[loop.LogLane] = false
 	if sum := c.result(write).Number; sum != 1 {
 		t.Errorf("the sum is %d", sum)
 	}
@@ -50,31 +51,31 @@ func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 
 func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
-	target := c.other(holder).cfg.Node
-	c.await("a fit target", func() bool { return holder.node(target).Condition == health.Fit })
-	holder.Transfer(theRange, target, func(error) {})
+	target := c.other(holder).loop.Node
+	c.await("a fit target", func() bool { return holder.Peers.Node(target).Condition == health.Fit })
+	holder.Replicas.Transfer(theRange, target, func(error) {})
 	c.advance(step)
-	if holder.counters.Moves != 1 || holder.serving() {
-		t.Errorf("after %d moves it serves %v", holder.counters.Moves, holder.Leases())
+	if holder.loop.Counters.Moves != 1 || holder.serving() {
+		t.Errorf("after %d moves it serves %v", holder.loop.Counters.Moves, holder.Replicas.Leases())
 	}
 }
 
 // failMove mutes one node, and returns once a move has been called off.
 func (c *cluster) failMove(holder, target, muted *node) {
-	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
+	c.await("a fit target", func() bool { return holder.Peers.Node(target.loop.Node).Condition == health.Fit })
 	muted.muted = true
-	holder.Transfer(theRange, target.cfg.Node, func(error) {})
-	c.await("the move to fail", func() bool { return holder.counters.FailedMoves == 1 })
+	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
+	c.await("the move to fail", func() bool { return holder.loop.Counters.FailedMoves == 1 })
 }
 
 // promptlyReplaced unmutes n, which must depose the holder and cost the range one quick election.
 func (c *cluster) promptlyReplaced(holder, n *node) {
 	n.muted = false
-	c.await("the holder to be deposed", func() bool { return !holder.replicas[theRange].holding() })
+	c.await("the holder to be deposed", func() bool { return !holder.Replicas.Get(theRange).Holding() })
 	deposed := c.now
 	c.await("a holder", func() bool { return slices.ContainsFunc(c.nodes, (*node).serving) })
 	if gap := c.now.Mono.Sub(deposed.Mono); gap >= keeper.ElectionTime/2 {
-		c.t.Errorf("after node %d was deposed, the range had no holder for %v", holder.cfg.Node, gap)
+		c.t.Errorf("after node %d was deposed, the range had no holder for %v", holder.loop.Node, gap)
 	}
 }
 
@@ -85,7 +86,7 @@ func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
 		c, first := newCluster(t, voters(5)...)
 		holder, target := c.nodes[i], c.other(c.nodes[i])
 		c.advance(3 * time.Second)
-		first.Transfer(theRange, holder.cfg.Node, c.must)
+		first.Replicas.Transfer(theRange, holder.loop.Node, c.must)
 		c.await("the transfer", holder.serving)
 		c.failMove(holder, target, target)
 		c.advance(2 * time.Second)
@@ -97,27 +98,27 @@ func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveReturns(t *testing.T) {
 func TestHolderIsSoonReelectedWhenTheTargetOfAFailedMoveCampaignsLate(t *testing.T) {
 	c, holder := newCluster(t, voters(5)...)
 	target := c.other(holder)
-	term := target.replicas[theRange].group.Standing().Term
-	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
-	holder.Transfer(theRange, target.cfg.Node, func(error) {})
-	c.await("its campaign", func() bool { return target.replicas[theRange].group.Standing().Term > term })
-	target.stalled[LogLane] = true
-	c.await("the lease to be taken back", func() bool { return holder.counters.FailedMoves == 1 && holder.serving() })
-	target.stalled[LogLane] = false
+	term := target.Replicas.Get(theRange).Group.Standing().Term
+	c.await("a fit target", func() bool { return holder.Peers.Node(target.loop.Node).Condition == health.Fit })
+	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
+	c.await("its campaign", func() bool { return target.Replicas.Get(theRange).Group.Standing().Term > term })
+	target.stalled[loop.LogLane] = true
+	c.await("the lease to be taken back", func() bool { return holder.loop.Counters.FailedMoves == 1 && holder.serving() })
+	target.stalled[loop.LogLane] = false
 	c.promptlyReplaced(holder, target)
 }
 
 func TestTargetOfAFailedMoveMayLaterWinAnElection(t *testing.T) {
 	for i := range 2 {
 		c, holder := newCluster(t, voters(3)...)
-		target := c.nodes[(int(holder.cfg.Node)+i)%3]
+		target := c.nodes[(int(holder.loop.Node)+i)%3]
 		c.failMove(holder, target, holder)
 		holder.muted = false
 		c.advance(10 * time.Second)
-		term := holder.replicas[theRange].group.Standing().Term
+		term := holder.Replicas.Get(theRange).Group.Standing().Term
 		holder.muted = true
 		c.await("an election", func() bool {
-			return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.replicas[theRange].group.Standing().Term > term })
+			return slices.ContainsFunc(c.nodes, func(n *node) bool { return n.Replicas.Get(theRange).Group.Standing().Term > term })
 		})
 		c.promptlyReplaced(holder, holder)
 	}
@@ -125,8 +126,8 @@ func TestTargetOfAFailedMoveMayLaterWinAnElection(t *testing.T) {
 
 func TestRightHalfIsNotServedOnceASplitIsProposed(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
-	holder.stalled[LogLane] = true // So only the others apply it.
-	holder.Split(theRange, []byte("m"), theRange+1, func(error) {})
+	holder.stalled[loop.LogLane] = true // So only the others apply it.
+	holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(error) {})
 	c.advance(step)
 	if left, right := *holder.get("a"), *holder.get("m"); left.GetResult() == nil || right != nil {
 		t.Errorf("the left half answered %v, and the right %v", left, right)
@@ -136,8 +137,8 @@ func TestRightHalfIsNotServedOnceASplitIsProposed(t *testing.T) {
 func TestRetryAfterASplitAppliesOnce(t *testing.T) {
 	c, holder := newCluster(t, voters(1)...)
 	holder.add("x")
-	holder.Split(theRange, []byte("m"), theRange+1, c.must)
-	c.await("both halves", func() bool { return len(holder.Leases()) == 2 })
+	holder.Replicas.Split(theRange, []byte("m"), theRange+1, c.must)
+	c.await("both halves", func() bool { return len(holder.Replicas.Leases()) == 2 })
 	if sum := holder.add("x"); sum != 1 {
 		t.Errorf("the sum is %d", sum)
 	}
@@ -148,11 +149,11 @@ func TestRetryAfterASplitAppliesOnce(t *testing.T) {
 func TestSoleVoterDoesNotResign(t *testing.T) {
 	c, holder := newCluster(t, api.Role_ROLE_VOTER, api.Role_ROLE_LEARNER)
 	c.advance(time.Second)
-	holder.stalled[LogLane] = true
+	holder.stalled[loop.LogLane] = true
 	c.advance(3 * health.Silence)
-	holder.stalled[LogLane] = false
+	holder.stalled[loop.LogLane] = false
 	c.advance(time.Second)
-	if learner := c.other(holder).replicas[theRange]; !holder.serving() || learner.state.Lease.Sequence != 1 || learner.yielded {
-		t.Errorf("it serves %v, and the learner takes %+v for yielded: %t", holder.Leases(), learner.state.Lease, learner.yielded)
+	if learner := c.other(holder).Replicas.Get(theRange); !holder.serving() || learner.State.Lease.Sequence != 1 || learner.Yielded {
+		t.Errorf("it serves %v, and the learner takes %+v for yielded: %t", holder.Replicas.Leases(), learner.State.Lease, learner.Yielded)
 	}
 }

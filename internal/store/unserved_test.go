@@ -9,11 +9,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/checkpoint"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // severed is a node's network, less the frames that it sends to one other.
 type severed struct {
-	Network
+	loop.Network
 	from ranges.NodeID
 }
 
@@ -24,7 +27,7 @@ func (s severed) Send(to ranges.NodeID, frame []byte) {
 }
 
 func sever(a, b *node) {
-	a.cfg.Network, b.cfg.Network = severed{a.cfg.Network, b.cfg.Node}, severed{b.cfg.Network, a.cfg.Node}
+	a.loop.Network, b.loop.Network = severed{a.loop.Network, b.loop.Node}, severed{b.loop.Network, a.loop.Node}
 }
 
 // others returns every node but n.
@@ -34,9 +37,9 @@ func (c *cluster) others(n *node) []*node {
 
 // loseReplica leaves a node that is heard, and that answers for no replica. Snapshots never reach it.
 func (n *node) loseReplica() {
-	r := n.replicas[theRange]
-	n.close(r)
-	n.share(r.state.Desc, +1)
+	r := n.Replicas.Get(theRange)
+	n.Replicas.Close(r)
+	n.Peers.Share(r.State.Desc, +1)
 }
 
 func TestALeaderThatCannotCommitGivesWayToAReplicaThatCan(t *testing.T) {
@@ -48,7 +51,7 @@ func TestALeaderThatCannotCommitGivesWayToAReplicaThatCan(t *testing.T) {
 	sever(holder, far)
 	dead.muted, dead.deaf = true, true
 	// The holder hears three nodes, and has two replicas. Only the bridge reaches three, of which the holder is one.
-	holder.replicas[theRange].setPhase(keeper.Vacant)
+	holder.Replicas.Get(theRange).SetPhase(keeper.Vacant)
 	c.await("the bridge to take over", bridge.serving)
 }
 
@@ -59,20 +62,20 @@ func TestALeaseIsNotSentAgainAtOnceAfterALostElection(t *testing.T) {
 	empty.loseReplica()
 	sever(target, others[2])
 	sever(target, others[3])
-	c.await("a fit target", func() bool { return holder.node(target.cfg.Node).Condition == health.Fit })
-	r, to := holder.replicas[theRange], target.replicas[theRange].self
-	term := r.group.Standing().Term
+	c.await("a fit target", func() bool { return holder.Peers.Node(target.loop.Node).Condition == health.Fit })
+	r, to := holder.Replicas.Get(theRange), target.Replicas.Get(theRange).Self
+	term := r.Group.Standing().Term
 	// The target hears three nodes, so it stands and deposes the holder. It gets two votes.
-	holder.Transfer(theRange, target.cfg.Node, func(error) {})
-	c.await("the holder to be deposed", func() bool { return r.group.Standing().Term > term })
-	r.reclaim()
-	r.poke()
+	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
+	c.await("the holder to be deposed", func() bool { return r.Group.Standing().Term > term })
+	r.Reclaim()
+	r.Poke()
 	c.await("the lease to come back", holder.serving)
 	c.advance(time.Second)
-	if r.mayTakeOver(to) {
+	if r.MayTakeOver(to) {
 		t.Error("the lease may go straight back to the replica that lost")
 	}
-	c.await("the pause to end", func() bool { return r.mayTakeOver(to) })
+	c.await("the pause to end", func() bool { return r.MayTakeOver(to) })
 }
 
 func TestNodesThatHearOnlyEachOtherAreNotReady(t *testing.T) {
@@ -84,8 +87,8 @@ func TestNodesThatHearOnlyEachOtherAreNotReady(t *testing.T) {
 	}
 	c.advance(2 * health.Silence)
 	for i, n := range c.nodes {
-		if status := n.Status(); (status.NotReady == NoMajority) != (i < 2) || status.Unable != (i < 2) {
-			t.Errorf("node %d is unable %t, and says %q", n.cfg.Node, status.Unable, status.NotReady)
+		if status := n.Monitor.Status(); (status.NotReady == stats.NoMajority) != (i < 2) || status.Unable != (i < 2) {
+			t.Errorf("node %d is unable %t, and says %q", n.loop.Node, status.Unable, status.NotReady)
 		}
 	}
 }
@@ -100,6 +103,6 @@ func TestAFollowerIsSentASnapshotIfItsEntriesWereInASegmentThatIsGone(t *testing
 			c.must(holder.disk.Remove("log/" + name))
 		}
 	}
-	c.advance(tidyEvery)
-	c.await("a snapshot", func() bool { return holder.counters.FailedSnapshots > 0 })
+	c.advance(checkpoint.TidyEvery)
+	c.await("a snapshot", func() bool { return holder.loop.Counters.FailedSnapshots > 0 })
 }

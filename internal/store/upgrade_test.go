@@ -12,7 +12,7 @@ func TestReplicasReportAVoterThatMissedTheUpgradeUntilItIsNamed(t *testing.T) {
 	c, holder := newUnfinalizedSite(t, voters(3)...)
 	other, absent := c.around(holder)[0], c.around(holder)[1]
 	for _, n := range c.nodes {
-		n.cfg.Incarnation = proof.NewIncarnation(uint64(n.cfg.Node)<<8, false)
+		n.loop.Incarnation = proof.NewIncarnation(uint64(n.loop.Node)<<8, false)
 		c.boot(n, c.image(n))
 	}
 	c.holderAmong(c.nodes...)
@@ -20,15 +20,15 @@ func TestReplicasReportAVoterThatMissedTheUpgradeUntilItIsNamed(t *testing.T) {
 		t.Helper()
 		c.advance(10 * time.Second)
 		for _, n := range nodes {
-			if got := n.replicas[theRange].report().TrustsAny; got != want {
-				t.Errorf("node %d trusts some voter in any incarnation: %t", n.cfg.Node, got)
+			if got := n.Replicas.Get(theRange).Report().TrustsAny; got != want {
+				t.Errorf("node %d trusts some voter in any incarnation: %t", n.loop.Node, got)
 			}
 		}
 	}
 
 	c.halt(absent)
 	for _, n := range c.nodes {
-		n.cfg.Version.Raise(version.V3)
+		n.loop.Version.Raise(version.V3)
 	}
 	expect(true, holder, other)
 

@@ -24,7 +24,7 @@ func (d *slowDialer) Tried(ranges.NodeID) bool { return d.gaveUp }
 func newUnfinalizedSite(t *testing.T, roles ...api.Role) (*site, *node) {
 	c, holder := newClusterAt(t, version.V2, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
 	for _, n := range c.nodes {
-		n.cfg.Network = courier{n}
+		n.loop.Network = courier{n}
 	}
 	return &site{c}, holder
 }
@@ -33,7 +33,7 @@ func TestAStartWaitsForNoSilentPeerOnceThereAreProofs(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	other, starting := c.around(holder)[0], c.around(holder)[1]
 	c.halt(holder)
-	starting.cfg.Network = &slowDialer{courier: courier{starting}, loading: true}
+	starting.loop.Network = &slowDialer{courier: courier{starting}, loading: true}
 	c.boot(starting, c.image(starting))
 	c.holderAmong(other, starting)
 }
@@ -42,12 +42,12 @@ func TestACopyWaitsForASilentPeerUntilItIsConfirmed(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	other, copied := c.around(holder)[0], c.around(holder)[1]
 	c.halt(holder)
-	copied.cfg.Copied, copied.cfg.TrustDisk = true, true
+	copied.loop.Copied, copied.loop.TrustDisk = true, true
 	c.boot(copied, c.image(copied))
-	if c.advance(10 * time.Second); copied.Status().Vetted {
+	if c.advance(10 * time.Second); copied.Monitor.Status().Vetted {
 		t.Fatal("the copy takes part while a peer has not seen it")
 	}
-	copied.Confirm()
+	copied.Peers.Confirm()
 	c.holderAmong(other, copied)
 }
 
@@ -56,9 +56,9 @@ func TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp(t *testing.T) {
 	other, starting := c.around(holder)[0], c.around(holder)[1]
 	c.halt(holder)
 	dialer := &slowDialer{courier: courier{starting}}
-	starting.cfg.Network = dialer
+	starting.loop.Network = dialer
 	c.boot(starting, c.image(starting))
-	if c.advance(10 * time.Second); starting.Status().Vetted || other.serving() {
+	if c.advance(10 * time.Second); starting.Monitor.Status().Vetted || other.serving() {
 		t.Fatal("the node takes part while a witness may yet answer")
 	}
 	dialer.gaveUp = true
@@ -69,11 +69,11 @@ func TestAStartWaitsForLoadingPeersWhileOnlyTheyMayHaveSeenAWrite(t *testing.T) 
 	c, starting := newUnfinalizedSite(t, voters(5)...)
 	loading := c.around(starting)[:2]
 	c.halt(loading...)
-	starting.cfg.Network = &slowDialer{courier: courier{starting}, gaveUp: true, loading: true}
+	starting.loop.Network = &slowDialer{courier: courier{starting}, gaveUp: true, loading: true}
 	c.boot(starting, c.image(starting))
-	if c.advance(10 * time.Second); starting.Status().Vetted {
+	if c.advance(10 * time.Second); starting.Monitor.Status().Vetted {
 		t.Fatal("the node takes part, though it and the two are a majority")
 	}
 	c.boot(loading[0], c.image(loading[0]))
-	c.await("the end of the wait", func() bool { return starting.Status().Vetted })
+	c.await("the end of the wait", func() bool { return starting.Monitor.Status().Vetted })
 }

@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 const (
@@ -23,14 +24,14 @@ func housed(t *testing.T, at version.Cluster, machines ...clock.Machine) (*clust
 	c, holder := newClusterAt(t, at, replica.State{Applied: replica.Origin}, func(*node) {}, voters(len(machines)+1)...)
 	var peers []*node
 	for _, n := range c.nodes {
-		n.cfg.Machine = holdersMachine
+		n.loop.Machine = holdersMachine
 		if n != holder {
-			n.cfg.Machine, peers = machines[len(peers)], append(peers, n)
+			n.loop.Machine, peers = machines[len(peers)], append(peers, n)
 		}
 	}
-	for _, l := range holder.links {
-		l.whereabouts.told = 0
-		l.whereabouts.beside.Store(0)
+	for _, l := range holder.Peers.Links {
+		l.Whereabouts.Told = 0
+		l.Whereabouts.Beside.Store(0)
 	}
 	c.advance(time.Second)
 	return c, holder, peers
@@ -55,12 +56,12 @@ func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
 		{"the peers do not say", version.V2, []clock.Machine{unnamed, unnamed, unnamed, unnamed}, here, false},
 	} {
 		c, holder, _ := housed(t, tc.at, tc.peers...)
-		stamp := &api.Stamp{Sample: holder.SampleClock(), ElapsedNanos: int64(age), Machine: uint64(tc.caller)}
+		stamp := &api.Stamp{Sample: holder.Server.SampleClock(), ElapsedNanos: int64(age), Machine: uint64(tc.caller)}
 		c.advance(age)
 		holder.muted = true
 		var answer *api.Response
 		get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}
-		holder.Submit(&api.Request{Stamp: stamp, Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
+		holder.Server.Submit(&api.Request{Stamp: stamp, Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
 		if held := answer == nil; held != tc.held {
 			t.Errorf("%s: held is %t", tc.name, held)
 		}
@@ -77,7 +78,7 @@ func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
 	c, holder, peers := housed(t, version.V3, holdersMachine, otherMachine, otherMachine, otherMachine)
 	neighbour := peers[0]
 	c.overhear = func(_, to ranges.NodeID, frame []byte) {
-		if frame[0] == timeRequestFrame && to == neighbour.cfg.Node {
+		if frame[0] == peer.TimeRequestFrame && to == neighbour.loop.Node {
 			t.Error("the holder asked its own machine for the time")
 		}
 	}
@@ -85,7 +86,7 @@ func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
 		t.Fatalf("with other machines in reach, the answer is %v", *answer)
 	}
 
-	c.overhear, holder.witnesses.chosen = nil, neighbour.cfg.Node
+	c.overhear, holder.Server.Witnesses.Chosen = nil, neighbour.loop.Node
 	for _, n := range peers[1:] {
 		n.deaf, n.muted = true, true
 	}
@@ -93,16 +94,4 @@ func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
 	if c.await("an answer", func() bool { return *answer != nil }); (*answer).GetResult() != nil {
 		t.Error("the read was answered on the word of the holder's own machine")
 	}
-}
-
-func FuzzTimeFrame(f *testing.F) {
-	whole := (&timeFrame{asker: 1, number: 2, witness: 3, now: clock.Time{Wall: 4, Mono: 5}, machine: 6}).encode(timeReplyFrame)[1:]
-	f.Add(whole)
-	f.Add(whole[:len(whole)-1])
-	f.Fuzz(func(t *testing.T, data []byte) {
-		var first, second timeFrame
-		if first.decode(data) == nil && (second.decode(first.encode(timeReplyFrame)[1:]) != nil || first != second) {
-			t.Errorf("%+v came back as %+v", first, second)
-		}
-	})
 }

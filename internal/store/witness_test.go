@@ -9,12 +9,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
 // stampedGet reads with a stamp from the sample, which was taken the given time ago.
 func (n *node) stampedGet(sample *api.ClockSample, elapsed time.Duration) **api.Response {
 	answer := new(*api.Response)
-	n.Submit(&api.Request{
+	n.Server.Submit(&api.Request{
 		Stamp: &api.Stamp{Sample: sample, ElapsedNanos: int64(elapsed)},
 		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}}},
 	}, func(resp *api.Response) { *answer = resp })
@@ -37,9 +39,9 @@ func TestStampSparesAReadTheWitness(t *testing.T) {
 		{"time that runs backwards", func(_, _ *api.ClockSample) {}, -1, true},
 	} {
 		c, holder := newCluster(t, voters(3)...)
-		sample := holder.SampleClock()
+		sample := holder.Server.SampleClock()
 		c.advance(age)
-		tc.change(sample, holder.SampleClock())
+		tc.change(sample, holder.Server.SampleClock())
 		holder.muted = true
 		answer := holder.stampedGet(sample, tc.elapsed)
 		if held := *answer == nil; held != tc.held {
@@ -62,7 +64,7 @@ func withheldReplies(t *testing.T) (*cluster, *node, *[][]byte) {
 	replies := new([][]byte)
 	c.other(holder).muted = true
 	c.overhear = func(_, _ ranges.NodeID, frame []byte) {
-		if frame[0] == timeReplyFrame {
+		if frame[0] == peer.TimeReplyFrame {
 			*replies = append(*replies, bytes.Clone(frame))
 		}
 	}
@@ -73,45 +75,45 @@ func TestReplyClearsOnlyTheReadsThatCameBeforeItsRequest(t *testing.T) {
 	c, holder, replies := withheldReplies(t)
 	first, second, third := holder.get("k"), holder.get("k"), holder.get("k")
 	for range 2 {
-		holder.Deliver(c.other(holder).cfg.Node, (*replies)[0])
+		holder.Deliver(c.other(holder).loop.Node, (*replies)[0])
 	}
 	if *first == nil || *second != nil || len(*replies) != 2 {
 		t.Fatalf("after %d requests the reads have %v and %v", len(*replies), *first, *second)
 	}
-	holder.Deliver(c.other(holder).cfg.Node, (*replies)[1])
+	holder.Deliver(c.other(holder).loop.Node, (*replies)[1])
 	if (*second).GetResult() == nil || (*third).GetResult() == nil {
 		t.Errorf("the batch has %v and %v", *second, *third)
 	}
 }
 
 func TestReplyThatProvesNothingClearsNoRead(t *testing.T) {
-	for name, change := range map[string]func(*timeFrame){
-		"to an earlier process":      func(f *timeFrame) { f.asker-- },
-		"from a restarted witness":   func(f *timeFrame) { f.witness++ },
-		"to a request not yet made":  func(f *timeFrame) { f.number++ },
-		"from a second after a thaw": func(f *timeFrame) { f.now = f.now.Add(time.Second) },
+	for name, change := range map[string]func(*peer.TimeFrame){
+		"to an earlier process":      func(f *peer.TimeFrame) { f.Asker-- },
+		"from a restarted witness":   func(f *peer.TimeFrame) { f.Witness++ },
+		"to a request not yet made":  func(f *peer.TimeFrame) { f.Number++ },
+		"from a second after a thaw": func(f *peer.TimeFrame) { f.Now = f.Now.Add(time.Second) },
 	} {
 		c, holder, replies := withheldReplies(t)
 		answer := holder.get("k")
-		var reply timeFrame
-		c.must(reply.decode((*replies)[0][1:]))
+		var reply peer.TimeFrame
+		c.must(reply.Decode((*replies)[0][1:]))
 		change(&reply)
-		holder.Deliver(c.other(holder).cfg.Node, reply.encode(timeReplyFrame))
+		holder.Deliver(c.other(holder).loop.Node, reply.Encode(peer.TimeReplyFrame))
 		c.await("an answer", func() bool { return *answer != nil })
-		if (*answer).Error.GetCode() != api.Code_CODE_UNAVAILABLE || holder.witnesses.bytes != 0 {
-			t.Errorf("a reply %s: the read got %v, and %d bytes are still held", name, *answer, holder.witnesses.bytes)
+		if (*answer).Error.GetCode() != api.Code_CODE_UNAVAILABLE || holder.Server.Witnesses.Bytes != 0 {
+			t.Errorf("a reply %s: the read got %v, and %d bytes are still held", name, *answer, holder.Server.Witnesses.Bytes)
 		}
 	}
 }
 
 func TestHeldReadsAreBoundedAndEndWithTheStore(t *testing.T) {
 	_, holder, _ := withheldReplies(t)
-	holder.witnesses.bytes = maxHeldBytes - 1
+	holder.Server.Witnesses.Bytes = serve.MaxHeldBytes - 1
 	last, tooMany := holder.get("k"), holder.get("k")
 	if *last != nil || (*tooMany).GetError().GetCode() != api.Code_CODE_OVERLOADED {
 		t.Errorf("at the limit, reads got %v and %v", *last, *tooMany)
 	}
-	holder.witnesses.stop()
+	holder.Server.Witnesses.Stop()
 	for _, answer := range []**api.Response{last, holder.get("k")} {
 		if (*answer).GetError().GetCode() != api.Code_CODE_UNAVAILABLE {
 			t.Errorf("a stopped store answers %v", *answer)
@@ -133,11 +135,11 @@ func TestDistantWitnessClearsEveryRead(t *testing.T) {
 		}
 		c, holder := newCluster(t, voters(2)...)
 		c.advance(time.Second)
-		peer := c.other(holder)
-		peer.muted = true
+		remote := c.other(holder)
+		remote.muted = true
 		onTheWay := map[clock.Mono][][]byte{}
 		c.overhear = func(from, _ ranges.NodeID, frame []byte) {
-			if due := c.now.Mono.Add(trip); from == peer.cfg.Node {
+			if due := c.now.Mono.Add(trip); from == remote.loop.Node {
 				onTheWay[due] = append(onTheWay[due], bytes.Clone(frame))
 			}
 		}
@@ -147,7 +149,7 @@ func TestDistantWitnessClearsEveryRead(t *testing.T) {
 		for elapsed := -3 * time.Second; elapsed < 3*time.Second; elapsed += step {
 			if began := c.now.Mono; elapsed >= 0 && elapsed < time.Second {
 				sent++
-				holder.Submit(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}}}}, func(resp *api.Response) {
+				holder.Server.Submit(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}}}}, func(resp *api.Response) {
 					if longest = max(longest, c.now.Mono.Sub(began)); resp.Error == nil {
 						served++
 					}
@@ -155,13 +157,13 @@ func TestDistantWitnessClearsEveryRead(t *testing.T) {
 			}
 			c.advance(step)
 			for _, frame := range onTheWay[c.now.Mono] {
-				var reply timeFrame
-				if frame[0] == timeReplyFrame && elapsed < trip+tc.doubt && tc.doubt > 0 {
-					c.must(reply.decode(frame[1:]))
-					reply.now = reply.now.Add(time.Second)
-					frame = reply.encode(timeReplyFrame)
+				var reply peer.TimeFrame
+				if frame[0] == peer.TimeReplyFrame && elapsed < trip+tc.doubt && tc.doubt > 0 {
+					c.must(reply.Decode(frame[1:]))
+					reply.Now = reply.Now.Add(time.Second)
+					frame = reply.Encode(peer.TimeReplyFrame)
 				}
-				holder.Deliver(peer.cfg.Node, frame)
+				holder.Deliver(remote.loop.Node, frame)
 			}
 		}
 		if served != sent || longest > limit {

@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // restAfter is the silence at which a node is given no more replicas.
@@ -33,7 +33,7 @@ type cluster struct {
 
 // assess puts together the list of nodes, their heartbeats and what this node hears
 // of its peers.
-func assess(self ranges.NodeID, view *membership.View, live membership.Liveness, peers []store.PeerStatus, deadAfter time.Duration) *cluster {
+func assess(self ranges.NodeID, view *membership.View, live membership.Liveness, peers []stats.PeerStatus, deadAfter time.Duration) *cluster {
 	c := &cluster{
 		self: self, view: view,
 		nodes: map[ranges.NodeID]placement.Standing{}, unsettled: map[string]bool{}, heirs: map[ranges.NodeID]ranges.NodeID{},
@@ -105,8 +105,8 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 }
 
 // troubled reports whether a peer is silent or leaving.
-func troubled(view *membership.View, peers []store.PeerStatus) bool {
-	return slices.ContainsFunc(peers, func(peer store.PeerStatus) bool {
+func troubled(view *membership.View, peers []stats.PeerStatus) bool {
+	return slices.ContainsFunc(peers, func(peer stats.PeerStatus) bool {
 		node, _ := view.Node(peer.Node)
 		return !peer.Healthy || !node.Staying()
 	})

@@ -20,7 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -63,18 +63,18 @@ func (l *Limits) Settle() error {
 	return nil
 }
 
-// Store is the node's *store.Store.
+// Store is what this package needs of the node's store.
 type Store interface {
-	Status() store.Status
+	Status() stats.Status
 	Now() clock.Wall
 	Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID]
-	Reports(done func([]store.Report))
-	Report(id ranges.ID, done func(store.Report, bool))
+	Reports(done func([]stats.Report))
+	Report(id ranges.ID, done func(stats.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Measure(id ranges.ID, done func(size int64, err error))
 	Reconfigure(id ranges.ID, generation uint64, step ranges.Step, done func(error))
 	Forget(proofs ...*ranges.Descriptor)
-	Leftovers(done func(store.Leftovers))
+	Leftovers(done func(stats.Leftovers))
 }
 
 // Engine is the node's *state.Engine.

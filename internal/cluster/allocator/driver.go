@@ -14,7 +14,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -182,7 +183,7 @@ func (d *driver) dispatch(ctx context.Context) {
 }
 
 // advance starts the next step of a range's move, and reports whether there is one.
-func (d *driver) advance(ctx context.Context, l lane, r *store.Report) bool {
+func (d *driver) advance(ctx context.Context, l lane, r *stats.Report) bool {
 	id, now := r.Desc.ID, d.cfg.Clock.Now().Mono
 	var w waited
 	if learner, ok := learnerOf(r); ok {
@@ -251,7 +252,7 @@ func (d *driver) finish(ctx context.Context, e ended) {
 // complain logs a failure, unless it is one that moving leases and busy ranges cause
 // all the time.
 func (d *driver) complain(ctx context.Context, e ended) {
-	for _, routine := range []error{errNoUse, store.ErrNotHolder, store.ErrBusy, store.ErrTargetUnready, ranges.ErrBadChange, replica.ErrLeaseChanged} {
+	for _, routine := range []error{errNoUse, replicas.ErrNotHolder, replicas.ErrBusy, replicas.ErrTargetUnready, ranges.ErrBadChange, replica.ErrLeaseChanged} {
 		if errors.Is(e.err, routine) || ctx.Err() != nil {
 			d.cfg.Logger.Debug("a split or move must wait", "range", e.desc.ID, "why", e.err)
 			return

@@ -17,7 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // fake is node 1's store, engine and clock. Each step applies at once.
@@ -110,9 +110,9 @@ func (f *fake) run(t *testing.T, cfg Config) {
 
 func (f *fake) Now() clock.Wall { return fakeClock{f.began}.Now().Wall }
 
-func (f *fake) Status() store.Status {
+func (f *fake) Status() stats.Status {
 	defer f.lock()()
-	return store.Status{Vetted: true, Counters: store.Counters{Acquisitions: f.acquisitions}}
+	return stats.Status{Vetted: true, Counters: stats.Counters{Acquisitions: f.acquisitions}}
 }
 
 func (f *fake) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID] {
@@ -126,9 +126,9 @@ func (f *fake) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges
 	}
 }
 
-func (f *fake) report(id ranges.ID) store.Report {
+func (f *fake) report(id ranges.ID) stats.Report {
 	if f.followed[id] {
-		return store.Report{Desc: f.descs[id], LeaderFor: time.Since(f.began)}
+		return stats.Report{Desc: f.descs[id], LeaderFor: time.Since(f.began)}
 	}
 	r := heldAs(f.descs[id], func(node ranges.NodeID) bool { return !f.slow[node] })
 	if r.Unmeasured = f.guessed[id]; !r.Unmeasured {
@@ -147,16 +147,16 @@ func (f fakeStore) Measure(id ranges.ID, done func(int64, error)) {
 	done(f.Estimate(f.descs[id]))
 }
 
-func (f *fake) Reports(done func([]store.Report)) {
+func (f *fake) Reports(done func([]stats.Report)) {
 	defer f.lock()()
-	var reports []store.Report
+	var reports []stats.Report
 	for _, id := range slices.Sorted(maps.Keys(f.descs)) {
 		reports = append(reports, f.report(id))
 	}
 	done(reports)
 }
 
-func (f *fake) Report(id ranges.ID, done func(store.Report, bool)) {
+func (f *fake) Report(id ranges.ID, done func(stats.Report, bool)) {
 	defer f.lock()()
 	done(f.report(id), true)
 }
@@ -189,7 +189,7 @@ func (f *fake) Forget(proofs ...*ranges.Descriptor) {
 	}
 }
 
-func (f *fake) Leftovers(done func(store.Leftovers)) { done(store.Leftovers{}) }
+func (f *fake) Leftovers(done func(stats.Leftovers)) { done(stats.Leftovers{}) }
 
 func (f *fake) Estimate(desc *ranges.Descriptor) (int64, error) {
 	if f.huge != nil && !desc.System() && desc.Span.Contains(f.huge) {
@@ -291,7 +291,7 @@ func TestRangesNearestToLosingTheirMajorityGoFirst(t *testing.T) {
 	d.cluster = w.cluster()
 	system := held(3, "1 4? 2 5 3")
 	system.Desc.Space = api.Space_SPACE_SYSTEM
-	d.survey([]store.Report{held(1, "1 4? 2 5 3"), held(2, "1 4? 2 5? 3"), system}, 1)
+	d.survey([]stats.Report{held(1, "1 4? 2 5 3"), held(2, "1 4? 2 5? 3"), system}, 1)
 	var order []ranges.ID
 	for _, c := range slices.Concat(d.queues[urgent], d.queues[repairing]) {
 		order = append(order, c.report.Desc.ID)
@@ -373,7 +373,7 @@ func BenchmarkIdleSurvey(b *testing.B) {
 	w := newWorld(90)
 	f := newFake(w)
 	d, dealer := newDriver(f.config()), w.cluster().topology.NewDealer()
-	var reports []store.Report
+	var reports []stats.Report
 	for id := ranges.ID(1); len(reports) < 6667; id++ {
 		desc := held(id, "").Desc
 		desc.Replicas = dealer.Deal([]string{"east"})

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // redrawEvery is long enough for the moves of one draw to show in the counts.
@@ -68,7 +68,7 @@ func (f *flow) recount(holders int, countedAt func(ranges.NodeID) clock.Mono, no
 // weigh works out what part of its peers' replicas this holder speaks for. With equal
 // parts, a new node would get too few of the ranges whose home it is in, since those
 // have few holders, and so too few leases.
-func (f *flow) weigh(reports []store.Report, c *cluster) {
+func (f *flow) weigh(reports []stats.Report, c *cluster) {
 	held, all, seen := map[string]int{}, map[string]int{}, map[ranges.NodeID]bool{}
 	for i := range reports {
 		if !reports[i].Serving {

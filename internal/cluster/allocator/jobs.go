@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -30,7 +30,7 @@ type job func(context.Context) outcome
 type outcome struct {
 	err error
 	// report is the range after a step of a move, unless its replica has gone.
-	report *store.Report
+	report *stats.Report
 	// split means that the job split the range.
 	split bool
 	// uncut is the size at which the range was found to have no place to split, or zero.
@@ -52,8 +52,8 @@ func (cfg *Config) stepJob(desc *ranges.Descriptor, p plan, pause time.Duration)
 		} else if o.err = cfg.takeStep(ctx, desc, p.step); o.err != nil {
 			return o
 		}
-		o.report = await(func(done func(*store.Report)) {
-			cfg.Store.Report(desc.ID, func(r store.Report, found bool) {
+		o.report = await(func(done func(*stats.Report)) {
+			cfg.Store.Report(desc.ID, func(r stats.Report, found bool) {
 				if found {
 					done(&r)
 				} else {
@@ -122,7 +122,7 @@ func (cfg *Config) measureJob(desc *ranges.Descriptor) job {
 }
 
 // sizeJob splits a range that is too large. If its size is a guess, it makes sure first.
-func (cfg *Config) sizeJob(r *store.Report) job {
+func (cfg *Config) sizeJob(r *stats.Report) job {
 	desc, size, unmeasured := r.Desc, r.Size, r.Unmeasured
 	return func(ctx context.Context) outcome {
 		if unmeasured {

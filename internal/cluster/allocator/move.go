@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -43,7 +43,7 @@ type plan struct {
 type waited struct{ inAll, unfit time.Duration }
 
 // planMove decides for a range that is held here.
-func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
+func planMove(r *stats.Report, c *cluster, f *flow, w waited) plan {
 	if self, _ := r.Desc.On(c.self); self.Role == api.Role_ROLE_OUTGOING {
 		return plan{} // The keeper moves the lease, and the next holder goes on.
 	}
@@ -73,7 +73,7 @@ func planMove(r *store.Report, c *cluster, f *flow, w waited) plan {
 
 // planLearner does not need to know why the learner was added, or by whom. It keeps
 // the learner if the range has a use for it now.
-func planLearner(r *store.Report, c *cluster, f *flow, learner store.FollowerReport, w waited) plan {
+func planLearner(r *stats.Report, c *cluster, f *flow, learner stats.FollowerReport, w waited) plan {
 	node := learner.Replica.Node
 	drop := plan{action: takeStep, step: ranges.Step{Kind: ranges.RemoveLearner, Node: node}}
 	move, ok := next(r, c, f, node)
@@ -90,7 +90,7 @@ func planLearner(r *store.Report, c *cluster, f *flow, learner store.FollowerRep
 
 // next asks placement for the range's move, and has it choose the favourite node
 // wherever that would do, and an unreached one only where nothing else would.
-func next(r *store.Report, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
+func next(r *stats.Report, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
 	if c.topology == nil {
 		return placement.Move{}, false
 	}
@@ -106,11 +106,11 @@ func next(r *store.Report, c *cluster, f *flow, favourite ranges.NodeID) (placem
 	})
 }
 
-func learnerOf(r *store.Report) (store.FollowerReport, bool) {
-	if i := slices.IndexFunc(r.Followers, func(f store.FollowerReport) bool { return !f.Replica.Votes() }); i >= 0 {
+func learnerOf(r *stats.Report) (stats.FollowerReport, bool) {
+	if i := slices.IndexFunc(r.Followers, func(f stats.FollowerReport) bool { return !f.Replica.Votes() }); i >= 0 {
 		return r.Followers[i], true
 	}
-	return store.FollowerReport{}, false
+	return stats.FollowerReport{}, false
 }
 
 // midMove reports whether a move has begun and not ended.
@@ -119,7 +119,7 @@ func midMove(desc *ranges.Descriptor) bool {
 }
 
 // spareVoters returns how many more voters a range that is held here could lose.
-func spareVoters(r *store.Report) int {
+func spareVoters(r *stats.Report) int {
 	voters, working := 1, 1
 	for _, f := range r.Followers {
 		if f.Replica.Votes() {

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 type change func(*world)
@@ -46,7 +46,7 @@ func upFor(d time.Duration, ids ...ranges.NodeID) change {
 }
 
 func hears(id ranges.NodeID, healthy bool) change {
-	return func(w *world) { w.peers = append(w.peers, store.PeerStatus{Node: id, Healthy: healthy}) }
+	return func(w *world) { w.peers = append(w.peers, stats.PeerStatus{Node: id, Healthy: healthy}) }
 }
 
 func TestPlanMove(t *testing.T) {
@@ -148,7 +148,7 @@ func TestALearnerThatItsNodeRefusesIsDroppedAtOnce(t *testing.T) {
 
 func TestWeights(t *testing.T) {
 	// Every node has 100 replicas.
-	var reports []store.Report
+	var reports []stats.Report
 	for id := range ranges.ID(20) {
 		reports = append(reports, held(id, []string{"1 4 2 5 3", "1 4 2 5 6"}[id%2]))
 	}

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // forsakenAfter outlasts any failover.
@@ -31,7 +31,7 @@ type notes struct {
 
 // candidate is a range that waits for a place in a lane.
 type candidate struct {
-	report *store.Report
+	report *stats.Report
 	// rank orders a lane, lowest first.
 	rank int
 }
@@ -39,13 +39,13 @@ type candidate struct {
 // forsaken reports whether a replica has seen no lease for so long that its range
 // may have gone on without it. The leader is no guide: a learner never gives up on
 // one, and nor does a voter that hears no majority.
-func forsaken(r *store.Report, now clock.Wall) bool {
+func forsaken(r *stats.Report, now clock.Wall) bool {
 	return now.Sub(r.Lease.Expires) >= forsakenAfter && r.LeaderFor >= forsakenAfter
 }
 
 // survey looks at every replica, and queues each for at most one job. It reports
 // whether any needs something.
-func (d *driver) survey(reports []store.Report, now clock.Mono) (needy bool) {
+func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 	d.surveys++
 	d.queues = [lanes][]candidate{}
 	wall := d.cfg.Store.Now()
@@ -96,7 +96,7 @@ func scatter(id ranges.ID) uint64 { return uint64(id) * 0x9e3779b97f4a7c15 }
 // choose returns the lane of the most pressing thing that a replica needs and is not
 // backing off from. Repairs come before splits, and splits before other moves, which
 // then have less to copy.
-func (d *driver) choose(r *store.Report, n *notes, p plan, wall clock.Wall, now clock.Mono) (_ lane, rank int, ok bool) {
+func (d *driver) choose(r *stats.Report, n *notes, p plan, wall clock.Wall, now clock.Mono) (_ lane, rank int, ok bool) {
 	open := func(l lane) bool { return now >= n.retry[l].until }
 	if !r.Serving {
 		return sweeping, 0, forsaken(r, wall) && open(sweeping)

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -79,7 +79,7 @@ func sweepLeftovers(ctx context.Context, cfg Config) {
 	}
 }
 
-func (cfg *Config) findProofs(ctx context.Context, left store.Leftovers) error {
+func (cfg *Config) findProofs(ctx context.Context, left stats.Leftovers) error {
 	show := func(desc *ranges.Descriptor) {
 		cfg.Store.Forget(desc)
 		left.Logs = slices.DeleteFunc(left.Logs, func(id ranges.ID) bool { return id == desc.ID })

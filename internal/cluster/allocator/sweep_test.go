@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // shown is a store that notes the proofs that it is given.
@@ -41,12 +41,12 @@ func locateByTwos(_ context.Context, req *api.LocateRequest) (*api.LocateRespons
 func TestLeftoversAreShownTheirRanges(t *testing.T) {
 	remnant := [2][]keys.Span{api.Space_SPACE_USER: {{Start: []byte("b"), End: []byte("e")}}}
 	for name, c := range map[string]struct {
-		left store.Leftovers
+		left stats.Leftovers
 		want []ranges.ID
 	}{
-		"a remnant that is now in three ranges": {store.Leftovers{Spans: remnant}, []ranges.ID{2, 3, 4}},
-		"with its log":                          {store.Leftovers{Spans: remnant, Logs: []ranges.ID{2}}, []ranges.ID{2, 3, 4}},
-		"logs alone":                            {store.Leftovers{Logs: []ranges.ID{5, 101}}, []ranges.ID{101, 5}},
+		"a remnant that is now in three ranges": {stats.Leftovers{Spans: remnant}, []ranges.ID{2, 3, 4}},
+		"with its log":                          {stats.Leftovers{Spans: remnant, Logs: []ranges.ID{2}}, []ranges.ID{2, 3, 4}},
+		"logs alone":                            {stats.Leftovers{Logs: []ranges.ID{5, 101}}, []ranges.ID{101, 5}},
 	} {
 		s := new(shown)
 		cfg := Config{Store: s, Locate: locateByTwos}

@@ -6,7 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // unreachedFor leaves most of the time to repairs that can succeed, and outlasts the longest
@@ -19,8 +19,8 @@ const unreachedFor = 6 * unfitPatience
 type unreached map[ranges.NodeID]clock.Mono
 
 // forgive forgets the nodes that are heard, or are due another try.
-func (u unreached) forgive(peers []store.PeerStatus, now clock.Mono) {
+func (u unreached) forgive(peers []stats.PeerStatus, now clock.Mono) {
 	maps.DeleteFunc(u, func(id ranges.NodeID, at clock.Mono) bool {
-		return now.Sub(at) >= unreachedFor || slices.ContainsFunc(peers, func(p store.PeerStatus) bool { return p.Node == id && p.Healthy })
+		return now.Sub(at) >= unreachedFor || slices.ContainsFunc(peers, func(p stats.PeerStatus) bool { return p.Node == id && p.Healthy })
 	})
 }

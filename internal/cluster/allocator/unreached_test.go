@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // cutOff is a store that does not hear one node, though that reports to the liveness range.
@@ -15,7 +15,7 @@ type cutOff struct {
 	from ranges.NodeID
 }
 
-func (s cutOff) mark(r store.Report) store.Report {
+func (s cutOff) mark(r stats.Report) stats.Report {
 	for i := range r.Followers {
 		if f := &r.Followers[i]; f.Replica.Node == s.from {
 			f.Healthy, f.CaughtUp = false, false
@@ -24,12 +24,12 @@ func (s cutOff) mark(r store.Report) store.Report {
 	return r
 }
 
-func (s cutOff) Report(id ranges.ID, done func(store.Report, bool)) {
-	s.fakeStore.Report(id, func(r store.Report, ok bool) { done(s.mark(r), ok) })
+func (s cutOff) Report(id ranges.ID, done func(stats.Report, bool)) {
+	s.fakeStore.Report(id, func(r stats.Report, ok bool) { done(s.mark(r), ok) })
 }
 
-func (s cutOff) Reports(done func([]store.Report)) {
-	s.fakeStore.Reports(func(reports []store.Report) {
+func (s cutOff) Reports(done func([]stats.Report)) {
+	s.fakeStore.Reports(func(reports []stats.Report) {
 		for i := range reports {
 			reports[i] = s.mark(reports[i])
 		}

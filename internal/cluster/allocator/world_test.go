@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const deadAfter = membership.DefaultDeadAfter
@@ -23,7 +23,7 @@ func regionOf(id ranges.NodeID) string { return []string{"west", "east", "centra
 type world struct {
 	view  *membership.View
 	live  membership.Liveness
-	peers []store.PeerStatus
+	peers []stats.PeerStatus
 }
 
 func newWorld(nodes int) *world {
@@ -67,7 +67,7 @@ func (w *world) cluster() *cluster { return assess(1, w.view, w.live, w.peers, d
 
 // held returns node 1's report of a range on the given nodes. A node's number may be
 // followed by L for a learner, + for incoming, - for outgoing, and ? if it is behind.
-func held(id ranges.ID, nodes string) store.Report {
+func held(id ranges.ID, nodes string) stats.Report {
 	desc := &ranges.Descriptor{ID: id, Span: keys.Span{Start: fmt.Appendf(nil, "%05d", id), End: fmt.Appendf(nil, "%05d", id+1)}, NextReplica: 1}
 	for word := range strings.FieldsSeq(nodes) {
 		number := strings.TrimRight(word, "L+-?")
@@ -84,11 +84,11 @@ func held(id ranges.ID, nodes string) store.Report {
 	})
 }
 
-func heldAs(desc *ranges.Descriptor, caughtUp func(ranges.NodeID) bool) store.Report {
-	r := store.Report{Desc: desc, Serving: true}
+func heldAs(desc *ranges.Descriptor, caughtUp func(ranges.NodeID) bool) stats.Report {
+	r := stats.Report{Desc: desc, Serving: true}
 	for _, member := range desc.Replicas {
 		if member.Node != 1 {
-			r.Followers = append(r.Followers, store.FollowerReport{Replica: member, Healthy: true, CaughtUp: caughtUp(member.Node)})
+			r.Followers = append(r.Followers, stats.FollowerReport{Replica: member, Healthy: true, CaughtUp: caughtUp(member.Node)})
 		}
 	}
 	return r

@@ -16,7 +16,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 func equal[T any](t *testing.T, what string, got, want T) {
@@ -71,13 +72,13 @@ func TestStatusCountsEachRangeOnce(t *testing.T) {
 func TestVitalsSayWhatAnOperatorMustActOn(t *testing.T) {
 	const draining, stalled = "the node is draining", "the disk makes no progress"
 	for name, tc := range map[string]struct {
-		status store.Status
+		status stats.Status
 		want   string
 	}{
-		"healthy":          {store.Status{CaughtUp: true}, ""},
-		"drained":          {store.Status{CaughtUp: true, Draining: true, NotReady: draining}, ""},
-		"full":             {store.Status{CaughtUp: true, DiskFull: true}, "the disk is nearly full, so it takes only reads and deletes"},
-		"full and stalled": {store.Status{DiskFull: true, NotReady: stalled}, stalled},
+		"healthy":          {stats.Status{CaughtUp: true}, ""},
+		"drained":          {stats.Status{CaughtUp: true, Draining: true, NotReady: draining}, ""},
+		"full":             {stats.Status{CaughtUp: true, DiskFull: true}, "the disk is nearly full, so it takes only reads and deletes"},
+		"full and stalled": {stats.Status{DiskFull: true, NotReady: stalled}, stalled},
 	} {
 		equal(t, name, vitals(tc.status, 0, 0).GetNotReady(), tc.want)
 	}
@@ -293,13 +294,13 @@ func TestPlacementProgress(t *testing.T) {
 func TestChangesGoToTheHolder(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9, 9)
-	c.stores[4].outcomes = []error{store.ErrNotHolder, nil, store.ErrTargetUnready}
+	c.stores[4].outcomes = []error{replicas.ErrNotHolder, nil, replicas.ErrTargetUnready}
 	equal(t, "after the lease moved", must(c.Split(t.Context(), &api.SplitRequest{Key: append(key(2)[:7], "~"...)})), &api.SplitResponse{RangeId: 1000})
 	equal(t, "repeated", must(c.Split(t.Context(), &api.SplitRequest{Key: key(2)})), &api.SplitResponse{RangeId: 4, Existed: true})
 	_, err := c.Split(t.Context(), &api.SplitRequest{Key: slices.Concat(key(2), []byte("/x"))})
 	refused(t, err, `split at "{000002}"`)
 	_, err = c.Transfer(t.Context(), &api.TransferRequest{Range: &api.RangeRef{Id: 4}, To: 5})
-	refused(t, err, store.ErrTargetUnready.Error())
+	refused(t, err, replicas.ErrTargetUnready.Error())
 	_, err = c.Transfer(t.Context(), &api.TransferRequest{Range: &api.RangeRef{Id: 4}, To: 1})
 	refused(t, err, "node 1 has no replica of range 4")
 }
@@ -308,7 +309,7 @@ func TestChangesGoToTheHolder(t *testing.T) {
 func TestChangesWaitForALeaseAndForAnotherChange(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 9, 9)
-	c.stores[4].servesFrom, c.stores[4].outcomes = time.Now().Add(5*moveTime), []error{store.ErrBusy, nil}
+	c.stores[4].servesFrom, c.stores[4].outcomes = time.Now().Add(5*moveTime), []error{replicas.ErrBusy, nil}
 	equal(t, "split", must(c.Split(t.Context(), &api.SplitRequest{Key: append(key(2)[:7], "~"...)})), &api.SplitResponse{RangeId: 1000})
 
 	c.stores[5].servesFrom = time.Now().Add(time.Hour)

@@ -20,7 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 var regions = []string{"east", "central", "west"}
@@ -80,15 +80,15 @@ func (c *cluster) local(id ranges.NodeID) *Local {
 }
 
 func (c *cluster) addRange(desc *ranges.Descriptor) {
-	var followers []store.FollowerReport
+	var followers []stats.FollowerReport
 	for i := range placement.Replicas {
 		node := c.view.Nodes[(int(desc.ID)-1+i)%len(c.view.Nodes)]
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: node.ID, Region: node.Region})
-		followers = append(followers, store.FollowerReport{Replica: desc.Replicas[i], Healthy: true, CaughtUp: true})
+		followers = append(followers, stats.FollowerReport{Replica: desc.Replicas[i], Healthy: true, CaughtUp: true})
 	}
 	holder := desc.Replicas[0].Node
 	for _, member := range desc.Replicas {
-		r := store.Report{Desc: desc, Holder: holder, Leader: holder, Reason: keeper.Following}
+		r := stats.Report{Desc: desc, Holder: holder, Leader: holder, Reason: keeper.Following}
 		if member.Node == holder {
 			r.Serving, r.Preferred, r.Reason, r.Followers = true, true, keeper.AtHome, followers[1:]
 		}
@@ -97,9 +97,9 @@ func (c *cluster) addRange(desc *ranges.Descriptor) {
 }
 
 // report returns a node's report of a range, to edit.
-func (c *cluster) report(node ranges.NodeID, id ranges.ID) *store.Report {
+func (c *cluster) report(node ranges.NodeID, id ranges.ID) *stats.Report {
 	reports := c.stores[node].reports
-	return &reports[slices.IndexFunc(reports, func(r store.Report) bool { return r.Desc.ID == id })]
+	return &reports[slices.IndexFunc(reports, func(r stats.Report) bool { return r.Desc.ID == id })]
 }
 
 // stop silences nodes, and has the leaders notice. Nobody takes over their leases.
@@ -109,7 +109,7 @@ func (c *cluster) stop(nodes ...ranges.NodeID) {
 		for _, r := range s.reports {
 			for i, f := range r.Followers {
 				if slices.Contains(nodes, f.Replica.Node) {
-					r.Followers[i] = store.FollowerReport{Replica: f.Replica}
+					r.Followers[i] = stats.FollowerReport{Replica: f.Replica}
 				}
 			}
 		}
@@ -122,7 +122,7 @@ func (c *cluster) missSplits(node ranges.NodeID, id ranges.ID) {
 	stale := *r.Desc
 	stale.Generation, stale.Span = 1, keys.Span{Start: stale.Span.Start}
 	r.Desc = &stale
-	c.stores[node].reports = slices.DeleteFunc(c.stores[node].reports, func(r store.Report) bool { return r.Desc.ID > id })
+	c.stores[node].reports = slices.DeleteFunc(c.stores[node].reports, func(r stats.Report) bool { return r.Desc.ID > id })
 }
 
 func (c *cluster) View() *membership.View                            { return &c.view }
@@ -137,10 +137,10 @@ func (c *cluster) Mark(_ context.Context, id ranges.NodeID, edit func(*membershi
 
 type fakeStore struct {
 	confirmations     int
-	reports           []store.Report
+	reports           []stats.Report
 	stopped, draining bool
 	// ailing has what else Status should say.
-	ailing store.Status
+	ailing stats.Status
 	// outcomes answers each Split or Transfer in turn.
 	outcomes []error
 	traffic  measure.Traffic
@@ -150,16 +150,16 @@ type fakeStore struct {
 	afterPage func()
 }
 
-func (s *fakeStore) Status() store.Status {
+func (s *fakeStore) Status() stats.Status {
 	status := s.ailing
 	status.CaughtUp, status.Draining = true, s.draining
 	return status
 }
 
-func (s *fakeStore) Leases() (held []store.Held) {
+func (s *fakeStore) Leases() (held []stats.Held) {
 	for _, r := range s.reports {
 		if r.Serving && !s.stopped {
-			held = append(held, store.Held{Desc: r.Desc, Preferred: r.Preferred})
+			held = append(held, stats.Held{Desc: r.Desc, Preferred: r.Preferred})
 		}
 	}
 	return held
@@ -176,17 +176,17 @@ func (s *fakeStore) Lookup(space api.Space, key []byte, _ bool) (*ranges.Descrip
 	return nil, 0
 }
 
-func (s *fakeStore) Reports(done func([]store.Report)) {
+func (s *fakeStore) Reports(done func([]stats.Report)) {
 	if s.stopped {
 		done(nil)
 		return
 	}
-	done(append([]store.Report{}, s.reports...))
+	done(append([]stats.Report{}, s.reports...))
 }
 
-func (s *fakeStore) ReportPage(p store.Page, done func([]store.Report)) {
-	s.Reports(func(all []store.Report) {
-		all = slices.DeleteFunc(all, func(r store.Report) bool {
+func (s *fakeStore) ReportPage(p stats.Page, done func([]stats.Report)) {
+	s.Reports(func(all []stats.Report) {
+		all = slices.DeleteFunc(all, func(r stats.Report) bool {
 			return r.Desc.Space != p.Space || string(r.Desc.Span.Start) < string(p.From) || !p.Keep(r.Desc)
 		})
 		if after := s.afterPage; after != nil {
@@ -197,14 +197,14 @@ func (s *fakeStore) ReportPage(p store.Page, done func([]store.Report)) {
 	})
 }
 
-func (s *fakeStore) Report(id ranges.ID, done func(store.Report, bool)) {
-	if i := slices.IndexFunc(s.reports, func(r store.Report) bool { return r.Desc.ID == id }); i >= 0 && !s.stopped {
+func (s *fakeStore) Report(id ranges.ID, done func(stats.Report, bool)) {
+	if i := slices.IndexFunc(s.reports, func(r stats.Report) bool { return r.Desc.ID == id }); i >= 0 && !s.stopped {
 		report := s.reports[i]
 		report.Serving = report.Serving && time.Now().After(s.servesFrom)
 		done(report, true)
 		return
 	}
-	done(store.Report{}, false)
+	done(stats.Report{}, false)
 }
 
 func (s *fakeStore) Split(id ranges.ID, _ []byte, _ ranges.ID, done func(error)) {

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // judge says what one node's reports mean. Only a holder's word on its range's
@@ -42,18 +42,18 @@ func cutBetween(links []*api.CutLink) map[[2]ranges.NodeID]bool {
 }
 
 // follower returns what the holder knows of a replica, itself included.
-func (j judge) follower(r *store.Report, member ranges.Replica) store.FollowerReport {
+func (j judge) follower(r *stats.Report, member ranges.Replica) stats.FollowerReport {
 	if member.Node == j.self {
-		return store.FollowerReport{Healthy: true, CaughtUp: !r.Unproved}
+		return stats.FollowerReport{Healthy: true, CaughtUp: !r.Unproved}
 	}
-	if i := slices.IndexFunc(r.Followers, func(f store.FollowerReport) bool { return f.Replica.ID == member.ID }); i >= 0 {
+	if i := slices.IndexFunc(r.Followers, func(f stats.FollowerReport) bool { return f.Replica.ID == member.ID }); i >= 0 {
 		return r.Followers[i]
 	}
-	return store.FollowerReport{}
+	return stats.FollowerReport{}
 }
 
 // survives reports whether, without the nodes, some replica could lead a caught-up majority.
-func (j judge) survives(r *store.Report, without ...uint32) bool {
+func (j judge) survives(r *stats.Report, without ...uint32) bool {
 	works := func(member ranges.Replica) bool {
 		f := j.follower(r, member)
 		return !slices.Contains(without, uint32(member.Node)) && f.Healthy && f.CaughtUp
@@ -80,7 +80,7 @@ func (j judge) vitalRegion(desc *ranges.Descriptor) string {
 }
 
 // flags sums up a range that the node serves.
-func (j judge) flags(r *store.Report) (found flags) {
+func (j judge) flags(r *stats.Report) (found flags) {
 	if !r.Preferred {
 		found |= away
 	}
@@ -104,7 +104,7 @@ func (j judge) flags(r *store.Report) (found flags) {
 
 // answer returns what the survey's question finds in a range that the node
 // serves, or nothing.
-func (j judge) answer(req *api.SurveyRequest, r *store.Report) string {
+func (j judge) answer(req *api.SurveyRequest, r *stats.Report) string {
 	switch req.GetQuestion() {
 	case api.SurveyQuestion_SURVEY_QUESTION_STOP:
 		if !j.survives(r, append(slices.Clip(req.GetSilent()), req.GetAbout())...) {
@@ -125,7 +125,7 @@ func (j judge) answer(req *api.SurveyRequest, r *store.Report) string {
 const notStarted = "waiting for a replica's move to start"
 
 // moveStage tells a slow move from a stuck one.
-func (j judge) moveStage(r *store.Report) string {
+func (j judge) moveStage(r *stats.Report) string {
 	learner := slices.IndexFunc(r.Desc.Replicas, func(member ranges.Replica) bool { return !member.Votes() })
 	switch {
 	case r.Desc.Joint():
@@ -165,7 +165,7 @@ func (j judge) awaitedDrain(desc *ranges.Descriptor) string {
 	return fmt.Sprintf("blocked: node %d is drained, and takes no replica until 'leasekeeper node undrain %[1]d'", move.Add.ID)
 }
 
-func (j judge) misplaced(r *store.Report, version uint64) string {
+func (j judge) misplaced(r *stats.Report, version uint64) string {
 	preferred := j.view.Rules.Table.Preferred(r.Desc)
 	switch stage := j.moveStage(r); {
 	case j.view.Rules.Version < version:
@@ -196,7 +196,7 @@ func (j judge) misplaced(r *store.Report, version uint64) string {
 }
 
 // brief returns a replica's line of a listing.
-func (j judge) brief(r *store.Report) *api.ReplicaView {
+func (j judge) brief(r *stats.Report) *api.ReplicaView {
 	v := &api.ReplicaView{
 		NodeId: uint32(j.self), Range: r.Desc.Proto(), Serving: r.Serving, Holder: uint32(r.Holder), Leader: uint32(r.Leader),
 		LeaseSequence: uint64(r.Lease.Sequence), LeaseExpiresUnixMilli: r.Lease.Expires.UnixMilli(),
@@ -215,7 +215,7 @@ func show(v *api.ReplicaView, found flags) {
 	v.UnderReplicated, v.AtRisk, v.RegionBound = found&underReplicated != 0, found&atRisk != 0, found&regionBound != 0
 }
 
-func (j judge) detailed(r *store.Report) *api.ReplicaView {
+func (j judge) detailed(r *stats.Report) *api.ReplicaView {
 	v := j.brief(r)
 	for _, f := range r.Followers {
 		v.Followers = append(v.Followers, &api.FollowerView{

@@ -16,18 +16,20 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
-// Store is the node's *store.Store.
+// Store is what this package needs of the node's store.
 type Store interface {
-	Status() store.Status
-	Leases() []store.Held
+	Status() stats.Status
+	Leases() []stats.Held
 	Traffic(ranges.ID) measure.Traffic
 	Lookup(space api.Space, key []byte, before bool) (*ranges.Descriptor, ranges.NodeID)
-	Reports(done func([]store.Report))
-	ReportPage(p store.Page, done func([]store.Report))
-	Report(id ranges.ID, done func(store.Report, bool))
+	Reports(done func([]stats.Report))
+	ReportPage(p stats.Page, done func([]stats.Report))
+	Report(id ranges.ID, done func(stats.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
 }
@@ -66,20 +68,20 @@ func await[T any](ctx context.Context, start func(done func(T))) (result T, err 
 	}
 }
 
-func (l *Local) reports(ctx context.Context, take func(done func([]store.Report))) ([]store.Report, error) {
+func (l *Local) reports(ctx context.Context, take func(done func([]stats.Report))) ([]stats.Report, error) {
 	select {
 	case l.reporting <- struct{}{}:
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
-	reports, err := await(ctx, func(done func([]store.Report)) {
-		take(func(reports []store.Report) {
+	reports, err := await(ctx, func(done func([]stats.Report)) {
+		take(func(reports []stats.Report) {
 			<-l.reporting
 			done(reports)
 		})
 	})
 	if err == nil && reports == nil {
-		err = store.ErrStopped
+		err = loop.ErrStopped
 	}
 	return reports, err
 }
@@ -143,7 +145,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
 	resp.Vitals.RangeBytes = l.RangeBytes
-	resp.Unable = now.Unable && now.NotReady != store.NoMajority
+	resp.Unable = now.Unable && now.NotReady != stats.NoMajority
 	resp.Conflicts = uint64(now.Conflicts)
 	for _, peer := range now.Peers {
 		if !peer.Healthy && req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STOP {
@@ -154,7 +156,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 }
 
 // ailments returns what is wrong with a node that can still serve.
-func ailments(node ranges.NodeID, now store.Status) (found []*api.RangeGroup) {
+func ailments(node ranges.NodeID, now stats.Status) (found []*api.RangeGroup) {
 	add := func(is bool, format string, args ...any) {
 		if is {
 			found = append(found, &api.RangeGroup{Reason: fmt.Sprintf("node %d ", node) + fmt.Sprintf(format, args...)})
@@ -174,11 +176,11 @@ func ailments(node ranges.NodeID, now store.Status) (found []*api.RangeGroup) {
 	return found
 }
 
-func vitals(now store.Status, replicas, leases int) *api.NodeVitals {
+func vitals(now stats.Status, replicas, leases int) *api.NodeVitals {
 	if now.Draining && now.CaughtUp {
 		now.NotReady = "" // It turns load balancers away, and nothing is wrong with it.
 	}
-	if now.NotReady == store.NoMajority || now.NotReady == store.CloggedLinks {
+	if now.NotReady == stats.NoMajority || now.NotReady == stats.CloggedLinks {
 		now.NotReady = "" // An operator must be able to tell the survivors from the nodes that have failed.
 	}
 	if now.DiskFull && now.NotReady == "" {
@@ -205,11 +207,11 @@ func (l *Local) Replicas(ctx context.Context, req *api.ReplicasRequest) (*api.Re
 	}
 	page, only := req.GetPage(), req.GetOnly()
 	limit, span := min(max(1, int(page.GetLimit())), maxNodePage), keys.Span{Start: page.GetStart(), End: page.GetEnd()}
-	chosen := store.Page{Space: page.GetSpace(), From: page.GetResume(), Limit: limit + 1, Keep: func(desc *ranges.Descriptor) bool {
+	chosen := stats.Page{Space: page.GetSpace(), From: page.GetResume(), Limit: limit + 1, Keep: func(desc *ranges.Descriptor) bool {
 		_, listed := slices.BinarySearch(only, uint64(desc.ID))
 		return (listed || len(only) == 0) && desc.Span.Overlaps(span)
 	}}
-	reports, err := l.reports(ctx, func(done func([]store.Report)) { l.store.ReportPage(chosen, done) })
+	reports, err := l.reports(ctx, func(done func([]stats.Report)) { l.store.ReportPage(chosen, done) })
 	if err != nil {
 		return nil, err
 	}
@@ -239,9 +241,9 @@ func (l *Local) one(ctx context.Context, ref *api.RangeRef) (*api.ReplicasRespon
 }
 
 // report returns nil if the node has no such replica.
-func (l *Local) report(ctx context.Context, id ranges.ID) (*store.Report, error) {
-	return await(ctx, func(done func(*store.Report)) {
-		l.store.Report(id, func(r store.Report, found bool) {
+func (l *Local) report(ctx context.Context, id ranges.ID) (*stats.Report, error) {
+	return await(ctx, func(done func(*stats.Report)) {
+		l.store.Report(id, func(r stats.Report, found bool) {
 			if found {
 				done(&r)
 			} else {
@@ -257,7 +259,7 @@ func (l *Local) SplitHeld(ctx context.Context, req *api.SplitHeldRequest) (*api.
 		l.store.Split(ranges.ID(req.GetRangeId()), req.GetKey(), ranges.ID(req.GetRightId()), func(err error) {
 			if errors.Is(err, ranges.ErrBadChange) {
 				// Another split or a move has changed the range since it was looked up.
-				err = fmt.Errorf("%w: %w", store.ErrBusy, err)
+				err = fmt.Errorf("%w: %w", replicas.ErrBusy, err)
 			}
 			done(err)
 		})
@@ -276,7 +278,7 @@ func change(ctx context.Context, start func(done func(error))) error {
 	switch refusal, err := await(ctx, start); {
 	case refusal == nil:
 		return err
-	case errors.Is(refusal, store.ErrNotHolder), errors.Is(refusal, store.ErrBusy):
+	case errors.Is(refusal, replicas.ErrNotHolder), errors.Is(refusal, replicas.ErrBusy):
 		return status.Error(codes.Aborted, refusal.Error())
 	default:
 		return refusef("%v", refusal)

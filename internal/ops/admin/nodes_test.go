@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 func (c *cluster) decommission(t *testing.T, node uint32) error {
@@ -65,7 +65,7 @@ func TestTheOnlyBridgeIsNotSafeToStop(t *testing.T) {
 		c := newCluster(t, 6, 1)
 		c.stop(5)
 		for _, peer := range tc.unheardBy3 {
-			c.stores[3].ailing.Peers = append(c.stores[3].ailing.Peers, store.PeerStatus{Node: peer})
+			c.stores[3].ailing.Peers = append(c.stores[3].ailing.Peers, stats.PeerStatus{Node: peer})
 		}
 		equal(t, name, reasons(must(c.SafeToStop(t.Context(), &api.NodeRef{NodeId: 2})).GetObstacles()), tc.want)
 	}
@@ -74,7 +74,7 @@ func TestTheOnlyBridgeIsNotSafeToStop(t *testing.T) {
 func TestADecommissionDoesNotCountOnAStalledNode(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 6, 1)
-	c.stores[6].ailing = store.Status{Unable: true, NotReady: "the disk makes no progress"}
+	c.stores[6].ailing = stats.Status{Unable: true, NotReady: "the disk makes no progress"}
 	refused(t, c.decommission(t, 2), "needs 5 live nodes")
 	equal(t, "the stalled node itself", c.decommission(t, 6), nil)
 }
@@ -163,8 +163,8 @@ type handingOver struct {
 	looked bool
 }
 
-func (s *handingOver) Reports(done func([]store.Report)) {
-	s.fakeStore.Reports(func(reports []store.Report) {
+func (s *handingOver) Reports(done func([]stats.Report)) {
+	s.fakeStore.Reports(func(reports []stats.Report) {
 		for i := range reports {
 			reports[i].Serving = reports[i].Serving && s.looked
 		}

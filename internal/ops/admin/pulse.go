@@ -9,12 +9,12 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // Pulse counts the leases that the node serves, without involving the store's loop.
 func (l *Local) Pulse(context.Context, *api.PulseRequest) (*api.PulseResponse, error) {
-	now, held := l.store.Status(), store.CountLeases(l.store.Leases())
+	now, held := l.store.Status(), stats.CountLeases(l.store.Leases())
 	return &api.PulseResponse{
 		Vitals: vitals(now, now.Replicas, held.User+held.System), System: uint64(held.System), Away: uint64(held.User - held.Preferred),
 	}, nil

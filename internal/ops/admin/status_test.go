@@ -11,13 +11,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // lose removes every replica of some ranges, from nodes that go on answering.
 func (c *cluster) lose(ids ...ranges.ID) {
 	for _, s := range c.stores {
-		s.reports = slices.DeleteFunc(s.reports, func(r store.Report) bool { return slices.Contains(ids, r.Desc.ID) })
+		s.reports = slices.DeleteFunc(s.reports, func(r stats.Report) bool { return slices.Contains(ids, r.Desc.ID) })
 	}
 }
 
@@ -77,8 +77,8 @@ func TestStatusNamesDamageAndAilingNodes(t *testing.T) {
 	c := newCluster(t, 9, 9)
 	c.report(6, 3).Damaged, c.report(6, 4).Damaged = true, true
 	c.stores[6].ailing.Stranded = 1
-	c.stores[8].ailing = store.Status{Diverged: 2, Conflicts: 3}
-	c.stores[7].ailing = store.Status{ClockAstray: true, ClockOffset: time.Hour}
+	c.stores[8].ailing = stats.Status{Diverged: 2, Conflicts: 3}
+	c.stores[7].ailing = stats.Status{ClockAstray: true, ClockOffset: time.Hour}
 	equal(t, "findings", must(c.Status(t.Context(), nil)).GetFindings(), []*api.RangeGroup{
 		{Reason: "the replica on node 6 is damaged, and waits to be refilled", Count: 2, Examples: []uint64{3, 4}},
 		{Reason: "node 6 has found no good copy for 1 of its damaged replicas: bring back any nodes that are down"},

@@ -6,7 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // newRivalry has one user range, whose ID is 2. Node 2 holds it under lease 1, and nodes 7 to 9 have no replica.
@@ -17,9 +17,9 @@ func newRivalry(t *testing.T) *cluster {
 }
 
 // addRival has a node serve some keys, with a replica whose ID the first history has on another node.
-func (c *cluster) addRival(node ranges.NodeID, id ranges.ID, generation uint64, span keys.Span) *store.Report {
+func (c *cluster) addRival(node ranges.NodeID, id ranges.ID, generation uint64, span keys.Span) *stats.Report {
 	desc := &ranges.Descriptor{ID: id, Span: span, Generation: generation, Replicas: []ranges.Replica{{ID: 1, Node: node}}, NextReplica: 6}
-	c.stores[node].reports = append(c.stores[node].reports, store.Report{Desc: desc, Serving: true})
+	c.stores[node].reports = append(c.stores[node].reports, stats.Report{Desc: desc, Serving: true})
 	r := c.report(node, id)
 	r.Lease.Sequence = 1
 	return r

@@ -9,11 +9,11 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // EncodeWaiting returns a report for each range that waits.
-func EncodeWaiting(all []store.Waiting) (reports []*api.WaitingRanges) {
+func EncodeWaiting(all []stats.Waiting) (reports []*api.WaitingRanges) {
 	for _, w := range all {
 		report := &api.WaitingRanges{Unproved: nodeNumbers(w.Unproved), Silent: nodeNumbers(w.Silent)}
 		if w.System {

@@ -17,7 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/cuts"
 )
 
 const (
@@ -52,7 +52,7 @@ func (s *Service) Identify(ctx context.Context, _ *api.IdentifyRequest) (*api.Id
 	}
 	return wait(func(done func(*api.IdentifyResponse, error)) {
 		members := s.members()
-		s.node.Store.Identify(func(p cut.Process, latest cut.Epoch, err error) {
+		s.node.Store.Cuts.Identify(func(p cut.Process, latest cut.Epoch, err error) {
 			done(&api.IdentifyResponse{NodeId: uint32(p.Node), Process: uint64(p.Process), Epoch: uint64(latest), Members: members}, err)
 		})
 	})
@@ -64,7 +64,7 @@ func (s *Service) Hold(ctx context.Context, req *api.HoldRequest) (*api.HoldResp
 		return nil, err
 	}
 	named, epoch := cut.Process{Node: ranges.NodeID(req.NodeId), Process: ranges.ProcessID(req.Process)}, cut.Epoch(req.Epoch)
-	c, err := wait(func(done func(*store.Cut, error)) { s.node.Store.Hold(named, epoch, done) })
+	c, err := wait(func(done func(*cuts.Cut, error)) { s.node.Store.Cuts.Hold(named, epoch, done) })
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +131,7 @@ func (s *Service) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Re
 
 // Export compresses a pinned range, at the session's pace.
 func (s *Service) Export(req *api.ExportRequest, stream api.Backup_ExportServer) error {
-	return s.readPin(stream.Context(), req, func(pin *store.Pin, write func(io.Writer) error) error {
+	return s.readPin(stream.Context(), req, func(pin *cuts.Pin, write func(io.Writer) error) error {
 		idsBefore, err := pin.IDsBefore()
 		if err != nil {
 			return err
@@ -142,7 +142,7 @@ func (s *Service) Export(req *api.ExportRequest, stream api.Backup_ExportServer)
 
 // Checksum lets the command check another node's export against this node's pin.
 func (s *Service) Checksum(req *api.ExportRequest, stream api.Backup_ChecksumServer) error {
-	return s.readPin(stream.Context(), req, func(_ *store.Pin, write func(io.Writer) error) error {
+	return s.readPin(stream.Context(), req, func(_ *cuts.Pin, write func(io.Writer) error) error {
 		w := &checksumWriter{stream: stream}
 		if err := write(w); err != nil {
 			return err
@@ -152,7 +152,7 @@ func (s *Service) Checksum(req *api.ExportRequest, stream api.Backup_ChecksumSer
 }
 
 // readPin gives send a function that writes the range's export at the session's pace.
-func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func(pin *store.Pin, write func(io.Writer) error) error) error {
+func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func(pin *cuts.Pin, write func(io.Writer) error) error) error {
 	found, err := s.session(ctx, req.Epoch)
 	if err != nil {
 		return err
@@ -166,7 +166,7 @@ func (s *Service) readPin(ctx context.Context, req *api.ExportRequest, send func
 	}
 	defer s.exports.Release(1)
 	err = send(pin, func(to io.Writer) error {
-		_, err := pin.WriteTo(pacedWriter{ctx, found.pace, s.node.Store.Admission().NewPacer().Writer(ctx, to)})
+		_, err := pin.WriteTo(pacedWriter{ctx, found.pace, s.node.Store.Server.Admission().NewPacer().Writer(ctx, to)})
 		return err
 	})
 	switch {

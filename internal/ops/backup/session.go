@@ -13,7 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/cuts"
 )
 
 const (
@@ -33,7 +33,7 @@ var (
 
 // session is one backup's claim on one node.
 type session struct {
-	*store.Cut
+	*cuts.Cut
 	// pace is shared by the session's exports.
 	pace *rate.Limiter
 	// silence calls end, which releases the pins, unless it is reset in time.
@@ -51,7 +51,7 @@ type sessions struct {
 }
 
 // start keeps c until the command releases it or falls silent, or the disk runs low.
-func (all *sessions) start(node Node, epoch cut.Epoch, c *store.Cut, bytesPerSecond int64) *session {
+func (all *sessions) start(node Node, epoch cut.Epoch, c *cuts.Cut, bytesPerSecond int64) *session {
 	ctx, end := context.WithCancelCause(context.Background())
 	s := &session{Cut: c, pace: newLimiter(bytesPerSecond), end: end, silence: time.AfterFunc(pinLife, func() { end(errAbandoned) })}
 	all.mu.Lock()

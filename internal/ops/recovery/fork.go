@@ -98,7 +98,7 @@ func (s *Service) Choose(ctx context.Context, req *api.ChooseRequest) (*api.Reco
 			return status.Error(codes.InvalidArgument, "the request names no range")
 		}
 		done := make(chan error, 1)
-		s.Member.Store.Choose(chosen, req.GetHolder(), func(err error) { done <- err })
+		s.Member.Store.Lifecycle.Choose(chosen, req.GetHolder(), func(err error) { done <- err })
 		select {
 		case err := <-done:
 			return err

@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
 // maxRebuilding lets small ranges share their flushes, and maxCorrecting their round trips.
@@ -99,8 +100,8 @@ func (s *Service) copiesIn(ctx context.Context, files store.OldFiles) ([]*api.Ra
 	}
 	// If the caller gives up meanwhile, its next call finds the answer ready.
 	ctx = context.WithoutCancel(ctx)
-	var found store.Inventory
-	err := files.Use(ctx, s.Clock, func(old *store.Store) (err error) {
+	var found rebuild.Inventory
+	err := files.Use(ctx, s.Clock, func(old *rebuild.Service) (err error) {
 		found, err = old.Inventory(ctx)
 		return err
 	})
@@ -129,26 +130,26 @@ func (m *Member) awaitCallers(ctx context.Context) error {
 }
 
 func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.ListCopiesResponse) error {
-	found, err := m.Store.Inventory(ctx)
+	found, err := m.Store.Rebuilder.Inventory(ctx)
 	if err != nil {
 		return err
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
-	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Status().DiskFull
+	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Monitor.Status().DiskFull
 	resp.HeardMillisAgo, resp.MarksLostKeys = found.HeardMillisAgo, found.MarksLostKeys
 	resp.StartsEpochs, resp.HighestEpoch = found.StartsEpochs, uint64(found.Epoch)
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
 	for _, node := range view.Nodes {
-		if m.Store.Witness(node.ID) == ranges.Barred {
+		if m.Store.Peers.Witness(node.ID) == ranges.Barred {
 			resp.Barred = append(resp.Barred, uint32(node.ID))
 		}
 	}
 	for _, caller := range m.Callers() {
 		resp.Callers = append(resp.Callers, caller.GetAddr())
 	}
-	resp.Conflicts, err = m.Store.Conflicts()
+	resp.Conflicts, err = m.Store.Lifecycle.Conflicts()
 	return err
 }
 
@@ -204,7 +205,7 @@ func (s *Service) Bar(ctx context.Context, req *api.BarRequest) (*api.RecoveryDo
 		for _, id := range req.GetLost() {
 			lost = append(lost, ranges.NodeID(id))
 		}
-		return s.Member.Store.Bar(ctx, lost)
+		return s.Member.Store.Rebuilder.Bar(ctx, lost)
 	})
 }
 
@@ -212,7 +213,7 @@ func (s *Service) Bar(ctx context.Context, req *api.BarRequest) (*api.RecoveryDo
 func (s *Service) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.RecoveryDone, error) {
 	return s.asMember(ctx, req.GetClusterId(), req.GetView(), func(dir Directory, view *membership.View) error {
 		// The path is empty for the copies in the node's own store.
-		bySource := map[string][]store.Rebuilding{}
+		bySource := map[string][]rebuild.Range{}
 		for _, r := range req.GetRanges() {
 			b, err := rebuilding(r, view, ranges.ID(req.GetLastRangeId()))
 			if err != nil {
@@ -225,7 +226,7 @@ func (s *Service) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Re
 			if path != "" && req.GetPrepare() {
 				continue // No snapshot can reach old files, so they are prepared only when they are used.
 			}
-			err := s.useStore(ctx, dir, path, func(source *store.Store) error { return s.Member.rebuild(ctx, source, all, req.GetPrepare()) })
+			err := s.useStore(ctx, dir, path, func(source *rebuild.Service) error { return s.Member.rebuild(ctx, source, all, req.GetPrepare()) })
 			if err != nil {
 				delete(s.old, path) // The next plan must know of any damage that was found.
 				return err
@@ -236,27 +237,27 @@ func (s *Service) Rebuild(ctx context.Context, req *api.RebuildRequest) (*api.Re
 }
 
 // useStore calls use with the old files at path, or with the node's own store if that is empty.
-func (s *Service) useStore(ctx context.Context, dir Directory, path string, use func(*store.Store) error) error {
+func (s *Service) useStore(ctx context.Context, dir Directory, path string, use func(*rebuild.Service) error) error {
 	if i := slices.IndexFunc(dir.Old, func(f store.OldFiles) bool { return f.StateDir == path }); i >= 0 {
 		return dir.Old[i].Use(ctx, s.Clock, use)
 	}
 	if path != "" || s.Member == nil {
 		return status.Errorf(codes.NotFound, "the node has no files at %q", path)
 	}
-	return use(s.Member.Store)
+	return use(s.Member.Store.Rebuilder)
 }
 
 // usePart calls use with the store that has a part's copy, once that has applied the rest of its log.
-func (s *Service) usePart(ctx context.Context, part *api.CopyPart, use func(*store.Store, store.Rebuilding) error) error {
+func (s *Service) usePart(ctx context.Context, part *api.CopyPart, use func(*rebuild.Service, rebuild.Range) error) error {
 	return s.change(ctx, part.GetClusterId(), nil, func(dir Directory, _ *membership.View) error {
-		b := store.Rebuilding{Desc: ranges.FromProto(part.GetRange()), Source: part.GetCopy()}
+		b := rebuild.Range{Desc: ranges.FromProto(part.GetRange()), Source: part.GetCopy()}
 		if err := checkPlanned(b.Desc); err != nil || b.Source == nil {
 			return status.Error(codes.InvalidArgument, "the request names no part of a copy that a recovery plans to use")
 		}
 		path := b.Source.GetOldFiles().GetPath()
 		delete(s.old, path) // Its list of damage may change.
-		return s.useStore(ctx, dir, path, func(source *store.Store) error {
-			if err := source.Prepare(ctx, []store.Rebuilding{b}); err != nil {
+		return s.useStore(ctx, dir, path, func(source *rebuild.Service) error {
+			if err := source.Prepare(ctx, []rebuild.Range{b}); err != nil {
 				return err
 			}
 			return use(source, b)
@@ -267,7 +268,7 @@ func (s *Service) usePart(ctx context.Context, part *api.CopyPart, use func(*sto
 // ReadCopy implements api.RecoveryServer.
 func (s *Service) ReadCopy(ctx context.Context, req *api.CopyPart) (*api.CopyPart, error) {
 	resp := &api.CopyPart{ClusterId: req.GetClusterId()}
-	return resp, s.usePart(ctx, req, func(source *store.Store, b store.Rebuilding) (err error) {
+	return resp, s.usePart(ctx, req, func(source *rebuild.Service, b rebuild.Range) (err error) {
 		resp.Range = b.Desc.Proto()
 		resp.Kvs, resp.Range.End, err = source.ReadCopy(ctx, b)
 		return err
@@ -276,7 +277,7 @@ func (s *Service) ReadCopy(ctx context.Context, req *api.CopyPart) (*api.CopyPar
 
 // MendCopy implements api.RecoveryServer.
 func (s *Service) MendCopy(ctx context.Context, req *api.CopyPart) (*api.RecoveryDone, error) {
-	return &api.RecoveryDone{}, s.usePart(ctx, req, func(source *store.Store, b store.Rebuilding) error {
+	return &api.RecoveryDone{}, s.usePart(ctx, req, func(source *rebuild.Service, b rebuild.Range) error {
 		return source.MendCopy(ctx, b, req.GetKvs())
 	})
 }
@@ -288,9 +289,9 @@ func checkPlanned(desc *ranges.Descriptor) error {
 	return nil
 }
 
-func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (store.Rebuilding, error) {
+func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (rebuild.Range, error) {
 	desc := ranges.FromProto(r.GetRange())
-	b := store.Rebuilding{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), MarkLost: r.GetMarkLostKeys()}
+	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), MarkLost: r.GetMarkLostKeys()}
 	if err := checkPlanned(desc); err != nil || !desc.System() {
 		return b, err
 	}
@@ -322,14 +323,14 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 	return b, err
 }
 
-func (m *Member) rebuild(ctx context.Context, source *store.Store, all []store.Rebuilding, prepareOnly bool) error {
+func (m *Member) rebuild(ctx context.Context, source *rebuild.Service, all []rebuild.Range, prepareOnly bool) error {
 	if err := source.Prepare(ctx, all); err != nil || prepareOnly {
 		return err
 	}
 	var work errgroup.Group
 	work.SetLimit(maxRebuilding)
 	for _, b := range all {
-		work.Go(func() error { return m.Store.Rebuild(ctx, source, b) })
+		work.Go(func() error { return m.Store.Rebuilder.Rebuild(ctx, source, b) })
 	}
 	return work.Wait()
 }

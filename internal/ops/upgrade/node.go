@@ -9,7 +9,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // Local is a node's own part in an upgrade.
@@ -19,7 +19,7 @@ type Local struct {
 	// Raise makes a stage durable, and then merges it into Gate.
 	Raise func(version.Stage) error
 	// Reports is the store's.
-	Reports func(done func([]store.Report))
+	Reports func(done func([]stats.Report))
 }
 
 // Advance implements api.UpgradeLocalServer.
@@ -40,8 +40,8 @@ func (l Local) Advance(ctx context.Context, to *api.UpgradeStage) (*api.UpgradeS
 }
 
 func (l Local) countUnnamed(ctx context.Context) (count uint32, _ error) {
-	reported := make(chan []store.Report, 1)
-	l.Reports(func(reports []store.Report) { reported <- reports })
+	reported := make(chan []stats.Report, 1)
+	l.Reports(func(reports []stats.Report) { reported <- reports })
 	select {
 	case <-ctx.Done():
 		return 0, status.FromContextError(ctx.Err()).Err()

@@ -16,7 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 var errCrashed = errors.New("the process has crashed")
@@ -118,7 +118,7 @@ func (c *cluster) reach(id ranges.NodeID) (Node, error) {
 			return nil
 		}
 		return c.write(func() { m.gate.Advance(to) })
-	}, Reports: func(done func([]store.Report)) { done([]store.Report{{TrustsAny: m.unnamed}}) }}
+	}, Reports: func(done func([]stats.Report)) { done([]stats.Report{{TrustsAny: m.unnamed}}) }}
 	node := Node{Advance: local.Advance, Pulse: func(context.Context, *api.PulseRequest) (*api.PulseResponse, error) {
 		return &api.PulseResponse{Vitals: &api.NodeVitals{Replicas: m.replicas, Version: "build"}}, nil
 	}}

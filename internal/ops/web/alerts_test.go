@@ -13,7 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 func must[T any](value T, err error) T {
@@ -25,11 +25,11 @@ func must[T any](value T, err error) T {
 
 type storeWithPeer struct{}
 
-func (storeWithPeer) Leases() []store.Held    { return nil }
-func (storeWithPeer) Timings() *store.Timings { return new(store.Timings) }
+func (storeWithPeer) Leases() []stats.Held    { return nil }
+func (storeWithPeer) Timings() *stats.Timings { return new(stats.Timings) }
 func (storeWithPeer) Scrubbed() scrub.Status  { return scrub.Status{} }
-func (storeWithPeer) Status() store.Status {
-	return store.Status{Peers: []store.PeerStatus{{Node: 2}}, Sizes: store.Sizes{Largest: []store.GroupSize{{Group: "m/{\xff}"}}}}
+func (storeWithPeer) Status() stats.Status {
+	return stats.Status{Peers: []stats.PeerStatus{{Node: 2}}, Sizes: stats.Sizes{Largest: []stats.GroupSize{{Group: "m/{\xff}"}}}}
 }
 
 // scrape returns /metrics from a node with everything turned on.

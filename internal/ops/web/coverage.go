@@ -6,14 +6,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 var coverageDesc = describe("lease_coverage", "A checksum of the keys that this node serves. The nodes' add up to 1 when every key is served.", "class")
 
 // collectCoverage lets Prometheus see what no node can: a replica that knows of no lease cannot
 // tell whether its range has none, or has a holder on the far side of a broken link.
-func collectCoverage(out chan<- prometheus.Metric, held []store.Held) {
+func collectCoverage(out chan<- prometheus.Metric, held []stats.Held) {
 	for space, sum := range coverage(held) {
 		out <- prometheus.MustNewConstMetric(coverageDesc, prometheus.GaugeValue, float64(sum), classes[space])
 	}
@@ -21,7 +21,7 @@ func collectCoverage(out chan<- prometheus.Metric, held []store.Held) {
 
 // coverage adds up each lease's end less its start. Where one range ends the next starts, so
 // the sum for a whole key space is its end less its start, whoever holds which range.
-func coverage(held []store.Held) (sums [len(classes)]int64) {
+func coverage(held []stats.Held) (sums [len(classes)]int64) {
 	for _, h := range held {
 		sums[h.Desc.Space] += boundNumber(h.Desc.Span.End, 1) - boundNumber(h.Desc.Span.Start, 0)
 	}

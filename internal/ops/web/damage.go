@@ -4,12 +4,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // collectDamage reports what has been found wrong with the node's data, and how far the
 // scrub has come in looking for more.
-func collectDamage(out chan<- prometheus.Metric, s *store.Status, scrubbed *scrub.Status) {
+func collectDamage(out chan<- prometheus.Metric, s *stats.Status, scrubbed *scrub.Status) {
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // collector reads every figure at the scrape, so serving costs nothing for them.
@@ -17,7 +17,7 @@ type collector struct{ *Server }
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	s, timings, scrubbed := store.Status{}, new(store.Timings), scrub.Status{}
+	s, timings, scrubbed := stats.Status{}, new(stats.Timings), scrub.Status{}
 	if st := c.stage.Load().store; st != nil {
 		s, timings, scrubbed = st.Status(), st.Timings(), st.Scrubbed()
 	}
@@ -54,7 +54,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 	leases := c.held()
 	collectCoverage(out, leases)
-	held := store.CountLeases(leases)
+	held := stats.CountLeases(leases)
 	gauge("user_leases", "User ranges that this node would serve.", float64(held.User))
 	gauge("system_leases", "System ranges that this node would serve.", float64(held.System))
 	gauge("preferred_leases", "User ranges that this node would serve in their preferred region.", float64(held.Preferred))
@@ -78,7 +78,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-func collectPeer(out chan<- prometheus.Metric, peer store.PeerStatus) {
+func collectPeer(out chan<- prometheus.Metric, peer stats.PeerStatus) {
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(describe(name, help, "peer"), prometheus.GaugeValue, value, strconv.FormatUint(uint64(peer.Node), 10))
 	}

@@ -5,7 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/measure"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 var (
@@ -22,7 +22,7 @@ var (
 var classes = [...]string{api.Space_SPACE_USER: "user", api.Space_SPACE_SYSTEM: "system"}
 
 // collectPromises sends the figures that have labels, all from small fixed sets.
-func collectPromises(out chan<- prometheus.Metric, s *store.Status, t *store.Timings) {
+func collectPromises(out chan<- prometheus.Metric, s *stats.Status, t *stats.Timings) {
 	histogram := func(desc *prometheus.Desc, h *measure.Histogram, labels ...string) {
 		count, sum, buckets := h.Read()
 		out <- prometheus.MustNewConstHistogram(desc, count, sum, buckets, labels...)

@@ -22,14 +22,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // Store is what is shown. None of its methods may wait.
 type Store interface {
-	Leases() []store.Held
-	Status() store.Status
-	Timings() *store.Timings
+	Leases() []stats.Held
+	Status() stats.Status
+	Timings() *stats.Timings
 	Scrubbed() scrub.Status
 }
 
@@ -132,7 +132,7 @@ type Summary struct {
 	Preferred int `json:"preferred"`
 }
 
-func (s *Server) held() []store.Held {
+func (s *Server) held() []stats.Held {
 	if st := s.stage.Load().store; st != nil {
 		return st.Leases()
 	}
@@ -150,7 +150,7 @@ func (s *Server) leases(w http.ResponseWriter, r *http.Request) {
 	held, out := s.held(), json.NewEncoder(w)
 	// Encoding fails only if the caller has gone.
 	if summary {
-		_ = out.Encode(Summary(store.CountLeases(held)))
+		_ = out.Encode(Summary(stats.CountLeases(held)))
 		return
 	}
 	leases := make([]Lease, len(held))

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -79,7 +79,7 @@ func (c *chaos) victims() []*machine {
 
 func (c *chaos) crash() *fault {
 	if c.chance(0.5) {
-		return c.crashInJob(pick(c.world, store.LogLane, store.LogLane, store.ApplyLane, store.ChoreLane), c.chance(0.7), c.victims()...)
+		return c.crashInJob(pick(c.world, loop.LogLane, loop.LogLane, loop.ApplyLane, loop.ChoreLane), c.chance(0.7), c.victims()...)
 	}
 	return pick(c.world, c.kill, c.cutPower, c.shutDown, c.reboot)(c.victims()...)
 }

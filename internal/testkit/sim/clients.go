@@ -7,7 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -119,7 +119,7 @@ func (c *call) submit(p *process, attempt, content int, stamp *api.Stamp) {
 	submit := func() {
 		req := c.op.request(content)
 		req.Stamp = stamp
-		p.store.Submit(req, func(resp *api.Response) {
+		p.store.Server.Submit(req, func(resp *api.Response) {
 			if answered {
 				violated(0, "%v answered twice: %v", p, c.op)
 			}
@@ -129,8 +129,8 @@ func (c *call) submit(p *process, attempt, content int, stamp *api.Stamp) {
 			}
 		})
 	}
-	if !c.op.verb.writes() && (p.stalls[store.ChoreLane] > 0 || p.slowness > 0) {
-		p.Go(store.ChoreLane, submit) // A read runs on its caller's goroutine, which the disk holds up.
+	if !c.op.verb.writes() && (p.stalls[loop.ChoreLane] > 0 || p.slowness > 0) {
+		p.Go(loop.ChoreLane, submit) // A read runs on its caller's goroutine, which the disk holds up.
 	} else {
 		p.do(submit)
 	}

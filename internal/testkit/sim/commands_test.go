@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 // commands is the language of scripts. NODES is as in script.some, and GROUP is a
@@ -197,7 +197,7 @@ func (s *script) answers() {
 func (s *script) queueRequests(args []string) {
 	for range duration(args[2]) / health.Beat {
 		for _, m := range s.some(args[0]) {
-			m.process.do(func() { m.process.store.NoteTransit(s.one(args[1]).node, time.Second) })
+			m.process.do(func() { m.process.store.Peers.NoteTransit(s.one(args[1]).node, time.Second) })
 		}
 		s.advance(health.Beat)
 	}
@@ -238,8 +238,8 @@ func (s *script) order(args []string, give func(p *process, desc *ranges.Descrip
 	}
 	s.await(scriptWait, time.Millisecond, func() bool { return answered })
 	switch {
-	case errors.Is(result, store.ErrTargetUnready):
-		s.say("refused: %v", store.ErrTargetUnready)
+	case errors.Is(result, replicas.ErrTargetUnready):
+		s.say("refused: %v", replicas.ErrTargetUnready)
 	case result != nil:
 		s.say("failed: %v", result)
 	default:
@@ -269,7 +269,7 @@ func (s *script) step(args []string) {
 		step = ranges.Step{Kind: ranges.EnterJoint, Node: s.one(args[2]).node, Outgoing: s.one(args[3]).node}
 	}
 	s.order(args, func(p *process, desc *ranges.Descriptor, done func(error)) {
-		p.do(func() { p.store.Reconfigure(desc.ID, desc.Generation, step, done) })
+		p.do(func() { p.store.Replicas.Reconfigure(desc.ID, desc.Generation, step, done) })
 	})
 }
 
@@ -319,7 +319,7 @@ func (s *script) leasesAt(args []string) {
 
 func (s *script) status(args []string) {
 	m := s.one(args[0])
-	switch status := m.process.store.Status(); {
+	switch status := m.process.store.Monitor.Status(); {
 	case int(m.node) > len(s.machines):
 		s.say("%s is a new node", args[0])
 	case status.Clogged:
@@ -336,7 +336,7 @@ func (s *script) status(args []string) {
 func (s *script) clogged([]string) {
 	var names []string
 	for _, p := range s.running() {
-		if p.store.Status().Clogged {
+		if p.store.Monitor.Status().Clogged {
 			names = append(names, s.nameOf(p.machine))
 		}
 	}
@@ -366,7 +366,7 @@ func (s *script) latestTerms() map[ranges.ID]uint64 {
 }
 
 func (s *script) askReports(p *process) {
-	p.do(func() { p.store.Reports(p.takeReports) })
+	p.do(func() { p.store.Replicas.Reports(p.takeReports) })
 	s.advance(2 * pace)
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // spoiledValue is what damage leaves in a group's value. No client writes it.
@@ -63,7 +63,7 @@ func (c *chaos) besideSplit() *fault {
 		strike := pick(c.world,
 			func() *fault { return c.kill(victim...) },
 			func() *fault { return c.cutPower(victim...) },
-			func() *fault { return c.crashInJob(pick(c.world, store.LogLane, store.ApplyLane), true, victim...) },
+			func() *fault { return c.crashInJob(pick(c.world, loop.LogLane, loop.ApplyLane), true, victim...) },
 			func() *fault { return c.impair(cut, inbound, victim, c.allBut(victim)) },
 		)
 		c.after(c.between(0, 8*c.layout.delay), func() {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // fault is something wrong, until it is lifted.
@@ -67,7 +67,7 @@ func (w *world) cutPower(machines ...*machine) *fault {
 }
 
 // crashInJob ends each process in the middle of its next job in the lane.
-func (w *world) crashInJob(lane store.Lane, losePower bool, machines ...*machine) *fault {
+func (w *world) crashInJob(lane loop.Lane, losePower bool, machines ...*machine) *fault {
 	return w.inflict(fmt.Sprintf("crash in a job of lane %d, losing power %t,", lane, losePower), machines, func(m *machine) func() {
 		p := m.process
 		if p == nil {
@@ -116,12 +116,12 @@ func (w *world) starve(lag time.Duration, machines ...*machine) *fault {
 
 // The parts of a disk that can stall.
 var (
-	wholeDisk = []store.Lane{store.LogLane, store.ApplyLane, store.ChoreLane, store.EvaluateLane}
+	wholeDisk = []loop.Lane{loop.LogLane, loop.ApplyLane, loop.ChoreLane, loop.EvaluateLane}
 	logOnly   = wholeDisk[:1]
 	dataOnly  = wholeDisk[1:]
 )
 
-func (w *world) stall(lanes []store.Lane, machines ...*machine) *fault {
+func (w *world) stall(lanes []loop.Lane, machines ...*machine) *fault {
 	return w.inflict(fmt.Sprintf("stall lanes %v of", lanes), machines, func(m *machine) func() {
 		for _, lane := range lanes {
 			m.stalls[lane]++
@@ -164,7 +164,7 @@ func (w *world) drain(machines ...*machine) *fault {
 		set := func(draining bool) {
 			m.draining = draining
 			if p := m.process; p != nil {
-				p.do(func() { p.store.SetDraining(draining) })
+				p.do(func() { p.store.Peers.SetDraining(draining) })
 			}
 		}
 		set(true)

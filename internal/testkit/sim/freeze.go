@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // wallCorrection is how long after a thaw a machine's wall clock is put right.
@@ -78,11 +78,11 @@ func (c *chaos) freezeFor(length time.Duration) {
 
 // withoutUnseenLosses leaves out the leases that a lately frozen process cannot know it has
 // lost. It must answer no read under them, which the history's check sees to.
-func (l *leaseWatch) withoutUnseenLosses(p *process, held []store.Held) []store.Held {
+func (l *leaseWatch) withoutUnseenLosses(p *process, held []stats.Held) []stats.Held {
 	if p.Now().Mono >= p.unawareUntil {
 		return held
 	}
-	return slices.DeleteFunc(held, func(h store.Held) bool {
+	return slices.DeleteFunc(held, func(h stats.Held) bool {
 		for g := range groupsOf(h.Desc).all() {
 			if l.latest[g].sequence > h.Sequence {
 				return true
@@ -111,7 +111,7 @@ func (p *process) sampleClock() {
 	asked := p.trueTime()
 	p.after(localDelay, func() {
 		p.do(func() {
-			sample, known := p.store.SampleClock(), &p.sampled
+			sample, known := p.store.Server.SampleClock(), &p.sampled
 			if known.of.GetProcess() != sample.Process || known.of.GetNodeId() != sample.NodeId {
 				*known = sampledClock{of: sample}
 			}

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -42,9 +42,9 @@ func (l layout) String() string {
 		l.machines, l.rangesPerRegion*len(regions), l.systemRanges, l.delay, l.logEntries, l.ballast)
 }
 
-func (l layout) retention() store.Retention {
-	size := func(entries int) store.LogSize { return store.LogSize{Bytes: 1 << 20, Entries: entries} }
-	return store.Retention{
+func (l layout) retention() loop.Retention {
+	size := func(entries int) loop.LogSize { return loop.LogSize{Bytes: 1 << 20, Entries: entries} }
+	return loop.Retention{
 		Usual: size(l.logEntries), Extended: size(2 * l.logEntries), Growth: size(l.logEntries),
 		Segment: raftlog.Options{SegmentBytes: 32 << 10, SegmentEntries: l.logEntries / 2},
 	}

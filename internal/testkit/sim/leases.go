@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/lease"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // leaseWatch checks that no two processes would serve a key at one true instant.
@@ -41,7 +41,7 @@ func (l *leaseWatch) observe(p *process) {
 
 // refresh asks p what it serves now, and reports whether that is anything.
 func (l *leaseWatch) refresh(p *process) bool {
-	held := l.withoutUnseenLosses(p, p.store.Leases())
+	held := l.withoutUnseenLosses(p, p.store.Replicas.Leases())
 	if slices.Equal(held, p.held) {
 		return len(held) > 0
 	}
@@ -64,7 +64,7 @@ func (l *leaseWatch) refresh(p *process) bool {
 
 // begin checks that a key's lease sequence never falls, and is never served by two
 // processes. The right half of a split goes on from its parent's.
-func (l *leaseWatch) begin(p *process, h store.Held, groups groupSet) {
+func (l *leaseWatch) begin(p *process, h stats.Held, groups groupSet) {
 	if groups&^p.serving != 0 {
 		l.note(h.Desc.ID, "%v serves lease %d", p, h.Sequence)
 	}

@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // epoch is the true wall time when a run begins.
@@ -33,7 +33,7 @@ type machine struct {
 	// sampled is what clients know of its process's clock.
 	sampled sampledClock
 	// stalls counts the faults that hold each lane's jobs, and slowness is added to every job.
-	stalls   [store.EvaluateLane + 1]int
+	stalls   [loop.EvaluateLane + 1]int
 	slowness time.Duration
 	// syncDelay is added to each of the log's jobs, in full.
 	syncDelay       time.Duration

@@ -7,7 +7,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 const operatorEvery = 300 * time.Millisecond
@@ -116,7 +117,7 @@ func (o *operator) addLearner(desc *ranges.Descriptor, region int) (step ranges.
 
 func (o *operator) reconfigure(p *process, desc *ranges.Descriptor, step ranges.Step) {
 	p.do(func() {
-		p.store.Reconfigure(desc.ID, desc.Generation, step, func(err error) {
+		p.store.Replicas.Reconfigure(desc.ID, desc.Generation, step, func(err error) {
 			if err == nil {
 				o.tally.MembershipSteps++
 			}
@@ -129,8 +130,8 @@ func (o *operator) split(p *process, id ranges.ID, at group, done func(error)) {
 	o.parents[right] = id
 	o.note(id, "%v is told to split off r%d at %v", p, right, at)
 	p.do(func() {
-		p.store.Split(id, groupNames[at], right, func(err error) {
-			if err != nil && !errors.Is(err, store.ErrOutcomeUnknown) && !errors.Is(err, store.ErrStopped) {
+		p.store.Replicas.Split(id, groupNames[at], right, func(err error) {
+			if err != nil && !errors.Is(err, replicas.ErrOutcomeUnknown) && !errors.Is(err, loop.ErrStopped) {
 				o.refused = append(o.refused, right)
 				if made := o.directory[right-1]; made != nil {
 					violated(right, "range %d exists, and its split is refused: %v", right, err)
@@ -143,7 +144,7 @@ func (o *operator) split(p *process, id ranges.ID, at group, done func(error)) {
 
 func (o *operator) transfer(p *process, id ranges.ID, to ranges.NodeID, done func(error)) {
 	o.note(id, "%v is told to transfer to n%d", p, to)
-	p.do(func() { p.store.Transfer(id, to, done) })
+	p.do(func() { p.store.Replicas.Transfer(id, to, done) })
 }
 
 // change is something to do to a range at random.

@@ -6,18 +6,18 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // sweep shows p the newest descriptors, if it may have something to delete.
 func (o *operator) sweep(p *process) {
-	removed := func(r store.Report) bool {
+	removed := func(r stats.Report) bool {
 		self, _ := r.Desc.On(p.node)
 		return o.directory[r.Desc.ID-1].Removed(self.ID)
 	}
-	if slices.ContainsFunc(p.reports, removed) || p.store.Status().Leftovers > 0 {
+	if slices.ContainsFunc(p.reports, removed) || p.store.Monitor.Status().Leftovers > 0 {
 		proofs := o.all()
-		p.do(func() { p.store.Forget(proofs...) })
+		p.do(func() { p.store.Lifecycle.Forget(proofs...) })
 	}
 }
 
@@ -127,7 +127,7 @@ func (c *ownerWatch) judge(w *world) {
 // untidy finds a node with a damaged replica, or with keys or a log that no replica owns.
 func (w *world) untidy() *violation {
 	for _, p := range w.running() {
-		if status := p.store.Status(); status.Damaged+status.Leftovers > 0 {
+		if status := p.store.Monitor.Status(); status.Damaged+status.Leftovers > 0 {
 			return complaint(0, "%v has %d damaged replicas and %d leftovers", p, status.Damaged, status.Leftovers)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // pace is the least time between turns, as in Store.Run.
@@ -42,10 +44,10 @@ type process struct {
 	workers
 	transfers []*transfer
 
-	held    []store.Held
+	held    []stats.Held
 	serving groupSet
 	// reports are the latest that the store has given.
-	reports    []store.Report
+	reports    []stats.Report
 	reportedAt time.Duration
 }
 
@@ -67,10 +69,10 @@ func (m *machine) start() {
 	}
 	m.process = p
 	m.note(0, "%v starts", m)
-	p.store.SetPlacement(m.table)
-	p.store.SetDraining(m.draining)
+	p.store.Replicas.SetPlacement(m.table)
+	p.store.Peers.SetDraining(m.draining)
 	if m.marker.confirmed {
-		p.store.Confirm()
+		p.store.Peers.Confirm()
 	}
 	p.turn()
 	p.sampleClock()
@@ -79,14 +81,14 @@ func (m *machine) start() {
 
 // heartbeat stands for the goroutine that sends quick heartbeats.
 func (p *process) heartbeat() {
-	p.store.Heartbeat()
+	p.store.Peers.Heartbeat()
 	p.after(health.QuickBeat+p.between(0, p.lag), func() { p.do(p.heartbeat) })
 }
 
 // stop shuts the process down. Unless it is dead, its last answers get out.
 func (p *process) stop() {
 	p.stopped, p.process = true, nil
-	p.tally.add(p.store.Status().Counters)
+	p.tally.add(p.store.Monitor.Status().Counters)
 	must(p.store.Stop())
 	p.dead = true
 	for _, t := range p.transfers {
@@ -137,7 +139,7 @@ func (p *process) turn() {
 	if p.now-p.reportedAt >= reportEvery {
 		// Asked only now, so that it never wakes a loop that would have slept.
 		p.reportedAt = p.now
-		p.store.Reports(p.takeReports)
+		p.store.Replicas.Reports(p.takeReports)
 	}
 	idle, err := p.store.Turn()
 	p.tally.Turns++
@@ -148,7 +150,7 @@ func (p *process) turn() {
 		if p.store.Woken() {
 			p.wakeIn(0)
 		}
-	case errors.Is(err, store.ErrOldDisk) && p.disk.old:
+	case errors.Is(err, loop.ErrOldDisk) && p.disk.old:
 		p.note(0, "%v stops: %v", p, err)
 		p.tally.OldDisks++
 		p.stop()
@@ -158,12 +160,12 @@ func (p *process) turn() {
 	}
 }
 
-func (p *process) takeReports(reports []store.Report) {
+func (p *process) takeReports(reports []stats.Report) {
 	if p.stopped {
 		return
 	}
 	p.reports = reports
-	p.disk.copied = p.disk.copied && !p.store.Status().Vetted
+	p.disk.copied = p.disk.copied && !p.store.Monitor.Status().Vetted
 	for i := range reports {
 		p.operator.learn(reports[i].Desc)
 		p.replicas.checkLease(p, &reports[i])

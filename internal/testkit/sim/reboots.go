@@ -38,7 +38,7 @@ func (m *machine) confirm() {
 		m.note(0, "%v is confirmed", m)
 		m.marker.confirmed = true
 		m.tally.Confirmations++
-		p.do(p.store.Confirm)
+		p.do(p.store.Peers.Confirm)
 	}
 }
 
@@ -48,7 +48,7 @@ func (m *machine) confirm() {
 func (o *operator) endWaits() {
 	gone := func(node ranges.NodeID) bool { return o.lost(node) || o.nodes[node-1].disk.copied }
 	for _, p := range o.running() {
-		for _, wait := range p.store.Status().Waiting {
+		for _, wait := range p.store.Monitor.Status().Waiting {
 			if !slices.ContainsFunc(wait.Silent, gone) {
 				continue
 			}

@@ -27,7 +27,7 @@ func (s *script) waiting(args []string) {
 	}
 	id := s.operator.rangeOf(groupNamed(args[0])).ID
 	for _, p := range s.running() {
-		for _, wait := range p.store.Status().Waiting {
+		for _, wait := range p.store.Monitor.Status().Waiting {
 			if wait.Range == id {
 				s.say("%s waits: %s silent, %s unproved", args[0], list(wait.Silent), list(wait.Unproved))
 				return

@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -50,7 +50,7 @@ func follows(earlier, later lease.Lease) bool {
 		later.Sequence == earlier.Sequence && later.Holder == earlier.Holder && later.Expires >= earlier.Expires && (later.Released || !earlier.Released)
 }
 
-func (c *replicaWatch) checkLease(p *process, r *store.Report) {
+func (c *replicaWatch) checkLease(p *process, r *stats.Report) {
 	id, seen := r.Desc.ID, c.histories[r.Desc.ID]
 	i, known := slices.BinarySearchFunc(seen, r.Applied, func(l leaseAt, index uint64) int { return cmp.Compare(l.index, index) })
 	conflict := func(other leaseAt) {
@@ -106,8 +106,8 @@ func (p *process) stored(desc *ranges.Descriptor, g group) []*api.KeyValue {
 }
 
 // report returns the latest that p gave of the range, or nil.
-func (p *process) report(id ranges.ID) *store.Report {
-	if i := slices.IndexFunc(p.reports, func(r store.Report) bool { return r.Desc.ID == id }); i >= 0 {
+func (p *process) report(id ranges.ID) *stats.Report {
+	if i := slices.IndexFunc(p.reports, func(r stats.Report) bool { return r.Desc.ID == id }); i >= 0 {
 		return &p.reports[i]
 	}
 	return nil

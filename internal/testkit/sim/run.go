@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // Result is how one seed's run ended.
@@ -34,7 +34,7 @@ type Tally struct {
 	LongestHome                      time.Duration
 }
 
-func (t *Tally) add(c store.Counters) {
+func (t *Tally) add(c stats.Counters) {
 	t.Add(Tally{Acquisitions: c.Acquisitions, Moves: c.Moves, Splits: c.Splits, Snapshots: c.SnapshotsInstalled, Checkpoints: c.Checkpoints})
 }
 

@@ -53,7 +53,7 @@ func complaint(id ranges.ID, format string, args ...any) *violation {
 func (w *world) awayFromHome() *violation {
 	var home groupSet
 	for _, p := range w.running() {
-		for _, h := range p.store.Leases() {
+		for _, h := range p.store.Replicas.Leases() {
 			if h.Preferred {
 				home |= groupsOf(h.Desc)
 			}

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/repair"
 )
 
 // loseSnapshotsOf takes NODES, and of=GROUP unless it is to lose them all.
@@ -44,7 +44,7 @@ func (s *script) compare(args []string) {
 	g := groupNamed(args[0])
 	p, id, answered := s.leases.latest[g].holder, s.operator.rangeOf(g).ID, false
 	p.do(func() {
-		p.store.Compare(id, func(c store.Comparison, err error) {
+		p.store.Repairer.Compare(id, func(c repair.Comparison, err error) {
 			must(err)
 			answered = true
 			s.say("%d agree, %d differ, %d unchecked, repairing %t", len(c.Agreed), len(c.Differed), len(c.Unchecked), c.Repairing)

@@ -8,7 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -30,11 +30,11 @@ type transfer struct {
 	done func(error)
 }
 
-// SendSnapshot implements store.Network.
+// SendSnapshot implements loop.Network.
 func (p *process) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
 	t := &transfer{sender: p, to: to, snap: snap, done: done}
 	p.enlist(t)
-	p.Go(store.ChoreLane, func() {
+	p.Go(loop.ChoreLane, func() {
 		_, err := snap.WriteTo(&t.stream)
 		if state.IsDamage(err) {
 			t.finish(err)

@@ -3,11 +3,11 @@ package sim
 import (
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/store"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // jobTimes is the longest that a job takes in each lane, on a healthy disk.
-var jobTimes = [...]time.Duration{store.LogLane: 4 * time.Millisecond, store.ApplyLane: time.Millisecond, store.ChoreLane: 20 * time.Millisecond, store.EvaluateLane: time.Millisecond}
+var jobTimes = [...]time.Duration{loop.LogLane: 4 * time.Millisecond, loop.ApplyLane: time.Millisecond, loop.ChoreLane: 20 * time.Millisecond, loop.EvaluateLane: time.Millisecond}
 
 // workers is a process's disk work. A job takes effect all at once, at the end of
 // its time, unless the process dies at one of its syncs.
@@ -18,24 +18,24 @@ type workers struct {
 }
 
 type job struct {
-	lane store.Lane
+	lane loop.Lane
 	run  func()
 }
 
 // doom ends a process during its next job in one lane. One for the log's lane may
 // strike sooner, in a sweep of the log's files.
 type doom struct {
-	lane store.Lane
+	lane loop.Lane
 	// syncs is how many of the log's succeed first. If the job has no more, it
 	// finishes, and the loop never hears so.
 	syncs int
 	die   func()
 }
 
-// Go implements store.Workers.
-func (p *process) Go(lane store.Lane, run func()) {
+// Go implements loop.Workers.
+func (p *process) Go(lane loop.Lane, run func()) {
 	took := p.between(jobTimes[lane]/20, jobTimes[lane]) + p.between(p.slowness/2, p.slowness)
-	if lane == store.LogLane {
+	if lane == loop.LogLane {
 		took += p.syncDelay
 	}
 	p.after(took, func() { p.do(func() { p.work(job{lane, run}) }) })
@@ -61,7 +61,7 @@ func (p *process) work(j job) {
 }
 
 func (p *process) beforeSync() {
-	if d := p.doom; d != nil && d.lane == store.LogLane && !p.stopped {
+	if d := p.doom; d != nil && d.lane == loop.LogLane && !p.stopped {
 		if d.syncs--; d.syncs < 0 {
 			panic(d)
 		}

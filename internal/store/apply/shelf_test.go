@@ -1,0 +1,30 @@
+package apply
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+func TestFullShelvesGiveWayInKeyOrder(t *testing.T) {
+	const count = 1000
+	a, write := new(Applier), Task{Effects: make([]byte, 10<<10)}
+	for i := count - 1; i >= 0; i-- {
+		write.State.Desc = &ranges.Descriptor{ID: ranges.ID(i), Span: keys.Span{Start: fmt.Appendf(nil, "%03d", i)}}
+		new(a.NewCursor(0)).Shelve(write, &write.State)
+		if a.Shelves.Bytes > maxShelvedBytes {
+			t.Fatalf("%d bytes are shelved", a.Shelves.Bytes)
+		}
+	}
+	if total := a.Bytes + a.Shelves.Bytes; total != count*write.size() {
+		t.Errorf("%d bytes are shelved or queued, of %d", total, count*write.size())
+	}
+	if queued := a.queues[api.Space_SPACE_USER].tasks; !slices.IsSortedFunc(queued, func(a, b Task) int { return cmp.Compare(a.State.Desc.ID, b.State.Desc.ID) }) {
+		t.Error("the ranges were taken out of order")
+	}
+}

@@ -1,0 +1,281 @@
+package lifecycle
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+)
+
+// forks deals with a range that has two histories in one recovery epoch. That takes a voter whose
+// disk went back in time and was trusted all the same, and which then formed a majority with
+// replicas that had missed the same writes.
+//
+// Nothing here chooses between the two. A replica that meets the other history saves its keys in
+// a file and stops, and takes no snapshot until an operator has overridden the range.
+type forks struct {
+	// leaving has the replicas that heed no message, because they are about to stop or be fenced.
+	// Each has the method that it is leaving by.
+	leaving map[*replicas.Replica]func(*replicas.Replica)
+	// oldDisks has the peers that are known to have been trusted after losing writes.
+	oldDisks []ranges.NodeID
+}
+
+// Doubt says that a peer has taken part under its ID after losing what it acknowledged.
+func (s *Service) Doubt(remote ranges.NodeID) { s.loop.Post(func() { s.NoteOldDisk(remote) }, nil) }
+
+// NoteOldDisk is Doubt for the loop.
+func (s *Service) NoteOldDisk(remote ranges.NodeID) {
+	// Where a restarted disk has to be proved current, an old one cannot have counted.
+	trusted := s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs)
+	if trusted && !slices.Contains(s.forks.oldDisks, remote) {
+		s.forks.oldDisks = append(s.forks.oldDisks, remote)
+	}
+}
+
+// Doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
+// Whatever would overwrite the replica then counts as another history, since neither a snapshot nor
+// a removal shows that it is not. Once the range has removed that disk, a majority without it has agreed.
+func (s *Service) Doubted(r *replicas.Replica) bool {
+	return slices.ContainsFunc(s.forks.oldDisks, func(old ranges.NodeID) bool {
+		_, member := r.State.Desc.On(old)
+		return member
+	})
+}
+
+// SendsDoubted reports whether the replica's snapshots may be of another history than what they would replace.
+// If a replica on this node has stopped, this one may have been split from it after the fork.
+func (s *Service) SendsDoubted(r *replicas.Replica) bool {
+	return s.Doubted(r) || slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
+		return stopped(&m) && !r.State.Desc.Overrides(m.State.Desc)
+	})
+}
+
+// Forked stops the replica if m is of another history, and reports whether m must be ignored.
+func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
+	held := r.State.Lease
+	// Only a term's leader acquires in it, so this is a second leader of that term.
+	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
+		m.Term >= r.Group.Standing().Term
+	// A write may have been acknowledged although its commit is not known here. A leader that
+	// is starting a recovery epoch may lack it, unless its log was as late before the override.
+	var lastWrite uint64
+	if m.Kind == consensus.Append && (s.Doubted(r) || m.Overrides.Index != 0) {
+		if last := r.Outlook().State.Applied; s.Doubted(r) || m.Overrides.Before(last) {
+			lastWrite = last.Index
+		}
+	}
+	if rival || r.Group.Contradicts(m, lastWrite) || bringsForeignEntries(r, m) {
+		s.StopForked(r)
+	}
+	return s.leaving(r)
+}
+
+// bringsForeignEntries reports whether m would extend the log with entries that another holder
+// proposed in the term of its last lease, or with the acquisition that followed them. They must never
+// get into it: they would be applied over this history's keys, which are about to be kept, or
+// overwrite acknowledged writes whose commit is not known here.
+func bringsForeignEntries(r *replicas.Replica, m *consensus.Message) (foreign bool) {
+	var held *lease.Lease
+	r.Group.Inherited(m, func(term uint64, data []byte) bool {
+		if held == nil {
+			held = new(r.Outlook().Final.Lease)
+		}
+		if term < held.Term {
+			return true
+		}
+		c, _ := replica.DecodeCommand(data)
+		if term == held.Term {
+			foreign = c.Signature != 0 && c.Signature != replica.SignatureOf(held.Holder)
+			return !foreign
+		}
+		foreign = c.Kind == replica.Acquire && !c.Format1 && rivals(c.Seen, *held)
+		return c.Kind != replica.Acquire
+	})
+	return foreign
+}
+
+// rivals reports whether two leases are of different histories. Those often use the same
+// term, and their logs then seem to agree. But one term never has two holders.
+func rivals(a, b lease.Lease) bool { return a.Term == b.Term && a.Holder != b.Holder }
+
+// CheckSuccession looks at the lease that a new holder saw.
+func (s *Service) CheckSuccession(r *replicas.Replica, seen, held lease.Lease) {
+	if rivals(seen, held) {
+		s.StopForked(r)
+	}
+}
+
+// checkForks stops each local replica that the snapshot shows to be of another history, and
+// says why the snapshot must be refused if any has stopped.
+func (in *Incoming) checkForks() error {
+	s, desc := in.service, in.State.Desc
+	forked := s.awaitsOverride(desc)
+	for _, e := range s.replicas.Overlapping(desc) {
+		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
+		if in.accepted && in.conflictsWith(e.Replica) {
+			s.StopForked(e.Replica)
+			forked = true
+		}
+		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
+		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
+			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
+		}
+	}
+	if forked {
+		return fmt.Errorf("range %d has another history on node %d, which waits for 'leasekeeper recover'", desc.ID, s.loop.Node)
+	}
+	return nil
+}
+
+// conflictsWith reports whether the snapshot cannot, or may not, follow from a replica whose generation is no higher.
+func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
+	ours, theirs, born := r.State.Desc, in.State.Desc, in.State.Born
+	switch {
+	case in.service.Doubted(r), in.Doubted, ranges.Diverged(ours, theirs):
+		return true
+	case !ours.Span.Covers(theirs.Span):
+		return true // Ranges never merge.
+	case ours.ID == theirs.ID:
+		return rivals(in.State.Lease, r.State.Lease)
+	}
+	// The snapshot is of a half of the replica's range. One history does not split twice at a key, or go past a split without it.
+	return born.Term != 0 && (ours.Generation == theirs.Generation || !r.State.Applied.Before(born) || bytes.Equal(ours.Span.Start, theirs.Span.Start))
+}
+
+// stopRemoved stops the replicas that proof would remove, if it is or may be of another
+// history, and reports whether there are any. No append or snapshot would ever show that conflict.
+func (s *Service) stopRemoved(proof *ranges.Descriptor) (some bool) {
+	for _, e := range s.replicas.Overlapping(proof) {
+		// Ranges never merge, so one that a later range covers was split off in another history.
+		meant := e.Desc.ID == proof.ID || proof.Generation > e.Desc.Generation && proof.Span.Covers(e.Desc.Span)
+		if r := e.Replica; meant && proof.Removed(r.Self) && (ranges.Diverged(proof, e.Desc) || s.Doubted(r)) {
+			s.StopForked(r)
+			some = true
+		}
+	}
+	return some
+}
+
+// StopForked takes effect in a later turn, since the caller may be in the middle of applying entries.
+func (s *Service) StopForked(r *replicas.Replica) {
+	if s.leaving(r) {
+		return
+	}
+	s.startLeaving(r, s.StopForked)
+	s.loop.Post(func() {
+		s.afterWholeLog(r, func() {
+			desc := r.State.Desc
+			s.replicas.Close(r)
+			s.Installs = append(s.Installs, desc)
+			s.applier.AfterAll(func() {
+				// The keys are pinned by the worker, which is the one that is sure to let go of them.
+				s.loop.Work(loop.ChoreLane, func() error { return s.KeepHistory(r.State, desc.Span, OfAnotherHistory) }, func() { s.disown(r) })
+			})
+		})
+	}, nil)
+}
+
+func (s *Service) leaving(r *replicas.Replica) bool { return s.forks.leaving[r] != nil }
+
+func (s *Service) startLeaving(r *replicas.Replica, by func(*replicas.Replica)) {
+	f := &s.forks
+	if f.leaving == nil {
+		f.leaving = map[*replicas.Replica]func(*replicas.Replica){}
+	}
+	f.leaving[r] = by
+}
+
+// passLeaving follows a split. A replica that is leaving applies splits that may never have
+// committed, so their halves must leave too, before they take any part.
+func (s *Service) passLeaving(r *replicas.Replica, half *replicas.Replica) {
+	if leave := s.forks.leaving[r]; leave != nil {
+		leave(half)
+	}
+}
+
+// afterWholeLog has a replica that is leaving give up its lease and apply every write in its log.
+// It then calls then, at once if the log is synced, unless the replica has been closed meanwhile.
+func (s *Service) afterWholeLog(r *replicas.Replica, then func()) {
+	if !r.Closed && r.Tenure != nil {
+		r.Resign()
+	}
+	if !r.Closed && !r.ApplyLog() && !r.Closed {
+		s.loop.Host.WhenSynced(func() { s.loop.Post(func() { s.afterWholeLog(r, then) }, nil) })
+		return
+	}
+	delete(s.forks.leaving, r)
+	if !r.Closed {
+		r.Enqueue(apply.Task{})
+		then()
+	}
+}
+
+// disown turns a closed replica, whose keys have been saved, into a stopped remnant. It empties
+// the log before the replica goes from the engine. A crash in between leaves its old keys, whose
+// conflict is found again.
+func (s *Service) disown(r *replicas.Replica) {
+	desc := r.State.Desc
+	s.loop.Host.Disown(r.Group.Key())
+	s.loop.Host.WhenSynced(func() {
+		left := r.State
+		left.Desc = new(*desc)
+		left.Desc.Replicas = nil
+		s.keepRemnant(left)
+		s.applier.Edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
+		s.Leftovers.logs[r.Group.Key()] = 0
+		s.Installs = slices.DeleteFunc(s.Installs, func(d *ranges.Descriptor) bool { return d == desc })
+		s.applier.AfterAll(func() { s.loop.Work(loop.ChoreLane, s.loop.Engine.Flush, func() {}) })
+	})
+}
+
+// stopped reports whether a remnant is of a replica that met another history. Its descriptor has
+// no members, since it is not known which history's those would be.
+func stopped(m *state.Remnant) bool { return len(m.State.Desc.Replicas) == 0 }
+
+// awaitsOverride reports whether some of desc's keys have stopped here, and desc is from before any override of that.
+func (s *Service) awaitsOverride(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
+		return stopped(&m) && RemnantOverlaps(&m, desc) && !desc.Overrides(m.State.Desc)
+	})
+}
+
+// Choose takes an operator's word that, of the histories of its keys, the one with the given
+// descriptor is to go on. Local replicas of any other stop. If holder is set, this node must
+// hold the range, and overrides it so that its stopped replicas can be replaced.
+func (s *Service) Choose(chosen *ranges.Descriptor, holder bool, done func(error)) {
+	if !holder {
+		s.loop.Post(func() {
+			for _, e := range s.replicas.Overlapping(chosen) {
+				if ranges.Apart(chosen, e.Desc) && !e.Desc.Overrides(chosen) {
+					s.StopForked(e.Replica)
+				}
+			}
+			done(nil)
+		}, func() { done(loop.ErrStopped) })
+		return
+	}
+	s.replicas.AsHolder(chosen.ID, done, func(r *replicas.Replica) error {
+		switch {
+		case r.State.Desc.Generation != chosen.Generation:
+			return fmt.Errorf("%w: the range has changed since it was chosen", ranges.ErrBadChange)
+		case s.loop.Version.Allows(version.RecoveryEpochs):
+			r.ProposeEpoch(true, done)
+		default:
+			// A leap in the generation is all that 0.2 knows of an override.
+			r.Tenure.ChangingRange = true
+			c := replica.Command{Kind: replica.Outbid, Generation: chosen.Generation + ranges.GenerationLeap}
+			r.Propose(&c, consensus.Announced, replicas.Proposal{Done: done})
+		}
+		return nil
+	})
+}

@@ -1,0 +1,82 @@
+package monitor
+
+import (
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+)
+
+// PublishStatus runs on each beat.
+func (s *Service) PublishStatus() {
+	me, now := &s.peers.Self, s.loop.Now.Mono
+	cluster := s.peers.PublishTime()
+
+	status := &stats.Status{
+		Vetted: me.Vetted, CaughtUp: me.Vetted && s.applier.Bytes < admission.BusyBacklog,
+		WriteFailure: s.loop.Engine.WriteFailure(),
+		Draining:     me.Draining, DiskFull: me.DiskFull, DiskSlow: me.Disk.Ailing(), Degraded: me.Degradation.Degraded(now),
+		Clogged: me.Clogging.Degraded(now), ClockAstray: me.Time.Astray, ClockOffset: s.loop.Now.Wall.Sub(cluster),
+		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Parked: s.replicas.Parking.Parked,
+		ApplyBacklog: s.applier.Bytes,
+		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Gaps: s.replicas.SumGaps(),
+	}
+	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()
+	s.lifecycle.Describe(status)
+	s.repairer.Describe(status)
+	status.Version = s.loop.Version.Active()
+	status.Waiting = s.replicas.AwaitingProof()
+	status.HeldReads = s.server.Witnesses.Total.Load()
+	status.LogBytes, _ = s.loop.Log.Size()
+	heard := false
+	for _, l := range s.peers.Links {
+		remote := stats.PeerStatus{
+			Node: l.Node, Healthy: l.Condition() != health.Silent, Fit: l.Condition() == health.Fit,
+			RoundTrip: l.RoundTrip,
+		}
+		if wall, ok := l.Wall(now); ok {
+			remote.ClockOffset = wall.Sub(s.loop.Now.Wall)
+		}
+		status.Peers = append(status.Peers, remote)
+		status.CaughtUp = status.CaughtUp && (!remote.Healthy || l.Latest.Flags&health.Behind == 0)
+		heard = heard || remote.Healthy
+	}
+
+	switch {
+	case me.Stopped:
+		status.NotReady = loop.ErrStopped.Error()
+	case me.AmongCopies:
+		status.NotReady, status.AmongCopies = peer.OnlyCopies(s.loop.Node), true
+	case !me.Vetted && s.loop.Copied:
+		status.NotReady = "the data directory is a copy, and not every peer has confirmed that it is current"
+	case !me.Vetted:
+		status.NotReady = "asking peers whether the data directory is current"
+	case me.Condition == health.Silent:
+		status.NotReady = "the disk makes no progress"
+	case !heard && s.replicas.Count() > 0:
+		status.NotReady = "no peer is heard"
+	case !s.replicas.HearsSomeMajority():
+		status.NotReady = stats.NoMajority
+	}
+	if status.Unable = status.NotReady != ""; !status.Unable && me.Draining {
+		status.NotReady = "the node is draining"
+	} else if !status.Unable && me.Clogging.Retired.Load() {
+		status.NotReady = stats.CloggedLinks
+	}
+	status.CaughtUp = status.CaughtUp && me.Condition != health.Silent && (heard || s.replicas.Count() == 0)
+	s.status.Store(status)
+}
+
+// Status returns the latest. It must not be changed.
+func (s *Service) Status() stats.Status { return *s.status.Load() }
+
+// Timings returns figures that keep changing.
+func (s *Service) Timings() *stats.Timings { return &s.loop.Timings }
+
+// Traffic estimates what this node has lately been asked of a range.
+func (s *Service) Traffic(id ranges.ID) measure.Traffic {
+	return s.loop.Timings.Requests.Traffic(id, s.loop.Clock.Now().Mono)
+}

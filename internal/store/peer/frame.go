@@ -1,0 +1,183 @@
+package peer
+
+import (
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+)
+
+// A frame is one byte that says whether it is urgent, a health.Header, a
+// vouch.Note, and any number of messages. The two kinds for the time hold a TimeFrame instead.
+const (
+	routineFrame byte = iota
+	urgentFrame
+	TimeRequestFrame
+	TimeReplyFrame
+	// heartbeatFrame is followed by a message of package heartbeat.
+	heartbeatFrame
+	// pieceFrame is an urgent one that has a piece of a parcel before its messages.
+	pieceFrame
+)
+
+// hasClaim is set in the first byte of a frame in which a proof.Claim follows the note.
+const hasClaim byte = 0x80
+
+// Receive takes a frame from Frames, and dispatches its messages if they may be heeded.
+func (s *Set) Receive(a Arrival) {
+	r := wire.NewReader(a.frame[1:])
+	var header health.Header
+	var note vouch.Note
+	var claim proof.Claim
+	if header.Decode(&r) == nil && note.Decode(&r) == nil && a.frame[0]&hasClaim != 0 {
+		claim = proof.ReadClaim(&r)
+	}
+	if r.Err() != nil {
+		s.loop.Counters.BadFrames++
+		return
+	}
+	l := s.link(a.from)
+	if !s.hear(l, &header, a) {
+		return
+	}
+	if s.hearClaim(l, claim); !s.takesPart() {
+		return
+	}
+	s.hearNote(l, &header, &note)
+	if a.frame[0]&^hasClaim == pieceFrame {
+		s.receivePiece(l, &r)
+	}
+	s.receiveMessages(l, &r)
+}
+
+func (s *Set) receiveMessages(l *Link, r *wire.Reader) {
+	var m consensus.Message
+	for r.More() && s.loop.Failure == nil {
+		if m.Decode(r) != nil {
+			s.loop.Counters.BadFrames++
+			return
+		}
+		s.Hooks.Dispatch(&m, l)
+	}
+}
+
+// hear takes in a frame's header, and reports whether to heed its messages.
+func (s *Set) hear(l *Link, h *health.Header, a Arrival) bool {
+	if h.Flags&health.Sharing != 0 {
+		l.wantedAt = s.loop.Now.Mono
+	}
+	if !s.bothCurrent(l, h) {
+		return false
+	}
+	earlier := l.Latest.Process
+	if !l.Hear(h, a.at, s.loop.Process) {
+		return false
+	}
+	s.witness(l, h)
+	if h.EchoProcess == s.loop.Process {
+		l.measureLag()
+		l.Out.echoed(h.Echo, a.at, l.RoundTrip, l.bestTrip)
+	}
+	if earlier != 0 && earlier != h.Process {
+		s.Hooks.Replicas.PeerRestarted(l.Node)
+	}
+	return true
+}
+
+// SendFrames returns when it will next have one to send.
+func (s *Set) SendFrames() (next clock.Mono) {
+	beat := s.loop.Pulse.FramesAt != 0 && s.loop.Now.Mono >= s.loop.Pulse.FramesAt
+	if beat {
+		s.loop.Pulse.FramesAt = 0
+	}
+	next = clock.Never
+	for _, l := range s.Links {
+		for owed := beat; owed || l.Out.due(s.loop.Now.Mono) <= s.loop.Now.Mono; owed = false {
+			s.sendFrame(l)
+		}
+		next = min(next, l.Out.due(s.loop.Now.Mono))
+	}
+	return next
+}
+
+func (s *Set) sendFrame(l *Link) {
+	h := health.Header{
+		Process: s.loop.Process, Sent: s.loop.Now, Progress: s.Self.Disk.Progress(), Pace: s.Self.Disk.Latest(),
+		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), Witness: s.loop.Log.Witness(l.Node),
+		Strain: s.Hooks.Strain(), Work: health.Work{Leases: s.Self.Leases, Load: s.Self.Load.Rate},
+	}
+	l.Echo(&h)
+	if l.Shared > 0 {
+		h.Flags |= health.Sharing
+	}
+	if s.Self.willing {
+		h.Flags |= health.Willing
+	}
+	if s.Self.DiskFull {
+		h.Flags |= health.Full
+	}
+	if s.loop.Copied && !s.Self.Vetted {
+		h.Flags |= health.Unproved
+	}
+	if l.Behind(s.loop.Now.Mono) {
+		h.Flags |= health.Behind
+	}
+	if l.Heartbeats.Flowing(s.loop.Now.Mono) {
+		h.Flags |= health.Quick
+	}
+	if l.outlier {
+		h.Flags |= health.Lagging
+	}
+	if l.Clogged {
+		h.Flags |= health.Clogged
+	}
+	kind := routineFrame
+	if l.Out.pieceDue(s.loop.Now.Mono) <= s.loop.Now.Mono {
+		kind = pieceFrame
+	} else if l.Out.haste != consensus.Lazy || l.Out.Prompt || l.far() {
+		kind = urgentFrame
+	}
+	var scratch [192]byte
+	header := l.Heartbeats.AppendNote(h.Encode(append(scratch[:0], kind)), l.Latest.Process, s.loop.Now.Mono)
+	if s.Claims.Sent {
+		header[0] |= hasClaim
+		header = s.Claims.Own.Append(header)
+	}
+	if kind == pieceFrame {
+		header = s.appendPiece(header, l)
+	}
+	frame := l.Out.frame(header, s.loop.Now.Mono)
+	s.loop.Counters.Frames++
+	s.loop.Counters.FrameBytes += uint64(len(frame))
+	s.loop.Network.Send(l.Node, frame)
+}
+
+// Past maxQueuedFrameBytes the loop is too far behind. Frames are then lost, which Raft
+// repairs. Requests need no limit here, since each holds a ticket.
+const maxQueuedFrameBytes = 128 << 20
+
+// Arrival is a frame that waits for the loop.
+type Arrival struct {
+	from  ranges.NodeID
+	frame []byte
+	at    clock.Mono
+}
+
+// Deliver takes a frame of any kind but the two for the time, on the network's goroutine. One that
+// nobody waits for does not wake the loop, so an idle node wakes for its own beats only.
+func (s *Set) Deliver(from ranges.NodeID, frame []byte) {
+	if frame[0] == heartbeatFrame {
+		if s.Heartbeats.Receive(from, frame[1:]) != nil {
+			s.loop.Post(func() { s.loop.Counters.BadFrames++ }, nil)
+		}
+		return
+	}
+	s.Frames.AddWithin(Arrival{from, frame, s.loop.Clock.Now().Mono}, len(frame), maxQueuedFrameBytes)
+	if frame[0]&^hasClaim != routineFrame {
+		loop.Signal(s.loop.Wake)
+	}
+}

@@ -1,0 +1,128 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/heartbeat"
+)
+
+// loopSlack is how long the loop, the applier or reads may make no progress before heartbeats
+// say so. Unlike a sync of the log they can be slow for want of CPU alone, so with the shortest
+// timeout they get as long as an idle node's do.
+const loopSlack = health.Silence - health.MinTimeout
+
+func (s *Set) newHeartbeats() *heartbeat.Set {
+	return heartbeat.NewSet(heartbeat.Config{
+		Process: s.loop.Process, Clock: s.loop.Clock, Prefix: heartbeatFrame, Send: s.loop.Network.SendHeartbeat, Stalled: s.stalled,
+		Unusual: func(from ranges.NodeID, giver ranges.ProcessID, p *vouch.Promise) {
+			s.loop.Post(func() {
+				if l := s.Links.Find(from); l != nil && l.Latest.Process == giver {
+					s.takePromise(l, giver, p)
+				}
+			}, nil)
+		},
+		Resumed: func() { s.loop.Post(s.Hooks.Replicas.RetryParked, nil) },
+	})
+}
+
+// stalled returns how long the node's disk or loop has been overdue. It is safe from any goroutine.
+func (s *Set) stalled(now clock.Mono) time.Duration {
+	return max(s.SyncOverdue(now), now.Sub(clock.Mono(s.Published.progress.Load()))-loopSlack-time.Duration(s.Published.patience.Load()))
+}
+
+// syncWait returns how long the present sync of the log has taken, or zero.
+func (s *Set) syncWait(now clock.Mono) time.Duration {
+	if since := clock.Mono(s.Published.SyncingSince.Load()); since != 0 {
+		return max(now.Sub(since), 0)
+	}
+	return 0
+}
+
+// SyncOverdue returns how much longer that is than a slow disk has lately needed.
+func (s *Set) SyncOverdue(now clock.Mono) time.Duration {
+	return max(s.syncWait(now)-s.Heartbeats.Pace(), 0)
+}
+
+// returnWork is how long the catching up and the moves that follow a peer's return may go on.
+const returnWork = time.Minute
+
+// StrugglesWithReturn reports whether that work has found the node short of CPU. It is not made
+// of requests, so it can make heartbeats late before any request is held back.
+func (s *Set) StrugglesWithReturn() bool {
+	return s.loop.ShortOfCPU() && s.loop.Now.Mono.Sub(s.news.returnedAt) < returnWork
+}
+
+// Heartbeat sends the quick heartbeats that are due. It is for callers that do not use Run,
+// which must call it every health.QuickBeat.
+func (s *Set) Heartbeat() { s.Heartbeats.Tick() }
+
+// RunHeartbeats sleeps while the node is idle.
+func (s *Set) RunHeartbeats(ctx context.Context) {
+	ticker := time.NewTicker(health.QuickBeat)
+	defer ticker.Stop()
+	for {
+		ticks, wanted := ticker.C, s.Published.HeartbeatsWanted
+		if s.Heartbeats.Tick() {
+			wanted = nil
+		} else {
+			ticks = nil
+		}
+		select {
+		case <-ticks:
+		case <-wanted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// hearQuickly brings what the link's health.Peer knows of quick heartbeats up to now. It returns
+// when the peer will have timed out, unless another comes first.
+func (s *Set) hearQuickly(l *Link) clock.Mono {
+	var left time.Duration
+	l.QuickQuiet, left = l.Heartbeats.Quiet(s.loop.Now.Mono)
+	if l.wanted(s.loop.Now.Mono) && s.takesPart() {
+		l.Heartbeats.Accept(l.Latest.Process, l.FramesUntil())
+	} else {
+		l.Heartbeats.Accept(0, 0)
+	}
+	if left <= 0 {
+		return clock.Never
+	}
+	return s.loop.Now.Mono.Add(left)
+}
+
+func (l *Link) lateness(now clock.Mono) health.Lateness {
+	return health.Lateness{Region: l.region, Late: l.Heartbeats.Late(now) || l.loss.Lossy()}
+}
+
+// compareLateness runs on each beat. It finds the peers that are slower than the rest of their
+// region, which their next frames tell them, and counts those that say the same of this node.
+func (s *Set) compareLateness() {
+	now := s.loop.Now.Mono
+	peers := make([]health.Lateness, 0, len(s.Links))
+	for _, l := range s.Links {
+		if s.loop.Packets != nil {
+			l.loss.Sample(now, l.Condition() == health.Silent, func() health.Packets { return s.loop.Packets(l.Node) })
+		}
+		if l.Condition() != health.Silent {
+			peers = append(peers, l.lateness(now))
+		}
+	}
+	accusers := 0
+	for _, l := range s.Links {
+		l.outlier = health.Outlier(l.lateness(now), peers)
+		if l.Condition() != health.Silent && l.Latest.Flags&health.Lagging != 0 {
+			accusers++
+		}
+	}
+	was := s.Self.Degradation.Degraded(now)
+	if s.Self.Degradation.Judge(2*accusers > len(peers), s.Self.Leases > 0, now); !was && s.Self.Degradation.Degraded(now) {
+		s.loop.Logger.Error("most peers find this node slower than the rest of its region: giving its leases away")
+	}
+}

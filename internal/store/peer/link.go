@@ -1,0 +1,180 @@
+package peer
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/heartbeat"
+)
+
+const (
+	// FollowerCheck is how long followers get to acknowledge an entry before the
+	// leader pings them. A renewal takes up to three beats and a round trip.
+	FollowerCheck = 500 * time.Millisecond
+	// linkLinger is how long a node answers one with which it shares no range.
+	linkLinger = 2 * time.Second
+	// A lease that was sent to a peer shows in its count after giftCounted, and in
+	// its load after giftMeasured.
+	giftCounted  = 400 * time.Millisecond
+	giftMeasured = 2 * time.Second
+)
+
+// Link is this node's dealings with one peer.
+type Link struct {
+	health.Peer
+	Node ranges.NodeID
+	// region is known if the nodes share a range. outlier means that the peer is slower than the rest of it.
+	region     string
+	outlier    bool
+	loss       health.Loss
+	Out        Outbox
+	delivery   delivery
+	gathering  gathering
+	Heartbeats *heartbeat.Link
+	// Streak is the peer's latest for this process, or nil.
+	Streak      *vouch.Streak
+	CatchUps    LinkCatchUps
+	Whereabouts Whereabouts
+	// Claim is the one in the peer's latest frame.
+	Claim proof.Claim
+
+	// Shared counts the local replicas whose range has a replica there.
+	Shared int
+	// wantedAt is when the peer last asked for frames.
+	wantedAt clock.Mono
+	// BehindAt is when it was last found lagging in a range that this node leads.
+	BehindAt clock.Mono
+	// bestTrip is the round trip with no queue on the way.
+	bestTrip time.Duration
+	// QuickSnapshots means that the last one of a user range soon got there.
+	QuickSnapshots bool
+	// gifts are leases sent there too recently for its frames to show.
+	gifts []gift
+	given health.Work
+	// rolledBack is a process of the peer's that is known to have an old disk.
+	rolledBack ranges.ProcessID
+}
+
+type gift struct {
+	at   clock.Mono
+	load int
+}
+
+// Give notes that a lease with the given load is on its way to node.
+func (s *Set) Give(node ranges.NodeID, load int) {
+	l := s.Links.Find(node)
+	l.gifts = append(l.gifts, gift{s.loop.Now.Mono, load})
+	l.given.Leases++
+	l.given.Load += load
+	s.givenLoad += load
+}
+
+// ageGifts drops the gifts that both nodes' own figures now show, and sums the rest.
+func (l *Link) ageGifts(now clock.Mono) {
+	l.gifts = slices.DeleteFunc(l.gifts, func(g gift) bool { return now.Sub(g.at) >= giftMeasured })
+	l.given = health.Work{}
+	for _, g := range l.gifts {
+		l.given.Load += g.load
+		if now.Sub(g.at) < giftCounted {
+			l.given.Leases++
+		}
+	}
+}
+
+// Behind reports whether the peer has lately lagged in a range that this node leads.
+func (l *Link) Behind(now clock.Mono) bool {
+	return l.BehindAt != 0 && now.Sub(l.BehindAt) < 2*FollowerCheck+l.Patience
+}
+
+// Enqueue adds m to the next frame, and reports false if it had to drop it.
+func (l *Link) Enqueue(m *consensus.Message, system bool) bool {
+	// Entries would only pile up at a node that cannot write them. Everything else
+	// goes even to a silent one, which may still hear us.
+	if m.Kind == consensus.Append && l.Condition() == health.Silent {
+		return false
+	}
+	return l.Out.add(m, system)
+}
+
+// Answer replies to a message that no replica here can take.
+func (l *Link) Answer(m *consensus.Message, kind consensus.Kind) {
+	if m.AwaitsAnswer() {
+		notice := m.Notice(kind)
+		l.Enqueue(&notice, false)
+	}
+}
+
+// Links is sorted by node. There are only a few dozen.
+type Links []*Link
+
+func (ls Links) search(node ranges.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(ls, node, func(l *Link, node ranges.NodeID) int { return cmp.Compare(l.Node, node) })
+}
+
+// Find returns the link to node, or nil.
+func (ls Links) Find(node ranges.NodeID) *Link {
+	if i, ok := ls.search(node); ok {
+		return ls[i]
+	}
+	return nil
+}
+
+// link returns the link to node, which it makes if there is none.
+func (s *Set) link(node ranges.NodeID) *Link {
+	i, ok := s.Links.search(node)
+	if !ok {
+		l := &Link{Node: node, Out: Outbox{window: startWindow}, Heartbeats: s.Heartbeats.Add(node)}
+		l.QuickQuiet = time.Duration(clock.Never)
+		s.Links = slices.Insert(s.Links, i, l)
+	}
+	return s.Links[i]
+}
+
+// Share adds delta to the count of ranges shared with each of desc's other nodes.
+func (s *Set) Share(desc *ranges.Descriptor, delta int) {
+	for _, member := range desc.Replicas {
+		if member.Node != s.loop.Node {
+			l := s.link(member.Node)
+			l.Shared, l.wantedAt, l.region = l.Shared+delta, s.loop.Now.Mono, member.Region
+		}
+	}
+}
+
+// wanted reports whether either end has lately had a range with a replica at the other.
+func (l *Link) wanted(now clock.Mono) bool { return l.Shared > 0 || now.Sub(l.wantedAt) <= linkLinger }
+
+// PruneLinks runs on each beat. It drops the links that neither end wants, and what has expired in the others.
+func (s *Set) PruneLinks() {
+	now := s.loop.Now.Mono
+	s.Links = slices.DeleteFunc(s.Links, func(l *Link) bool {
+		return !l.wanted(now) && s.Heartbeats.Remove(l.Heartbeats, now)
+	})
+	s.givenLoad = 0
+	for _, l := range s.Links {
+		l.ageGifts(now)
+		l.gathering.expire(now)
+		s.givenLoad += l.given.Load
+	}
+}
+
+// HeardMillisAgo returns the age of the last frame from each peer that has sent one.
+func (ls Links) HeardMillisAgo(now clock.Mono) map[uint32]int64 {
+	ages := map[uint32]int64{}
+	for _, l := range ls {
+		if l.LatestAt != 0 {
+			ages[uint32(l.Node)] = max(now.Sub(l.LatestAt), 0).Milliseconds()
+		}
+	}
+	return ages
+}
+
+// RedirectQuiet is how recently a leader must have been heard for requests to be
+// sent its way. Between beats it is quiet for up to two.
+const RedirectQuiet = 2*health.Beat + health.Beat/2

@@ -1,0 +1,198 @@
+package peer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+)
+
+const (
+	// restFor is how long a node takes no leases after it was busy or crowded. It
+	// spans the gap between two snapshots, or two spells of catching up.
+	restFor = 2 * time.Second
+)
+
+// Self is what a node knows of its own health.
+type Self struct {
+	StartedAt     clock.Mono
+	startPosition ranges.LogPosition
+	// synced is the log's position at the last beat, for other goroutines.
+	synced atomic.Uint64
+	// Vetted means that no peer in reach has found the disk old. Until then the
+	// node does not vote, acknowledge or write its log.
+	Vetted, Stopped bool
+	// Claiming means that a copy syncs its log, so that its peers witness this process.
+	Claiming bool
+	// confirmed means that a copy has been witnessed by every peer that is not an unproved copy itself.
+	confirmed bool
+	// AmongCopies means that a copy has heard all its peers, and that unproved copies are some range's majority.
+	AmongCopies bool
+
+	Disk        health.Disk
+	Degradation health.Degradation
+	Clogging    Clogging
+	Time        health.Agreement
+	// everKnewTime means that time has been Known since the process started.
+	everKnewTime bool
+	Condition    health.Condition
+	// wallLead is the wall clock less the monotonic one at the last beat, and
+	// SteppedAt is when it last jumped.
+	wallLead  time.Duration
+	SteppedAt clock.Mono
+
+	Draining, DiskFull bool
+	// SlowDisks means that this node's disk is slow, or that of a peer which it hears.
+	SlowDisks bool
+	// leaving means that the node should give its leases away, and willing that it
+	// would take more.
+	leaving, willing bool
+	// ailing means that its slow disk is its only reason to be leaving.
+	ailing    bool
+	restUntil clock.Mono
+
+	Lag Lag
+
+	Leases int
+	// Load counts the requests that the node serves, and Work those that it is sent and
+	// the writes that it applies.
+	Load, Work stats.Meter
+}
+
+// ExamineSelf runs on each beat.
+func (s *Set) ExamineSelf() {
+	me, now := &s.Self, s.loop.Now.Mono
+	me.synced.Store(uint64(s.loop.Log.Position()))
+	if !me.Vetted {
+		s.vet()
+	}
+	// A step forward ends leases early, as far as their holder can tell.
+	lead := time.Duration(s.loop.Now.Wall) - time.Duration(now)
+	if me.wallLead != 0 && (lead-me.wallLead).Abs() > lease.Stasis {
+		me.SteppedAt = now
+		s.Hooks.Replicas.PokeAll()
+	}
+	me.wallLead = lead
+
+	var walls []clock.Wall
+	for _, l := range s.Links {
+		if wall, ok := l.Wall(now); ok {
+			walls = append(walls, wall)
+		}
+	}
+	was := me.Time
+	if me.Time = health.Agree(s.loop.Now.Wall, walls); me.Time.Astray && !was.Astray {
+		s.loop.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.loop.Now.Wall.Sub(me.Time.Median))
+	}
+
+	s.compareLateness()
+	s.judgeDelivery()
+	unfit := me.Draining || me.DiskFull || me.Time.Astray || me.Degradation.Degraded(now) || me.Clogging.Degraded(now)
+	leaving, ailing := unfit || me.Disk.Ailing(), !unfit && me.Disk.Ailing()
+	if leaving != me.leaving || ailing != me.ailing {
+		me.leaving, me.ailing = leaving, ailing
+		s.Hooks.Replicas.PokeAll()
+	}
+	s.gaugeLag()
+	if s.crowded() || s.Hooks.Strain() >= health.Busy {
+		me.restUntil = now.Add(restFor)
+	}
+	me.willing = me.Vetted && !leaving && !me.Disk.Slow(now) && now >= me.restUntil
+}
+
+// Judge brings every node's condition up to date, and returns when the next could
+// change for lack of news.
+func (s *Set) Judge() (next clock.Mono) {
+	me, now := &s.Self, s.loop.Now.Mono
+	me.Disk.Advance(now)
+	s.Heartbeats.NotePace(me.Disk.Pace())
+	condition := health.Healthy
+	if me.Disk.Quiet(now)-me.Lag.Patience() >= health.Silence {
+		condition = health.Silent
+	}
+	if condition != me.Condition {
+		me.Condition = condition
+		if condition == health.Silent {
+			s.loop.Logger.Error("the disk makes no progress: this node's heartbeats no longer count")
+		} else {
+			s.loop.Logger.Info("the disk makes progress")
+		}
+		s.Hooks.Replicas.PokeAll()
+	}
+
+	next = clock.Never
+	var heard clock.Mono
+	me.SlowDisks = me.Disk.Latest() > 0
+	for _, l := range s.Links {
+		timesOut := s.hearQuickly(l)
+		if was := l.Judge(now); was != l.Condition() {
+			s.peerChanged(l, was)
+		}
+		if l.Condition() != health.Silent {
+			next, heard = min(next, l.SilentAt(timesOut)), max(heard, now.Add(-l.Quiet(now)))
+			me.SlowDisks = me.SlowDisks || l.Latest.Pace > 0
+		}
+	}
+	next = min(next, s.spreadNews())
+	s.Published.progress.Store(int64(me.Disk.Progress()))
+	s.Published.patience.Store(int64(me.Lag.Patience()))
+	s.Published.heard.Store(int64(heard))
+	return next
+}
+
+// Node implements keeper.Nodes.
+func (s *Set) Node(id ranges.NodeID) keeper.Node {
+	me, now := &s.Self, s.loop.Now.Mono
+	if id == s.loop.Node {
+		return keeper.Node{
+			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.Patience(), Stalled: s.SyncOverdue(now) >= StalledSync,
+			Leaving: me.leaving, Ailing: me.ailing, Work: health.Work{Leases: me.Leases, Load: me.Load.Rate - s.givenLoad},
+		}
+	}
+	l := s.Links.Find(id)
+	if l == nil {
+		return keeper.Node{Condition: health.Silent, Quiet: time.Duration(clock.Never)}
+	}
+	work := l.Latest.Work
+	return keeper.Node{
+		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Excused(now),
+		Work: health.Work{Leases: work.Leases + l.given.Leases, Load: work.Load + l.given.Load},
+	}
+}
+
+// SetDraining makes the node give its leases away and take no more, unless a range
+// has nobody else.
+func (s *Set) SetDraining(draining bool) { s.loop.Post(func() { s.Self.Draining = draining }, nil) }
+
+// SetDiskFull makes the node give its leases away, and refuse users' writes that add
+// data to any that it keeps.
+func (s *Set) SetDiskFull(full bool) {
+	s.Published.DiskFull.Store(full)
+	s.loop.Post(func() { s.Self.DiskFull = full }, nil)
+}
+
+// Hears reports whether the member's node is healthy.
+func (s *Set) Hears(member ranges.Replica) bool {
+	return s.Node(member.Node).Condition >= health.Healthy
+}
+
+// Reaches reports whether an answer from node is worth waiting for.
+func (s *Set) Reaches(node ranges.NodeID) bool {
+	return s.Links.Find(node) != nil && s.Node(node).Condition >= health.Healthy
+}
+
+// PaceOf returns the health.Disk.Latest of a node, which may be this one.
+func (s *Set) PaceOf(node ranges.NodeID) (pace time.Duration, heard bool) {
+	if node == s.loop.Node {
+		return s.Self.Disk.Latest(), true
+	}
+	if l := s.Links.Find(node); l != nil && l.Condition() != health.Silent {
+		return l.Latest.Pace, true
+	}
+	return 0, false
+}

@@ -1,0 +1,109 @@
+package peer
+
+import (
+	"sync/atomic"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/heartbeat"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+)
+
+// Set is what a node knows of its own health and its peers', and its links to them. The loop owns it,
+// apart from the methods that say otherwise.
+type Set struct {
+	loop *loop.Loop
+	// Hooks must be set before the first turn.
+	Hooks Hooks
+
+	Self       Self
+	Links      Links
+	Heartbeats *heartbeat.Set
+	news       news
+	Claims     Claims
+	// Epoch counts the streaks of promises that peers have begun for this process.
+	Epoch vouch.Epoch
+	// givenLoad has left this node too recently for its own load to show.
+	givenLoad int
+
+	Frames    loop.Queue[Arrival]
+	Published Published
+}
+
+// Published is what the loop and other goroutines leave for each other.
+type Published struct {
+	// progress and heard are when the disk last worked, and any peer was last heard.
+	progress, heard atomic.Int64
+	// SyncingSince is when the present sync of the log was asked for, or zero.
+	SyncingSince, patience atomic.Int64
+	HeartbeatsWanted       chan struct{}
+	// clusterAhead is the cluster's time less this process's monotonic clock.
+	clusterAhead atomic.Int64
+	// DiskFull means that the loop must admit each write that adds data.
+	DiskFull atomic.Bool
+}
+
+// Hooks is how the links reach the parts of the store that are built on them. All run on the loop.
+type Hooks struct {
+	Replicas Replicas
+	// Dispatch takes each message that arrives.
+	Dispatch func(m *consensus.Message, from *Link)
+	// Strain says how hard the node is pressed.
+	Strain func() health.Strain
+	// ReceivingSnapshots reports whether any is on its way in.
+	ReceivingSnapshots func() bool
+	// FellSilent is told at once of a peer that has timed out.
+	FellSilent func(ranges.NodeID)
+	// SampleClock is shown the header of each frame that is heeded.
+	SampleClock func(from ranges.NodeID, h *health.Header, arrived clock.Mono)
+	// OldDisk is told of a peer that has taken part after losing what it acknowledged.
+	OldDisk func(ranges.NodeID)
+}
+
+// Replicas is the node's replicas, as the links see them.
+type Replicas interface {
+	// AnyRange reports whether some replica's descriptor passes the test.
+	AnyRange(func(*ranges.Descriptor) bool) bool
+	// Region returns the node's own, which it knows if it has a replica.
+	Region() string
+
+	// Vetted follows the moment from which the node may take part.
+	Vetted()
+	// PokeAll follows a change in the node's own health.
+	PokeAll()
+	// PeersChanged follows changes in peers' health.
+	PeersChanged([]Change)
+	// PeerRestarted follows the first frame from a new process of a peer's.
+	PeerRestarted(ranges.NodeID)
+	// RetryParked follows the resumption of a peer's quick heartbeats.
+	RetryParked()
+	// ClaimChanged follows a peer's new claim. succeeded means that it names another incarnation.
+	ClaimChanged(node ranges.NodeID, succeeded bool)
+
+	// Settled says that q's subject counts none of this node's promises any more.
+	Settled(q vouch.Question)
+	// Excepted says that a peer's promises do not cover a range in any term below the given one.
+	Excepted(node ranges.NodeID, id ranges.ID, term uint64)
+	// StreakChanged follows the start of a new streak of a peer's promises.
+	StreakChanged()
+
+	// PieceSent and PieceReceived follow each piece of one of a range's large messages.
+	PieceSent(ranges.ID)
+	PieceReceived(id ranges.ID, from ranges.NodeID)
+}
+
+// New returns a set with no links.
+func New(l *loop.Loop) *Set {
+	s := &Set{
+		loop:      l,
+		Self:      Self{StartedAt: l.Now.Mono, startPosition: l.Log.Position()},
+		Claims:    Claims{Own: proof.Claim{Incarnation: l.Incarnation, Trusted: l.TrustDisk, Copy: l.Copied}},
+		Published: Published{HeartbeatsWanted: make(chan struct{}, 1)},
+	}
+	s.Heartbeats = s.newHeartbeats()
+	return s
+}

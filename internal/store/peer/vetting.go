@@ -1,0 +1,141 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+)
+
+// WitnessWait is the least time that a starting node gives a silent peer to say that its disk is
+// old, in a cluster that has not been finalized. Those that answer later are still heeded.
+const WitnessWait = time.Second
+
+// mayYetTestify reports whether a starting node must go on waiting for a peer's first frame. Only
+// the network's giving up tells a dead peer from a slow one, so no peer that it can reach is passed over.
+func (s *Set) mayYetTestify(l *Link) bool {
+	dialer, dials := s.loop.Network.(loop.Dialer)
+	return l.LatestAt == 0 && (s.loop.Now.Mono.Sub(s.Self.StartedAt) < WitnessWait || dials && !dialer.Tried(l.Node))
+}
+
+// awaitsLoading reports whether a starting node must wait for peers that are reading their files,
+// which can take any time. It need not if, in each of their ranges, every majority has a peer that it has heard.
+func (s *Set) awaitsLoading() bool {
+	dialer, dials := s.loop.Network.(loop.Dialer)
+	unheard := func(member ranges.Replica) bool {
+		l := s.Links.Find(member.Node)
+		return l == nil || l.LatestAt == 0
+	}
+	loading := func(member ranges.Replica) bool { return unheard(member) && dialer.Loading(member.Node) }
+	return dials && s.Hooks.Replicas.AnyRange(func(desc *ranges.Descriptor) bool {
+		return desc.Majority(unheard) && slices.ContainsFunc(desc.Replicas, loading)
+	})
+}
+
+// OnlyCopies says why a node whose peers are mostly copies cannot start, and what to do about it.
+func OnlyCopies(self ranges.NodeID) string {
+	return fmt.Sprintf("the data directory is a copy, and most of some range's voters are copies or gone, so no peer can show that it is current: "+
+		"if its original has not run since the copy was made, run 'leasekeeper node confirm %d'", self)
+}
+
+// Started returns the position at which this process found the log.
+func (s *Set) Started() ranges.LogPosition { return s.Self.startPosition }
+
+// Synced returns a position that the log has durably reached, which is a beat old, or zero.
+func (s *Set) Synced() ranges.LogPosition { return ranges.LogPosition(s.Self.synced.Load()) }
+
+// Witness returns the furthest that this node has seen a peer's log reach.
+func (s *Set) Witness(peer ranges.NodeID) ranges.Witness { return s.loop.Log.Witness(peer) }
+
+// vet decides when a node may take part. One that is no copy may at once, since its word counts
+// only where it is proved. So may a copy that an operator has confirmed.
+//
+// A copy needs every peer, twice. Once all have been heard it writes its log, and it takes
+// part when all have witnessed that. A peer that has witnessed one process ignores any
+// other that started from the same files, so a copy and its original never both vote.
+//
+// It must also have witnessed each peer's process, so that it will refuse that peer's old copies.
+//
+// Unproved copies must not be a majority of any of its ranges. Their originals could have
+// committed writes that no other node saw, and the copies would serve without them.
+func (s *Set) vet() {
+	me := &s.Self
+	me.confirmed = false
+	copied := s.loop.Copied && !s.Claims.Own.Confirmed
+	awaits := func(missing func(*Link) bool) bool {
+		return slices.ContainsFunc(s.Links, func(l *Link) bool {
+			return l.Shared > 0 && missing(l) && s.loop.Log.Witness(l.Node) != ranges.Barred && (s.loop.Excused == nil || !s.loop.Excused(l.Node))
+		})
+	}
+	if copied && awaits(func(l *Link) bool { return l.LatestAt == 0 }) {
+		return
+	}
+	// Without proofs every voter counts at once, so this is the last chance to stop an old disk.
+	if !s.loop.Version.Allows(version.IncarnationProofs) && (awaits(s.mayYetTestify) || s.awaitsLoading()) {
+		return
+	}
+	warned := me.AmongCopies
+	if me.AmongCopies = copied && s.Hooks.Replicas.AnyRange(func(desc *ranges.Descriptor) bool { return desc.Majority(s.cannotTestify) }); me.AmongCopies {
+		if !warned {
+			s.loop.Logger.Error(OnlyCopies(s.loop.Node))
+		}
+		return
+	}
+	me.confirmed = !awaits(func(l *Link) bool {
+		return l.Latest.Flags&health.Unproved == 0 && l.Latest.Witness.Process != s.loop.Process
+	})
+	me.Claiming = copied && awaits(func(l *Link) bool {
+		return l.Latest.Witness.Process != s.loop.Process || s.loop.Log.Witness(l.Node).Process != l.Latest.Process
+	})
+	if me.Claiming {
+		return
+	}
+	me.Vetted = true
+	s.Hooks.Replicas.Vetted()
+}
+
+// witness remembers how far a peer has written. One unproved copy does so for another only once its
+// other peers have witnessed it. Until then it may be old, and stand in for an original that is the
+// only node to have seen the other's original write.
+func (s *Set) witness(l *Link, h *health.Header) {
+	if !s.loop.Copied || s.Self.Vetted || s.Self.confirmed || h.Flags&health.Unproved == 0 {
+		s.loop.Log.SetWitness(l.Node, health.Witnessed(s.loop.Log.Witness(l.Node), h))
+	}
+}
+
+// cannotTestify reports whether a copy has no word from the member's own disk of what it has seen.
+func (s *Set) cannotTestify(member ranges.Replica) bool {
+	l := s.Links.Find(member.Node)
+	return l == nil || l.LatestAt == 0 || l.Latest.Flags&health.Unproved != 0
+}
+
+// takesPart reports whether the node may answer its peers. It must first have written,
+// since they witness only a process that has. Otherwise it could acknowledge an entry that
+// an earlier process wrote unseen, and a copy without that entry would pass for current.
+func (s *Set) takesPart() bool { return s.Self.Vetted && s.loop.Log.Position() > s.Self.startPosition }
+
+// bothCurrent reports whether this node and a frame's sender each have all that the other
+// has seen it write. If this node does not, the store stops.
+func (s *Set) bothCurrent(l *Link, h *health.Header) bool {
+	if health.RolledBack(s.loop.Process, s.Self.startPosition, h.Witness) {
+		s.loop.Fail(fmt.Errorf("%w: its log ended at write %d, and node %d saw write %d", loop.ErrOldDisk, s.Self.startPosition, l.Node, h.Witness.Position))
+		return false
+	}
+	witness := s.loop.Log.Witness(l.Node)
+	if !health.RolledBack(h.Process, h.Started, witness) {
+		return true
+	}
+	// Our next frame tells it so.
+	if h.Process > witness.Process && l.rolledBack != h.Process {
+		l.rolledBack = h.Process
+		if h.Synced > h.Started {
+			s.Hooks.OldDisk(l.Node)
+		}
+		s.loop.Logger.Warn("ignoring a peer whose disk is older than it was", "peer", l.Node)
+	}
+	return false
+}

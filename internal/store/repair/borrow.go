@@ -1,0 +1,222 @@
+package repair
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// LoanPatience is how long a stop waits after the last time that it, or any peer's, has moved. It leaves
+// a peer time to apply its log. One that runs release 0.2 never answers.
+const LoanPatience = 30 * time.Second
+
+// borrower tries to get one stop going again, with records from the range's other replicas.
+//
+// Only a replica that has stopped no later can lend, so the furthest can borrow from all the rest. It finishes
+// the log, and then has every key that the log has changed. It leads, salvages the rest of its damage from
+// the others, and refills them.
+type borrower struct {
+	*apply.Stop
+	service *Service
+	// movedAt is when this stop, or a peer's, was last seen at a new entry.
+	movedAt, askedAt clock.Mono
+	// standings has each peer's latest, and offers the pieces that they have given since askedAt.
+	standings map[ranges.ReplicaID]uint64
+	offers    map[ranges.ReplicaID]state.Piece
+}
+
+// Borrowers has one for each of the applier's stops, as of its last commit. The loop owns it.
+type Borrowers struct {
+	all []*borrower
+}
+
+// HoldBack reports whether any tasks of the range are waiting behind a stop.
+func (bs *Borrowers) HoldBack(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(bs.all, func(b *borrower) bool { return b.Overlaps(desc) })
+}
+
+// FollowStops runs after each commit, before anybody learns that its tasks are finished. So a replica
+// whose tasks were held is known to be damaged before it could serve.
+func (s *Service) FollowStops(stops []*apply.Stop) {
+	bs := &s.Borrowers
+	was := bs.all
+	bs.all = nil
+	for _, p := range stops {
+		i := slices.IndexFunc(was, func(b *borrower) bool { return b.Desc.ID == p.Desc.ID && b.Index == p.Index })
+		b := &borrower{service: s, movedAt: s.loop.Now.Mono}
+		if i >= 0 {
+			b = was[i]
+		} else {
+			b.standings = map[ranges.ReplicaID]uint64{}
+			s.reportDamage(p.Desc.Space, p.Desc.Span, p.Why)
+		}
+		b.Stop, bs.all = p, append(bs.all, b)
+	}
+}
+
+func (b *borrower) then(step func(*apply.TaskWriter, *apply.Stop) error) {
+	p := b.Stop
+	b.service.applier.OnStops(p.Desc, func(w *apply.TaskWriter) error { return step(w, p) })
+}
+
+// peers returns the range's other replicas that can be heard, and whether that is all of them.
+func (b *borrower) peers(r *Upkeep) (heard []ranges.Replica, all bool) {
+	heard = slices.DeleteFunc(slices.Clone(r.State.Desc.Replicas), func(member ranges.Replica) bool {
+		return member.ID == r.Self || !b.service.peers.Reaches(member.Node)
+	})
+	return heard, len(heard) == len(r.State.Desc.Replicas)-1
+}
+
+// tend runs on each beat.
+func (b *borrower) tend() {
+	s, r := b.service, Of(b.service.replicas.Get(b.Desc.ID))
+	if r == nil || !r.Damaged() || b.askedAt != 0 && s.loop.Now.Mono.Sub(b.askedAt) < askAgainAfter {
+		return
+	}
+	b.takeOffers()
+	b.askedAt, b.offers = s.loop.Now.Mono, map[ranges.ReplicaID]state.Piece{}
+	peers, all := b.peers(r)
+	switch overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanPatience; {
+	case overdue && all:
+		// Nobody can lend. A salvage may still find each key on a replica whose damage has spared it.
+		b.then((*apply.TaskWriter).Force)
+		return
+	case overdue && !r.damage.stranded:
+		r.damage.stranded = true
+		s.loop.Logger.Error("a range cannot be repaired for now, and keeps its data: bring back its other replicas, or recover it", "range", b.Desc.ID, "error", b.Why)
+	case b.Why.Need.From == nil:
+		b.then((*apply.TaskWriter).Resume) // By now the engine may know what the damage covers.
+	}
+	request := wire.Append(wire.Append(nil, r.State.Applied.Term), b.Index)
+	for _, bound := range [][]byte{b.Desc.Span.Start, b.Desc.Span.End, b.Why.Need.From, b.Why.Need.To} {
+		request = wire.AppendBytes(request, bound)
+	}
+	for _, member := range peers {
+		r.Correspondent(member).Send(peer.AskLoanTopic, r.State.Applied.Index, request)
+	}
+}
+
+// takeOffers borrows what the peers have offered, if there is anything on which they agree.
+func (b *borrower) takeOffers() {
+	if piece, ok := state.ChoosePiece(slices.Collect(maps.Values(b.offers))); ok {
+		b.then(func(w *apply.TaskWriter, p *apply.Stop) error { return w.BorrowAtStop(p, piece) })
+	}
+	clear(b.offers)
+}
+
+// hearAskLoan answers a borrower with this replica's standing, and with what it can lend. The standing changes
+// whenever a stop for those keys moves, and is zero if there is none.
+func (r *Upkeep) hearAskLoan(a *peer.Aside) {
+	s, through := r.service, replica.Position{Index: a.Index}
+	var index uint64
+	wire.Read(&a.Body, &through.Term)
+	wire.Read(&a.Body, &index)
+	field := func() []byte { return bytes.Clone(a.Body.Bytes()) }
+	asked := &ranges.Descriptor{ID: r.State.Desc.ID, Space: r.State.Desc.Space, Span: keys.Span{Start: field(), End: field()}}
+	need := state.Need{From: field(), To: field()}
+	if a.Malformed() || s.pieceReads == maxPieceReads || !r.Group.CommitThrough(through) {
+		return
+	}
+	// It must hold every entry before the borrower's, to know what those can change.
+	if s.loop.Host.Process(); r.Closed || r.State.Applied.Index < max(through.Index, index) {
+		return
+	}
+	var standing uint64
+	var piece state.Piece
+	mayYetStop := r.hasUnapplied(func(kind replica.Kind) bool { return kind == replica.Request })
+	s.pieceReads++
+	s.applier.After(s.applier.OnStops(asked, func(w *apply.TaskWriter) (err error) {
+		for _, p := range w.Stops {
+			if p.Overlaps(asked) {
+				standing += p.Index
+			}
+		}
+		if p := w.StopIn(asked); p != nil && p.Index <= index && p.Desc.Span.Covers(asked.Span) {
+			piece, err = w.LendAtStop(p, asked, need, index)
+		}
+		return err
+	}), func() {
+		s.pieceReads--
+		if standing != 0 || !mayYetStop {
+			a.Sender.Send(peer.LoanTopic, index, append(wire.Append(nil, standing), piece.Encode()...))
+		}
+	})
+}
+
+// lendToSalvage answers a peer that has finished the log and wants the keys from the given one on. It gives
+// no answer if the stop has ended meanwhile, and is then asked again.
+func (bs *Borrowers) lendToSalvage(r *Upkeep, from []byte, reply func(state.Piece)) {
+	s, desc := r.service, r.State.Desc
+	var piece state.Piece
+	var lender *apply.Stop
+	s.pieceReads++
+	s.applier.After(s.applier.OnStops(desc, func(w *apply.TaskWriter) (err error) {
+		if lender = w.StopIn(desc); lender != nil {
+			piece, err = w.LendAtStop(lender, desc, state.KeysFrom(desc, from), math.MaxUint64)
+		}
+		return err
+	}), func() {
+		s.pieceReads--
+		for _, b := range bs.all {
+			if b.Stop == lender && !piece.Empty() {
+				b.movedAt = s.loop.Now.Mono // A long salvage must not outlast its lenders' patience.
+			}
+		}
+		if lender != nil {
+			reply(piece)
+		}
+	})
+}
+
+// hasUnapplied reports whether the replica's log has an entry of a chosen kind that it has yet to apply.
+func (r *Upkeep) hasUnapplied(chosen func(replica.Kind) bool) (some bool) {
+	r.Group.Unapplied(func(e consensus.Entry) bool {
+		c, _ := replica.DecodeCommand(e.Data) // Apply panics on an entry that cannot be decoded.
+		some = chosen(c.Kind)
+		return !some
+	})
+	return some
+}
+
+// hearLoan takes a peer's answer to a borrower of r's.
+func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.Aside) {
+	var standing uint64
+	wire.Read(&a.Body, &standing)
+	piece := state.DecodePiece(&a.Body)
+	i := slices.IndexFunc(bs.all, func(b *borrower) bool { return b.Desc.ID == r.State.Desc.ID && b.Index == a.Index })
+	if a.Malformed() || i < 0 || bs.all[i].offers == nil {
+		return
+	}
+	b := bs.all[i]
+	if standing == 0 {
+		// That replica has finished the log, so it must lead. This one can still lend to its salvage.
+		// But while this one may have entries that the other lacks, the other may be unable to win.
+		if !r.hasUnapplied(func(replica.Kind) bool { return true }) {
+			if r.Keeping.Restraint = b.service.loop.Now.Mono.Add(salvageTurn); r.Tenure != nil {
+				r.Resign()
+			}
+		}
+		return
+	}
+	if b.standings[a.From()] != standing {
+		b.standings[a.From()], b.movedAt = standing, b.service.loop.Now.Mono
+	}
+	if piece.Empty() || bytes.Equal(piece.From, b.Why.Need.From) {
+		b.offers[a.From()] = piece
+	}
+	if peers, _ := b.peers(r); len(b.offers) >= len(peers) {
+		b.takeOffers()
+	}
+}

@@ -1,0 +1,141 @@
+package replicas
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+const (
+	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
+	// that system ranges and heartbeats never wait long for the next.
+	electionsPerTurn = 128
+	// The allowance for a beat is halved while campaigns meet peer.StormLag, and rises by a
+	// quarter while the node has under half of that. It starts low, since all of a new
+	// cluster's nodes want theirs at once. At the least, four peers still share out
+	// 1,333 leases within 9 s.
+	minElections, firstElections, maxElections = 4, 32, 2048
+)
+
+// elections paces the campaigns of user ranges.
+type elections struct {
+	// left is the rest of this beat's allowance.
+	allowance, left int
+	// queue has the replicas that were refused a campaign. They cost nothing there,
+	// whereas deciding for thousands again on each beat would take most of a core.
+	queue []*Replica
+}
+
+// refill starts a beat. A node that is out of touch keeps to the first allowance: most
+// of its ranges have leaders and leases, which its logs do not show yet.
+func (e *elections) refill(lag time.Duration, outOfTouch bool) {
+	switch used := e.left < e.allowance; {
+	case outOfTouch:
+		e.allowance = min(e.allowance, firstElections)
+	case lag < peer.StormLag/2:
+		e.allowance += e.allowance / 4
+	case lag < peer.StormLag:
+		e.allowance++
+	case used:
+		e.allowance /= 2
+	}
+	e.allowance = min(max(e.allowance, minElections), maxElections)
+	e.left = e.allowance
+}
+
+// Below heavyLoad requests a second it is not requests that the CPU goes on.
+const heavyLoad = 1000
+
+// electionLag is the node's lag, unless there are requests left to refuse first.
+func (s *Set) electionLag() time.Duration {
+	if s.Peers.Self.Work.Rate >= heavyLoad && s.Loop.Admission.Starvation(s.Loop.Now.Mono) < health.Strained {
+		return 0
+	}
+	return s.Peers.Self.Lag.Latest
+}
+
+// outOfTouch reports whether most of the node's peers are silent, or find it behind.
+func (s *Set) outOfTouch() bool {
+	count := 0
+	for _, l := range s.Peers.Links {
+		if l.Condition() == health.Silent || l.Latest.Flags&health.Behind != 0 {
+			count++
+		}
+	}
+	return 2*count > len(s.Peers.Links)
+}
+
+func (e *elections) wait(r *Replica) {
+	if !r.Keeping.queued {
+		r.Keeping.queued, e.queue = true, append(e.queue, r)
+	}
+}
+
+// release returns how many campaigns may start in this turn, and has the keeper look
+// at as many of those that wait.
+func (e *elections) release() int {
+	room := min(e.left, electionsPerTurn)
+	released := e.queue[:min(room, len(e.queue))]
+	for _, r := range released {
+		r.Keeping.queued = false
+		r.Poke()
+	}
+	clear(released)
+	e.queue = e.queue[len(released):]
+	return room
+}
+
+// due returns when to release more, if that is before the next beat.
+func (e *elections) due(now clock.Mono) clock.Mono {
+	if len(e.queue) > 0 && e.left > 0 {
+		return now.Add(loop.MinRound)
+	}
+	return clock.Never
+}
+
+func (r *Replica) campaign(rank int) {
+	s, k := r.Set, &r.Keeping
+	k.Restraint = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + s.Peers.Self.Lag.Patience())
+	k.Campaigns++
+	r.Takeover.standsIn = r.Group.Standing().Term + 1
+	r.considerOverride()
+	r.Cursor.Unshelve() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
+	// Only the best-placed follower does so, or two that timed out together would split the vote.
+	if rank == 0 && k.Campaigns == 1 && r.leaderSuspected() {
+		r.Group.Stand()
+	} else {
+		r.Group.Campaign()
+	}
+	if !r.State.Desc.System() {
+		s.elections.left--
+	}
+	s.Loop.Counters.Campaigns++
+}
+
+// HoldBack gives an election that is under way time to finish.
+func (r *Replica) HoldBack() {
+	r.Keeping.Restraint = max(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.Set.Peers.Self.Lag.Patience()))
+	r.Keeping.heldBackAt = r.Set.Loop.Now.Mono
+}
+
+// Reclaim has a leader campaign at once, when a later term has deposed it and brought no
+// rival. That term is usually of a campaign that was cut off. The followers may not have
+// heard of it, and would back nobody else until the lease had lapsed.
+func (r *Replica) Reclaim() {
+	r.Keeping.Restraint, r.Keeping.heldBackAt, r.Keeping.reclaiming = 0, 0, true
+}
+
+// leaderSuspected reports whether a majority of the voters have just said that they do not hear
+// the leader. They would grant a pre-vote, so asking for one would only cost a round trip.
+func (r *Replica) leaderSuspected() bool {
+	s, leader := r.Set, r.Leader()
+	return leader.ID != 0 && s.Peers.Node(leader.Node).Condition < health.Healthy && r.State.Desc.Majority(func(member ranges.Replica) bool {
+		l := s.Peers.Links.Find(member.Node)
+		return member.ID == r.Self || l != nil && l.Heartbeats.Suspects(leader.Node, s.Loop.Now.Mono)
+	})
+}

@@ -1,0 +1,126 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// AnyRange implements peer.Replicas.
+func (s *Set) AnyRange(test func(*ranges.Descriptor) bool) bool {
+	return slices.ContainsFunc(s.Index.all(), func(e Entry) bool { return test(e.Desc) })
+}
+
+// Region implements peer.Replicas.
+func (s *Set) Region() string {
+	if len(s.Index.Current) == 0 {
+		return ""
+	}
+	r := s.Index.Current[0].Replica
+	return r.Member(r.Self).Region
+}
+
+// Vetted implements peer.Replicas.
+func (s *Set) Vetted() {
+	for _, e := range s.Index.Current {
+		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
+		e.Replica.HoldBack()
+	}
+}
+
+// PeersChanged implements peer.Replicas.
+func (s *Set) PeersChanged(changes []peer.Change) {
+	for _, e := range s.Index.Current {
+		e.Replica.hear(changes)
+	}
+}
+
+// hear has the keeper look again, if a change could alter its last decision.
+func (r *Replica) hear(changes []peer.Change) {
+	for _, c := range changes {
+		member, shared := r.State.Desc.On(c.Node)
+		switch {
+		case !shared && r.stranger.Node != c.Node:
+		case r.Tenure != nil:
+			r.Poke()
+			if shared && c.Returned {
+				r.repair(member.ID)
+			}
+		case !c.Turned || r.Keeping.queued:
+		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
+			r.Poke()
+		}
+	}
+}
+
+// PeerRestarted makes followers forget leaders that a new process knows nothing of.
+func (s *Set) PeerRestarted(node ranges.NodeID) {
+	for _, e := range s.Index.Current {
+		if e.Replica.Leader().Node == node {
+			e.Replica.Group.ForgetLeader()
+		}
+	}
+}
+
+// ClaimChanged implements peer.Replicas.
+func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
+	for _, e := range s.Index.Current {
+		if member, shared := e.Desc.On(node); shared {
+			if succeeded {
+				e.Replica.Takeover.Inquiry.Forget(member.ID)
+			}
+			e.Replica.reweigh()
+		}
+	}
+}
+
+// Settled implements peer.Replicas.
+func (s *Set) Settled(q vouch.Question) {
+	if r := s.byID[q.Range]; r != nil {
+		r.answer(q, s.Loop.Now.Mono)
+	}
+}
+
+// Excepted implements peer.Replicas.
+func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
+	if r := s.byID[id]; r != nil {
+		r.hearName(node, term)
+	}
+}
+
+// StreakChanged implements peer.Replicas.
+func (s *Set) StreakChanged() {
+	for _, e := range s.Index.Current {
+		if e.Replica.Holding() {
+			e.Replica.Poke()
+		}
+	}
+}
+
+// PieceSent implements peer.Replicas.
+func (s *Set) PieceSent(id ranges.ID) {
+	if r := s.byID[id]; r != nil && r.Tenure != nil {
+		r.Keeping.pieceAt = s.Loop.Now.Mono
+	}
+}
+
+// PieceReceived implements peer.Replicas.
+func (s *Set) PieceReceived(id ranges.ID, from ranges.NodeID) {
+	if r := s.byID[id]; r != nil && r.Leader().Node == from {
+		r.Keeping.pieceAt = s.Loop.Now.Mono
+	}
+}
+
+// carriedUntil returns how long the range does not count as stuck, because its renewals wait
+// behind a parcel that is moving. A new leader would only begin to send it again. The lease
+// itself still runs out, so this has no bearing on who may serve.
+func (r *Replica) carriedUntil() clock.Mono {
+	if r.Keeping.pieceAt == 0 {
+		return 0
+	}
+	return r.Keeping.pieceAt.Add(keeper.TimingOf(r.State.Desc).Lease)
+}

@@ -1,0 +1,175 @@
+package replicas
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+const (
+	// absentGrace lets a follower apply the split that makes its replica, before it
+	// is sent a snapshot for lack of one.
+	absentGrace = 300 * time.Millisecond
+	// maxTakeOverLag is what 5,000 posts a second put in flight to the farthest
+	// follower, whose appends and replies each wait for a beat.
+	maxTakeOverLag = 2500
+)
+
+// watch says that by the time due, followers should have the entries through index.
+type watch struct {
+	replica *Replica
+	tenure  *Tenure
+	index   uint64
+	due     clock.Mono
+}
+
+// Followers is what a leader knows of them beyond what Raft does.
+type Followers struct {
+	watched bool
+	// Behind lists those that failed the last check.
+	Behind []ranges.ReplicaID
+	// lacking lists those that wait for entries to be read back.
+	lacking []*lack
+	// absent says when each was first reported to have no replica.
+	absent map[ranges.ReplicaID]clock.Mono
+	// DamagedUntil says for how long each that has asked for a refill counts as damaged.
+	DamagedUntil map[ranges.ReplicaID]clock.Mono
+	quorum       quorum
+}
+
+// WatchFollowers has a leader check, a little later, that its followers have its entries so far.
+func (r *Replica) WatchFollowers() {
+	if f, s := &r.Tenure.Followers, r.Set; !f.watched {
+		f.watched = true
+		s.watched = append(s.watched, watch{r, r.Tenure, r.Group.Last(), s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
+	}
+}
+
+// FollowerStates is good until the next call for any replica.
+func (r *Replica) FollowerStates() []consensus.Follower {
+	scratch := &r.Set.scratch
+	*scratch = r.Group.Followers((*scratch)[:0])
+	return *scratch
+}
+
+// CheckFollowers runs on each beat, and makes the checks that are due.
+func (s *Set) CheckFollowers() {
+	// A silent peer is sent no entries. Were it not told so, it would say that it has caught up
+	// from the moment that it hears us again until we have heard it.
+	for _, l := range s.Peers.Links {
+		if l.Condition() == health.Silent && l.Shared > 0 && s.Peers.Self.Leases > 0 {
+			l.BehindAt = s.Loop.Now.Mono
+		}
+	}
+	for len(s.watched) > 0 && s.watched[0].due <= s.Loop.Now.Mono {
+		w := s.watched[0]
+		s.watched = s.watched[1:]
+		r := w.replica
+		if r.Tenure != w.tenure {
+			continue
+		}
+		r.Tenure.Followers.watched = false
+		r.noteStragglers()
+		if r.findBehind(w.index) || r.Group.Last() > w.index {
+			r.WatchFollowers()
+		}
+	}
+}
+
+// findBehind notes the followers that lack the entry at index or are not proved, and pings those that
+// it could help. It reports whether any is on a healthy node.
+func (r *Replica) findBehind(index uint64) (behind bool) {
+	s, f := r.Set, &r.Tenure.Followers
+	f.Behind = f.Behind[:0]
+	for _, follower := range r.FollowerStates() {
+		if follower.Replicating && follower.Match >= index && r.proved(r.Member(follower.Replica)) {
+			continue
+		}
+		f.Behind = append(f.Behind, follower.Replica)
+		l := s.Peers.Links.Find(r.Member(follower.Replica).Node)
+		if l.Condition() == health.Silent {
+			continue // Its return is an event.
+		}
+		l.BehindAt = s.Loop.Now.Mono
+		behind = true
+		if !l.Out.Congested() && !f.lacks(follower.Replica) {
+			r.Group.Ping(follower.Replica)
+		}
+		if follower.NeedsSnapshot {
+			r.Upkeep.WantSnapshot(follower.Replica)
+		}
+	}
+	r.chooseQuorum()
+	r.hastenCatchUps()
+	return behind
+}
+
+// repair brings back a follower whose node has returned. It may not know who leads.
+func (r *Replica) repair(follower ranges.ReplicaID) {
+	if f := &r.Tenure.Followers; !slices.Contains(f.Behind, follower) {
+		f.Behind = append(f.Behind, follower)
+	}
+	r.Set.Peers.Links.Find(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
+	r.Group.Ping(follower)
+	r.WatchFollowers()
+}
+
+// hastenSnapshot does not wait for the next check of a follower, since a new leader
+// may be unable to commit anything without it.
+func (r *Replica) hastenSnapshot(id ranges.ReplicaID) {
+	if slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && f.NeedsSnapshot }) {
+		r.Upkeep.WantSnapshot(id)
+	}
+}
+
+// noteAbsent follows a report that a follower's node has no such replica.
+func (r *Replica) noteAbsent(id ranges.ReplicaID) {
+	if r.Tenure == nil {
+		// A voter that skips a split, by a snapshot of the parent or by leaving it,
+		// never gets the right half. It cannot vote until it has one, so if most are
+		// like that there will never be a leader to send it.
+		if _, member := r.State.Desc.Replica(id); member && (r.Keeping.Campaigns > 1 || r.State.Desc.System()) {
+			r.Upkeep.WantSnapshot(id)
+			if r.State.Desc.System() {
+				// It is refused until the parent has caught up there, and only the
+				// next campaign sends another.
+				r.Keeping.Restraint = min(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime))
+				r.Poke()
+			}
+		}
+		return
+	}
+	f, now := &r.Tenure.Followers, r.Set.Loop.Now.Mono
+	switch first, noted := f.absent[id]; {
+	case !noted:
+		if f.absent == nil {
+			f.absent = make(map[ranges.ReplicaID]clock.Mono)
+		}
+		f.absent[id] = now
+	case now.Sub(first) >= absentGrace:
+		delete(f.absent, id)
+		r.Upkeep.WantSnapshot(id)
+	}
+	r.WatchFollowers()
+}
+
+// CaughtUp reports whether f has nearly all of a leader's log, is keeping up, is proved, and is not damaged.
+func (r *Replica) CaughtUp(f consensus.Follower) bool {
+	t := r.Tenure
+	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= maxTakeOverLag &&
+		r.Set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.enrolled(r.Member(f.Replica)) &&
+		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.Node(r.Member(f.Replica).Node).Condition >= health.Healthy
+}
+
+// MayTakeOver reports whether a lease sent to the follower would be served at once.
+func (r *Replica) MayTakeOver(id ranges.ReplicaID) bool {
+	s := r.Set
+	return s.Loop.Now.Mono >= r.Keeping.movesResumeAt && !s.Peers.Links.Find(r.Member(id).Node).Out.Congested() &&
+		slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.CaughtUp(f) })
+}

@@ -1,0 +1,125 @@
+package replicas
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+)
+
+// lastingGap is longer than any failover that goes well.
+const lastingGap = 3 * time.Second
+
+// gap is one replica's record of a time without a lease. No decision depends on it.
+type gap struct {
+	// since is zero while the range has a lease.
+	since clock.Mono
+	// timed means that the replica has seen a lease, and so sees each gap's start.
+	timed bool
+	// listed means that it is in Set.gaps.
+	listed bool
+}
+
+// leased reports whether the range is served, as far as the replica can tell.
+func (r *Replica) leased() bool {
+	if r.Tenure != nil {
+		return r.Serving()
+	}
+	held := r.State.Lease
+	return r.Keeping.Reason == keeper.Learning || r.Keeping.Reason == keeper.CatchingUp && r.Set.Peers.Node(r.Leader().Node).Condition >= health.Healthy ||
+		r.Keeping.Reason == keeper.Following && held.Held() && held.Term == r.Group.Standing().Term
+}
+
+// watchGap opens or closes the replica's gap.
+func (r *Replica) watchGap() {
+	s, g := r.Set, &r.gap
+	switch leased := r.leased(); {
+	case leased:
+		r.closeGap()
+	case g.since == 0:
+		g.since = s.Loop.Now.Mono
+		// Clients have been waiting since the holder fell quiet, not since we noticed.
+		if held := r.State.Lease; g.timed && held.Held() && held.Holder.Replica != r.Self {
+			if quiet := s.Peers.Node(r.Member(held.Holder.Replica).Node).Quiet; quiet >= peer.RedirectQuiet {
+				g.since = g.since.Add(-min(quiet, 2*health.Silence))
+			}
+		}
+		if !g.listed {
+			g.listed, s.gaps.next = true, append(s.gaps.next, r)
+		}
+	}
+}
+
+// closeGap notes that the range has a lease. Only its holder times the gap.
+func (r *Replica) closeGap() {
+	s, g := r.Set, &r.gap
+	if g.since != 0 && g.timed && r.Tenure != nil {
+		histograms := &s.Loop.Timings.Recoveries
+		if r.handedOver(g.since) {
+			histograms = &s.Loop.Timings.Handovers
+		}
+		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.since), 1)
+	}
+	g.since, g.timed = 0, true
+}
+
+// handedOver reports whether the lease was acquired after the given time, from a
+// holder that had released it.
+func (r *Replica) handedOver(after clock.Mono) bool {
+	n, now := len(r.history), r.Set.Loop.Now
+	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Beat
+}
+
+// GapsPerBeat bounds the cost of counting. It is highest when no range has a lease,
+// and the loop has least to spare.
+const GapsPerBeat = 1024
+
+// gapCount goes round the replicas that have gaps.
+type gapCount struct {
+	// left has yet to be visited in this round, and next waits for the one after.
+	left, next []*Replica
+	// sums is of this round so far, and whole of the last that ended.
+	sums, whole [2]stats.Gaps
+}
+
+// SumGaps also closes those that ended without a word to the keeper.
+func (s *Set) SumGaps() [2]stats.Gaps {
+	c := &s.gaps
+	if len(c.left) == 0 {
+		c.left, c.next, c.sums = c.next, nil, [2]stats.Gaps{}
+	}
+	turn := c.left[:min(len(c.left), GapsPerBeat)]
+	for _, r := range turn {
+		g := &r.gap
+		if !r.Closed {
+			r.watchGap()
+		}
+		if g.listed = !r.Closed && g.since != 0; g.listed {
+			sum := &c.sums[r.State.Desc.Space]
+			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.Loop.Now.Mono.Sub(g.since))
+			c.next = append(c.next, r)
+		}
+	}
+	if c.left = c.left[len(turn):]; len(c.left) == 0 {
+		s.logGaps(c.whole, c.sums)
+		c.whole = c.sums
+	}
+	return c.whole
+}
+
+// logGaps speaks once for all ranges, when a gap has lasted and when none has.
+func (s *Set) logGaps(before, now [2]stats.Gaps) {
+	lasting := func(sums [2]stats.Gaps) bool { return max(sums[0].Oldest, sums[1].Oldest) >= lastingGap }
+	switch {
+	case s.Peers.Self.Stopped || lasting(before) == lasting(now):
+	case lasting(now):
+		s.Loop.Logger.Warn("this node has known of no lease for some ranges for too long", "for", lastingGap,
+			"user", now[api.Space_SPACE_USER].Ranges, "system", now[api.Space_SPACE_SYSTEM].Ranges)
+	default:
+		s.Loop.Logger.Info("those ranges have leases again")
+	}
+}

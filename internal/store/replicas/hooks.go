@@ -1,0 +1,65 @@
+package replicas
+
+import (
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/cut"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// Lifecycle decides which replicas exist, and which history each belongs to.
+type Lifecycle interface {
+	// ApplySplit follows the entry that has split right off r.
+	ApplySplit(r *Replica, right *replica.State)
+	// ApplyRemoval follows the entry that has made desc, in which r has no place.
+	ApplyRemoval(r *Replica, desc *ranges.Descriptor)
+	// TellRemoved gives a replica that has left r's range the proof of that.
+	TellRemoved(r *Replica, gone ranges.Replica)
+
+	// Forked reports whether r must ignore m, because one of them is of another history.
+	Forked(r *Replica, m *consensus.Message) bool
+	// CheckSuccession follows an acquisition that was refused, because it had seen another lease than the one held.
+	CheckSuccession(r *Replica, seen, held lease.Lease)
+
+	// NoteEpoch follows anything after which r may be in another recovery epoch, or have other keys.
+	NoteEpoch(r *Replica)
+	// HighestEpoch returns the highest that is known for any of desc's keys.
+	HighestEpoch(desc *ranges.Descriptor) ranges.RecoveryEpoch
+	// HeedCallersEpoch returns the refusal of a request whose caller knows of a higher epoch, or nil.
+	HeedCallersEpoch(q *serve.Request) *api.Response
+}
+
+// Cuts is the part that backups play in proposing and applying.
+type Cuts interface {
+	// EpochToStamp returns the Epoch of a command that r proposes now.
+	EpochToStamp(r *Replica) cut.Epoch
+	// HoldsWrite reports whether e has been put off. It is then proposed again later.
+	HoldsWrite(e *serve.Evaluated) bool
+	// HoldsAcquisition reports whether r must not acquire its lease yet. It is poked when it may.
+	HoldsAcquisition(r *Replica) bool
+	// PinAtMark follows each entry that moves r on from before, ahead of the entry's own work.
+	PinAtMark(r *Replica, before *replica.State)
+}
+
+// Upkeep looks after one replica's stored data, and sends it to the followers that need it.
+type Upkeep interface {
+	// Damaged reports whether the replica waits to be refilled, and MarkDamaged makes it so.
+	Damaged() bool
+	MarkDamaged()
+	// AwaitsMatch reports whether the replica must not acquire its lease yet. It is poked when it may.
+	AwaitsMatch() bool
+
+	// WantSnapshot queues one for a follower, and SnapshotWanted reports whether one is queued or on its way.
+	WantSnapshot(follower ranges.ReplicaID)
+	SnapshotWanted(follower ranges.ReplicaID) bool
+	// Slowed reports whether writes are paced for a snapshot's sake, and OutrunsRepair whether none may be taken just now.
+	Slowed() bool
+	OutrunsRepair() bool
+
+	// TakePins follows each applied entry, and Close the replica's closing.
+	TakePins()
+	Close()
+}

@@ -1,0 +1,19 @@
+package replicas
+
+// lossChanged follows a write that has changed which of the range's keys are lost.
+//
+// The replica's state is ahead of the engine. A read that saw the keys as no longer lost
+// before the engine had them would find them absent, so reads wait for the engine.
+func (r *Replica) lossChanged() {
+	t := r.Tenure
+	if t == nil {
+		return
+	}
+	t.data = r.Cursor.Ticket
+	r.PublishGrant()
+	r.Set.applier.After(t.data, func() {
+		if r.Tenure == t {
+			r.PublishGrant()
+		}
+	})
+}

@@ -1,0 +1,122 @@
+package replicas
+
+import (
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// Parking has the requests that wait for a lease. Their tickets bound their memory.
+type Parking struct {
+	Parked int
+	// waiting lists the replicas that may have parked requests.
+	waiting []*Replica
+	// reads have no tickets, and may now run. reading means that a worker has some.
+	reads   []serve.Request
+	reading bool
+}
+
+// park holds a request until its range has a holder, or refuses it.
+func (r *Replica) park(q serve.Request) {
+	s, a, desc := r.Set, &r.Set.Parking, r.State.Desc
+	if q.Deadline == 0 {
+		q.Deadline = s.Loop.Now.Mono.Add(serve.MaxPark)
+		r.Door.Requests.Add(1)
+	}
+	switch {
+	case s.Loop.Now.Mono >= q.Deadline || !r.HearsQuorum():
+		q.Done(serve.Refusal(api.Code_CODE_UNAVAILABLE, desc, fmt.Sprintf("node %d knows of no holder for range %d: %s", s.Loop.Node, desc.ID, r.Keeping.Reason)))
+	default:
+		if !r.waiting {
+			r.waiting, a.waiting = true, append(a.waiting, r)
+		}
+		if len(r.parked) == 0 {
+			r.parkedUnder = desc
+		}
+		q.Ticket.Park()
+		r.parked = append(r.parked, q)
+		a.Parked++
+	}
+}
+
+// HearsQuorum reports whether the voters that the node hears would make a quorum.
+func (r *Replica) HearsQuorum() bool { return r.Doubts().Quorum(r.State.Desc, r.Set.Peers.Hears) }
+
+// stillVacant reports whether routing the parked requests afresh would only park
+// them again. Finding that out for each of 25,000 would take the loop's whole beat.
+func (r *Replica) stillVacant() bool {
+	_, elsewhere := r.LeaderElsewhere()
+	return !elsewhere && !r.Closed && !r.Acquiring() && r.parkedUnder == r.State.Desc && !r.Serving() && r.HearsQuorum()
+}
+
+// unpark routes afresh those of the parked requests that can be answered.
+func (r *Replica) unpark() {
+	parked := r.parked
+	r.parked = nil
+	if r.stillVacant() {
+		if i := slices.IndexFunc(parked, func(q serve.Request) bool { return q.Deadline > r.Set.Loop.Now.Mono }); i >= 0 {
+			parked, r.parked = parked[:i], parked[i:]
+		}
+	}
+	r.Set.Parking.Parked -= len(parked)
+	for _, q := range parked {
+		before := r.Set.Parking.Parked
+		r.Set.Route(q)
+		if r.Set.Parking.Parked == before {
+			r.noteWait(&q)
+		}
+	}
+}
+
+// RetryParked catches what no event announces: a deadline, or a leader that is
+// heard again.
+func (s *Set) RetryParked() {
+	a := &s.Parking
+	for _, r := range slices.Clone(a.waiting) {
+		r.unpark()
+	}
+	a.waiting = slices.DeleteFunc(a.waiting, func(r *Replica) bool {
+		r.waiting = len(r.parked) > 0
+		return !r.waiting
+	})
+}
+
+// readAgain takes a read that the loop has found it may serve. It waits for its turn once
+// more, so that the lists which a failover has parked do not run ahead of balances.
+func (s *Set) readAgain(q serve.Request) {
+	if q.Ticket != nil {
+		q.Ticket.Requeue()
+	} else {
+		s.Parking.reads = append(s.Parking.reads, q)
+	}
+}
+
+// StartReads hands a worker the reads that have no tickets.
+func (s *Set) StartReads() {
+	a := &s.Parking
+	if a.reading || len(a.reads) == 0 {
+		return
+	}
+	reads := a.reads
+	a.reads, a.reading = nil, true
+	s.Loop.Work(loop.ChoreLane, func() error {
+		for _, q := range reads {
+			s.server.Attempt(q)
+		}
+		return nil
+	}, func() { a.reading = false })
+}
+
+// noteWait follows the end of a request's time parked, however it ended.
+func (r *Replica) noteWait(q *serve.Request) {
+	s := r.Set
+	s.Loop.Counters.Waits++
+	if weight := s.Loop.Timings.Requests.Pick(s.Loop.Counters.Waits); weight != 0 {
+		took := s.Loop.Now.Mono.Sub(q.Deadline.Add(-serve.MaxPark))
+		s.Loop.Timings.Requests.Add(measure.Sample{Range: r.State.Desc.ID, Stage: measure.LeaseWait, Weight: weight, End: s.Loop.Now.Mono, Took: took}, nil)
+	}
+}

@@ -1,0 +1,188 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+)
+
+// proving is one replica's part in package proof's rules, beyond the roll in its state.
+type proving struct {
+	// pending has the names in a leader's log that it has not applied, in order. A replica that
+	// knows no leader has them as of its last campaign, and any other has none.
+	pending []proof.Name
+	// overrideTerm is the term that the replica last stood for without hearing a quorum. In that term it
+	// counts the voters whose disks an operator has confirmed, until it has named them.
+	overrideTerm uint64
+	// awaitsEpoch means that it has won that term, and may not acquire the lease until a new recovery epoch has begun.
+	awaitsEpoch bool
+	// inheritedEpoch and beforeOverride are what pendingOverride returned when the replica began to lead.
+	inheritedEpoch uint64
+	beforeOverride replica.Position
+	// replied lists the voters that have answered a pre-vote, since a campaign first failed.
+	replied []ranges.ReplicaID
+}
+
+// fruitlessCampaigns take about three seconds, which is enough to send most absent voters a snapshot.
+const fruitlessCampaigns = 4
+
+// noteReply follows an answer to a pre-vote.
+func (r *Replica) noteReply(from ranges.ReplicaID) {
+	if r.Keeping.Campaigns > 1 && !slices.Contains(r.proving.replied, from) {
+		r.proving.replied = append(r.proving.replied, from)
+	}
+}
+
+// mayVote reports whether a member can be expected to take part in an election. A node that is heard
+// may have no replica to vote with, and no room for one. A straggler's vote would elect a leader to no purpose.
+func (r *Replica) mayVote(member ranges.Replica) bool {
+	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !slices.Contains(r.proving.replied, member.ID)
+	return r.Set.Peers.Hears(member) && !ignoresUs && !slices.Contains(r.stragglers(), member.ID)
+}
+
+// Claim implements consensus.Owner.
+func (r *Replica) Claim() proof.Claim { return r.Set.Peers.Claims.Own }
+
+// Weigh implements consensus.Owner.
+func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
+	pending := r.proving.pending
+	if r.Tenure == nil {
+		pending = r.loggedNames()
+	}
+	claim.Trusted = claim.Trusted || claim.Confirmed && r.overriding()
+	return r.State.Roll.Weigh(id, claim, pending)
+}
+
+// overriding includes the term before overrideTerm, in which the replica asks for pre-votes.
+func (r *Replica) overriding() bool {
+	term, override := r.Group.Standing().Term, r.proving.overrideTerm
+	return term == override || term+1 == override && r.Tenure == nil
+}
+
+// loggedNames returns those in the entries that have not been applied.
+func (r *Replica) loggedNames() (names []proof.Name) {
+	r.Group.Unapplied(func(e consensus.Entry) bool {
+		c, _ := replica.DecodeCommand(e.Data) // Apply panics on an entry that cannot be decoded.
+		names = append(names, c.Names...)
+		return true
+	})
+	return names
+}
+
+// Doubts returns the voters that a leader does not count as proved. For a follower it only
+// forecasts an election, in which a confirmed disk would count if it had to.
+func (r *Replica) Doubts() proof.Doubts {
+	return r.doubtsIf(r.Tenure == nil && r.Set.Peers.Claims.Naming || r.overriding())
+}
+
+func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
+	for _, member := range r.State.Desc.Replicas {
+		claim := r.Set.Peers.ClaimOf(member.Node)
+		claim.Trusted = claim.Trusted || claim.Confirmed && confirmsCount || r.Group.Gone(member.ID)
+		if w := r.State.Roll.Weigh(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
+			doubts = append(doubts, proof.Doubt{Replica: member.ID, Weight: w})
+		}
+	}
+	return doubts
+}
+
+// proved reports whether a member counts by itself, with no operator's word.
+func (r *Replica) proved(member ranges.Replica) bool {
+	return r.State.Roll.Weigh(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
+}
+
+// enrolled reports whether a member is proved and waits for no name. Only then may the range
+// come to depend on it.
+func (r *Replica) enrolled(member ranges.Replica) bool {
+	claims := &r.Set.Peers.Claims
+	return r.proved(member) && (!claims.Naming || !r.State.Roll.Lacks(member.ID, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil))
+}
+
+// considerOverride runs before each campaign. An operator's word counts only as a last resort,
+// since the range must then start a new recovery epoch.
+func (r *Replica) considerOverride() {
+	r.proving.pending, r.proving.overrideTerm = r.loggedNames(), 0
+	if desc := r.State.Desc; !r.doubtsIf(false).Quorum(desc, r.mayVote) && r.Doubts().Quorum(desc, r.mayVote) {
+		r.proving.overrideTerm = r.Group.Standing().Term + 1
+	}
+}
+
+// restartProving follows a change of term or leader.
+func (r *Replica) restartProving() {
+	switch {
+	case r.Group.Leading():
+		r.proving = proving{pending: r.loggedNames(), overrideTerm: r.proving.overrideTerm}
+		r.proving.inheritedEpoch, r.proving.beforeOverride = r.pendingOverride()
+		if r.overriding() {
+			r.fenceOverride()
+		}
+	case r.Group.Standing().Leader != 0:
+		r.proving = proving{}
+	}
+}
+
+// fenceOverride starts a recovery epoch, in case the operator was wrong and a silent voter has later writes.
+// The confirmed voters are named only after that, so no successor can count them without the epoch.
+func (r *Replica) fenceOverride() {
+	r.Set.Loop.Counters.Overrides++
+	r.proving.awaitsEpoch = true
+	t := r.Tenure
+	// After an error the leader never acquires, and is soon replaced.
+	r.ProposeEpoch(false, func(err error) {
+		if err == nil && r.Tenure == t {
+			r.proving.awaitsEpoch = false
+			r.Poke()
+		}
+	})
+}
+
+// missingNames returns those that a leader should log. It leaves out a node that is silent, whose claim
+// may be out of date, and a copy that takes no part yet, whose original may still be running.
+func (r *Replica) missingNames() (names []proof.Name) {
+	s := r.Set
+	if !s.Peers.Claims.Naming {
+		return nil
+	}
+	for _, member := range r.State.Desc.Replicas {
+		i := s.Peers.ClaimOf(member.Node).Incarnation
+		if !r.State.Roll.Lacks(member.ID, i, r.proving.pending) {
+			continue
+		}
+		if l := s.Peers.Links.Find(member.Node); l == nil || l.Condition() != health.Silent && l.Latest.Flags&health.Unproved == 0 {
+			names = append(names, proof.Name{Replica: member.ID, Incarnation: i})
+		}
+	}
+	return names
+}
+
+// proposeNames logs c, which renews the lease or does nothing, with the given names.
+func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, haste consensus.Haste) {
+	c.Kind, c.Names = replica.Prove, names
+	r.Propose(c, haste, Proposal{})
+	// A follower counts the named replicas only once it knows of the commit, and may have to stand at any time.
+	r.Group.AnnounceLast()
+	r.proving.pending = append(r.proving.pending, names...)
+	r.recount()
+}
+
+// applyNames follows an entry that has changed the roll.
+func (r *Replica) applyNames(e *consensus.Entry, names []proof.Name) {
+	r.proving.pending = r.proving.pending[min(len(names), len(r.proving.pending)):]
+	if e.Term == r.proving.overrideTerm {
+		r.proving.overrideTerm = 0
+	}
+	// A process that restarts applies only what it knows to be committed.
+	r.Group.SaveCommit()
+	r.reweigh()
+}
+
+// reweigh follows a change in the roll, or in a member's claim.
+func (r *Replica) reweigh() {
+	r.Group.Reweigh()
+	r.recount()
+	r.Poke()
+}

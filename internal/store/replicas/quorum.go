@@ -1,0 +1,54 @@
+package replicas
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// quorum is the followers that a leader counts on for its writes: the nearest that
+// make a majority with it. Frames to the others can be fewer and fuller.
+type quorum struct {
+	// members is nearest first, and is empty while too few are keeping up.
+	members []ranges.ReplicaID
+	// trip is the round trip to the last of them.
+	trip time.Duration
+}
+
+// haste says how soon a write must reach a follower that is trip away.
+func (q *quorum) haste(follower ranges.ReplicaID, trip time.Duration) consensus.Haste {
+	switch {
+	case len(q.members) == 0:
+		return consensus.Urgent
+	case slices.Contains(q.members, follower):
+		// The nearest has time in hand, but it is the likely successor, and would lose its
+		// election if the leader died with an entry that only the others had.
+		return consensus.Urgent
+	case trip <= q.trip+peer.Soon+loop.MinRound:
+		return consensus.Soon // It stands in for a member that is slow or has failed.
+	default:
+		return consensus.Lazy // It is needed only if two others fail.
+	}
+}
+
+func (r *Replica) chooseQuorum() {
+	f, desc := &r.Tenure.Followers, r.State.Desc
+	trip := func(id ranges.ReplicaID) time.Duration { return r.Set.Peers.Links.Find(r.Member(id).Node).Trip() }
+	near := f.quorum.members[:0]
+	for _, member := range desc.Replicas {
+		if member.ID != r.Self && member.Votes() && !slices.Contains(f.Behind, member.ID) {
+			near = append(near, member.ID)
+		}
+	}
+	slices.SortFunc(near, func(a, b ranges.ReplicaID) int { return cmp.Compare(trip(a), trip(b)) })
+	if needed := len(desc.Replicas) / 2; needed > 0 && needed <= len(near) {
+		f.quorum = quorum{near[:needed], trip(near[needed-1])}
+	} else {
+		f.quorum = quorum{members: near[:0]}
+	}
+}

@@ -1,0 +1,349 @@
+package replicas
+
+import (
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// Replica joins one range's Raft group to its state machine. The loop owns
+// all of it but the door.
+type Replica struct {
+	Door serve.Door
+
+	Set    *Set
+	Self   ranges.ReplicaID
+	Group  *consensus.Group
+	Closed bool
+	// stranger is the last replica to write that the descriptor does not list yet.
+	// It may be the leader that has to tell us of itself.
+	stranger ranges.Replica
+
+	// State is ahead of the engine by the work that cursor has yet to see through.
+	State  replica.State
+	Cursor apply.Cursor
+	// Durable is the last entry that the engine has flushed.
+	Durable uint64
+	// Births lists the ranges that have been split off this one or its ancestors. Void has the right
+	// halves of the splits in its log that are known never to have happened.
+	Births state.Births
+	Void   []ranges.ID
+	// Written counts the bytes of the writes that this process has applied.
+	Written uint64
+
+	// leaseSeen is when this process appended the lease's latest entry, or opened
+	// the replica.
+	leaseSeen clock.Mono
+	// Yielded means that the lease's holder has shown that it left the lease's term.
+	Yielded bool
+	// Since is when the leader or the term last changed.
+	Since clock.Mono
+	// Tenure is nil unless the replica leads.
+	Tenure    *Tenure
+	proposals []Proposal
+	transfer  transfer
+	parked    []serve.Request
+	// parkedUnder is the descriptor by which the first of them was routed.
+	parkedUnder *ranges.Descriptor
+	// waiting means that it is in parking.waiting.
+	waiting bool
+
+	departure departure
+	Takeover  Takeover
+	proving   proving
+	holdup    holdup
+	Keeping   Keeping
+	Upkeep    Upkeep
+	gap       gap
+	history   history
+	// Cause explains the next change of lease, if this node is behind it.
+	Cause string
+}
+
+// Member returns the replica with the given ID, or the zero Replica.
+func (r *Replica) Member(id ranges.ReplicaID) ranges.Replica {
+	member, ok := r.State.Desc.Replica(id)
+	if !ok && id == r.stranger.ID {
+		return r.stranger
+	}
+	return member
+}
+
+// Leader returns the member that the replica takes for the leader, or the zero Replica.
+func (r *Replica) Leader() ranges.Replica { return r.Member(r.Group.Standing().Leader) }
+
+// Send implements consensus.Owner.
+func (r *Replica) Send(m *consensus.Message) bool {
+	if m.Backs() {
+		r.HoldBack()
+	}
+	r.askWithVote(m)
+	m.RecoveryEpoch, m.Overrides = r.State.Desc.RecoveryEpoch(), replica.Position{}
+	if p := &r.proving; m.Kind == consensus.Append && (p.awaitsEpoch || r.State.Applied.Index < p.inheritedEpoch) {
+		m.Overrides = p.beforeOverride
+	}
+	link := r.Set.Peers.Links.Find(r.Member(m.To).Node)
+	if link == nil {
+		return false
+	}
+	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.Tenure != nil {
+		m.Haste = r.Tenure.Followers.quorum.haste(m.To, link.Trip())
+	}
+	return link.Enqueue(m, r.State.Desc.System())
+}
+
+// notify sends a notice to another replica.
+func (r *Replica) notify(to ranges.ReplicaID, kind consensus.Kind) {
+	r.Send(&consensus.Message{Range: r.State.Desc.ID, Kind: kind, From: r.Self, To: to, Term: r.Group.Standing().Term, Haste: consensus.Urgent})
+}
+
+// Receive takes a message for this replica from the given node.
+func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
+	desc, s := r.State.Desc, r.Set
+	switch sender, known := desc.Replica(m.From); {
+	case desc.Removed(m.From):
+		if m.AwaitsAnswer() {
+			r.Set.Lifecycle.TellRemoved(r, ranges.Replica{ID: m.From, Node: from.Node})
+		}
+		return
+	case !known:
+		r.stranger = ranges.Replica{ID: m.From, Node: from.Node}
+	case sender.Node != from.Node:
+		return
+	}
+	if r.Set.Lifecycle.Forked(r, m) {
+		return
+	}
+
+	m.Claim = from.Claim
+
+	// A holder stops serving before it sends anything from a later term, so any
+	// such message is its word that the lease is free.
+	if held := r.State.Lease; m.From == held.Holder.Replica && m.LeftTermsBelow() > held.Term && !r.Yielded && r.speaksForHolder(from.Latest.Process) {
+		r.Yielded = true
+		r.Poke()
+	}
+	if m.Kind == consensus.PreVoteReply {
+		r.noteReply(m.From)
+	}
+	r.receiveTakeover(m)
+	switch {
+	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term &&
+		keeper.Shuns(r.Keeping.Restraint, from.Quiet(s.Loop.Now.Mono), s.Loop.Now.Mono):
+	case m.Kind == consensus.Absent:
+		r.noteAbsent(m.From)
+	case m.Kind == consensus.TakeOver && (!r.HearsQuorum() || r.Damaged()):
+		// Its campaign would depose the holder to no purpose. The holder will call the move off.
+	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.Loop.Now.Mono):
+		r.doubtLeader()
+		// A ping ends the campaign, so a leader that cannot serve must not send one.
+		if r.Serving() {
+			r.Group.Ping(m.From) // The candidate has only lost track of its leader.
+		}
+	default:
+		led := r.leadsOn()
+		unopposed := led && !r.Group.CanWin(m)
+		outrun, restraint, heldBackAt := r.Group.Outruns(m), r.Keeping.Restraint, r.Keeping.heldBackAt
+		if err := r.Group.Receive(m); err != nil {
+			s.Loop.Fail(fmt.Errorf("%w: %w", loop.ErrOldDisk, err))
+		}
+		if unopposed && r.Group.Standing().Leader == 0 {
+			r.Reclaim()
+		} else if outrun {
+			// That candidate may well lose, so this replica need not hold back for a whole election.
+			r.Keeping.Restraint = max(restraint, s.Loop.Now.Mono.Add(keeper.VoteTime))
+			r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
+			// If it does, no log is longer than that of the leader that it deposed.
+			r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.Tenure == nil
+		}
+		if r.Group.WillBack(m) {
+			r.HoldBack() // Or its own turn could come before its answer has left, and split the vote.
+		}
+		if r.Tenure != nil && r.State.Applied.Term < r.Group.Standing().Term {
+			r.hastenSnapshot(m.From)
+		}
+	}
+}
+
+// LeaderChanged implements consensus.Owner.
+func (r *Replica) LeaderChanged(was consensus.Standing) {
+	if r.leadsOn() {
+		// A leader that is deposed learns its writes' fate only once it has been caught up, which
+		// waits behind the successor's other work. A retry there is answered sooner.
+		r.releaseWaiters()
+	}
+	r.endTenure()
+	r.Since = r.Set.Loop.Now.Mono
+	r.Door.Leader.Store(uint32(r.Leader().Node))
+	switch standing := r.Group.Standing(); {
+	case standing.Leader != 0:
+		r.Keeping.Campaigns, r.Keeping.reclaiming = 0, false
+	case standing.Term > was.Term:
+		r.HoldBack() // An election is under way.
+	}
+	if r.Group.Leading() {
+		r.Cursor.Unshelve()
+		r.Tenure = new(Tenure)
+		r.WatchFollowers()
+	}
+	r.restartProving()
+	r.Poke()
+}
+
+// Apply implements consensus.Owner. It settles the entry's fate at once, and
+// leaves whatever needs the disk to the applier.
+func (r *Replica) Apply(e consensus.Entry) {
+	command, err := replica.DecodeCommand(e.Data)
+	if err != nil {
+		panic(fmt.Sprintf("range %d: entry %d: %v", r.State.Desc.ID, e.Index, err))
+	}
+	before := r.State
+	outcome := r.State.Apply(e.Position, &command)
+	r.Set.Cuts.PinAtMark(r, &before)
+	mine, proposed := r.takeProposal(e.Position)
+
+	if command.Kind == replica.Acquire && outcome.Refused != nil {
+		r.Set.Lifecycle.CheckSuccession(r, command.Seen, before.Lease)
+	}
+	if outcome.Prolonged {
+		r.leaseSeen = max(r.leaseSeen, e.Appended)
+	}
+	if before.Format1 && !r.State.Format1 {
+		r.Enqueue(apply.Task{}) // Reads report the saved revision, which must not be older than any that was reported.
+	}
+	if command.Kind == replica.Prove {
+		r.applyNames(&e, command.Names)
+	}
+	if outcome.Refused == nil {
+		switch command.Kind {
+		case replica.Write:
+			r.applyWrite(command.Data, &mine, &before)
+			if command.Loss != nil {
+				r.lossChanged()
+			}
+		case replica.Request:
+			r.Enqueue(apply.Task{Request: command.Data})
+		case replica.Acquire, replica.Release:
+			r.leaseChanged()
+		case replica.Split:
+			r.Set.Lifecycle.ApplySplit(r, outcome.Right)
+		case replica.Reconfigure:
+			r.applyMembership(before.Desc)
+		case replica.Outbid:
+			r.saveDescriptor()
+		case replica.NewEpoch:
+			r.applyEpoch()
+		case replica.Nothing, replica.Renew, replica.Resize, replica.Prove:
+		}
+	}
+	if t := r.Tenure; t != nil && e.Term == r.Group.Standing().Term {
+		if t.Phase == keeper.Elected {
+			t.Phase = keeper.Vacant
+			r.Poke()
+		}
+		if proposed {
+			r.advanceTenure(&command, outcome, &mine)
+		}
+	}
+	mine.finish(r, outcome.Refused)
+	r.Upkeep.TakePins()
+}
+
+// applyWrite takes over answering mine, which is zero unless the write was proposed here.
+func (r *Replica) applyWrite(effects state.Effects, mine *Proposal, before *replica.State) {
+	r.Written += uint64(len(effects))
+	if mine.write == nil {
+		r.Door.Requests.Add(1) // So that a follower knows which ranges are busy.
+	}
+	if mine.stopwatch != nil {
+		mine.stopwatch.Committed = r.Set.Loop.Now.Mono
+	}
+	t := apply.Task{Effects: effects, Proposed: mine.write, Respond: mine.respond}
+	mine.respond = nil
+	if r.mayShelve(&t) {
+		t.State = r.State
+		r.Cursor.Shelve(t, before)
+	} else {
+		r.Enqueue(t)
+	}
+}
+
+// Enqueue has the applier do t and save the replica's progress, in one commit.
+func (r *Replica) Enqueue(t apply.Task) {
+	r.Cursor.Unshelve()
+	t.State = r.State
+	r.Cursor.Submit(&t)
+}
+
+func (r *Replica) applyMembership(before *ranges.Descriptor) {
+	s, desc := r.Set, r.State.Desc
+	if desc.Removed(r.Self) {
+		r.State.Desc = before
+		if r.Tenure != nil {
+			r.Resign() // Its node stays healthy, so its followers would go on waiting for it.
+		}
+		s.Lifecycle.ApplyRemoval(r, desc)
+		return
+	}
+	r.Group.SetMembership(desc)
+	s.Peers.Share(desc, +1)
+	s.Peers.Share(before, -1)
+	r.saveDescriptor()
+	if r.Tenure == nil {
+		return
+	}
+	r.Tenure.Followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
+	if before.Joint() {
+		r.noteDeparture(before)
+	}
+	for _, gone := range before.Replicas {
+		if desc.Removed(gone.ID) {
+			r.Set.Lifecycle.TellRemoved(r, gone)
+		}
+	}
+	if added, ok := desc.Replica(before.NextReplica); ok {
+		r.Upkeep.WantSnapshot(added.ID)
+	}
+}
+
+func (r *Replica) saveDescriptor() {
+	desc := r.State.Desc
+	r.Enqueue(apply.Task{Run: func(w *state.Writer) { w.SaveDescriptor(desc) }})
+	r.DescriptorChanged()
+}
+
+// DescriptorChanged brings the index up to date with the replica's state, and has the keeper look again.
+func (r *Replica) DescriptorChanged() {
+	r.Set.Index.update(r)
+	r.Poke()
+	if r.Tenure != nil {
+		r.Set.Index.publish()
+		loop.Signal(r.Set.changed)
+	}
+}
+
+// Correspondent returns what it takes to send an aside to another of the range's replicas.
+func (r *Replica) Correspondent(to ranges.Replica) peer.Correspondent {
+	desc := r.State.Desc
+	return r.Set.Peers.Correspondent(to.Node, desc.System(), consensus.Message{
+		Range: desc.ID, Kind: consensus.Aside, From: r.Self, To: to.ID, Term: r.Group.Standing().Term,
+	})
+}
+
+// mayShelve reports whether a write's effects can wait.
+func (r *Replica) mayShelve(t *apply.Task) bool {
+	return t.Proposed == nil && r.Tenure == nil && r.State.Desc.Space == api.Space_SPACE_USER
+}
+
+// Damaged reports whether the replica waits to be refilled.
+func (r *Replica) Damaged() bool { return r.Upkeep.Damaged() }

@@ -1,0 +1,226 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+)
+
+// reviewPasses bounds how often one turn goes back for what it has just caused.
+const reviewPasses = 4
+
+// schedule is the keeper's working state.
+type schedule struct {
+	agenda keeper.Agenda[*Replica]
+	budget keeper.Budget
+	nodes  keeper.Nodes
+
+	// These are reused.
+	facts keeper.Range
+	due   []decided
+}
+
+type decided struct {
+	replica  *Replica
+	decision keeper.Decision
+	urgency  keeper.Urgency
+}
+
+// Keeping is what the keeper remembers about a replica from one look to the next.
+type Keeping struct {
+	slot   keeper.Slot
+	Reason keeper.Reason
+	// Campaigns counts those since a leader was last known, and Restraint is the
+	// earliest time for the next.
+	Campaigns int
+	Restraint clock.Mono
+	// heldBackAt is when it last learned of an election that is under way, or zero.
+	heldBackAt clock.Mono
+	// reclaiming puts it first in the order of candidates, until a leader is known.
+	reclaiming bool
+	// No move starts before movesResumeAt, unless the last one's target, sentTo, has had the
+	// lease. It outlives the tenure, since a target that stands and loses ends that.
+	sentTo        ranges.ReplicaID
+	movesResumeAt clock.Mono
+	// queued means that it is in elections.queue.
+	queued bool
+	load   stats.Meter
+	// pieceAt is when a piece of a large message last left this leader, or came from it.
+	pieceAt clock.Mono
+}
+
+// Slot implements keeper.Scheduled.
+func (r *Replica) Slot() *keeper.Slot { return &r.Keeping.slot }
+
+// Poke has the keeper look at the replica in this turn.
+func (r *Replica) Poke() {
+	if !r.Closed {
+		r.Set.schedule.agenda.Set(r, r.Set.Loop.Now.Mono)
+	}
+}
+
+// PokeAll has the keeper look at every replica in this turn.
+func (s *Set) PokeAll() {
+	for _, e := range s.Index.Current {
+		e.Replica.Poke()
+	}
+}
+
+// SetPlacement says where leases belong from now on.
+func (s *Set) SetPlacement(table *placement.Table) {
+	s.publishedPlacement.Store(table)
+	s.Loop.Post(func() {
+		if s.placement != table {
+			s.placement = table
+			s.PokeAll()
+		}
+	}, nil)
+}
+
+// Review carries out the keeper's decisions for every replica that is due.
+func (s *Set) Review() {
+	plan, now := &s.schedule, s.Loop.Now.Mono
+	plan.budget.Elections = s.elections.release()
+	for pass := 0; ; pass++ {
+		s.Loop.Host.Process()
+		if plan.agenda.Next() > now || pass == reviewPasses {
+			return
+		}
+		for plan.agenda.Next() <= now {
+			r := plan.agenda.Take()
+			facts := r.facts()
+			d := keeper.Decide(facts, plan.nodes, now)
+			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Load: facts.Load}
+			if d.Action == keeper.Renew {
+				urgency.Lapses = facts.Lapses
+			}
+			plan.due = append(plan.due, decided{r, d, urgency})
+		}
+		slices.SortStableFunc(plan.due, func(a, b decided) int { return a.urgency.Compare(b.urgency) })
+		for _, next := range plan.due {
+			next.replica.carryOut(next.decision)
+		}
+		clear(plan.due)
+		plan.due = plan.due[:0]
+	}
+}
+
+func (r *Replica) carryOut(d keeper.Decision) {
+	s, now := r.Set, r.Set.Loop.Now.Mono
+	if d.Action == keeper.Move {
+		// The moves before it have changed the nodes' shares.
+		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
+	}
+	if !s.schedule.budget.Spend(d, r.State.Desc.System()) {
+		d.Next = s.Loop.Pulse.Next
+		if d.Action == keeper.Campaign {
+			d.Next = clock.Never
+			s.elections.wait(r)
+		}
+		d.Action = keeper.Wait
+	}
+	r.Keeping.Reason = d.Reason
+	s.schedule.agenda.Set(r, min(d.Next, r.expireProposals(d.Reason)))
+
+	switch d.Action {
+	case keeper.Wait:
+		s.Loop.Counters.CountRefusal(d.Reason)
+	case keeper.Campaign:
+		r.campaign(d.Rank)
+	case keeper.Ask:
+		r.ask()
+	case keeper.Acquire:
+		r.acquire()
+	case keeper.Renew:
+		r.renew(consensus.Lazy)
+	case keeper.Revive:
+		r.renew(consensus.Urgent)
+	case keeper.Move:
+		r.move(d.Target, d.Reason)
+	case keeper.AbortMove:
+		r.abortMove()
+	case keeper.StepDown:
+		r.Resign()
+	}
+	r.watchGap()
+	if len(r.parked) > 0 {
+		r.unpark()
+	}
+}
+
+// expireProposals lets go of callers whose proposals are stuck, and returns when
+// it next might.
+func (r *Replica) expireProposals(reason keeper.Reason) clock.Mono {
+	if reason == keeper.NoMajority || reason == keeper.DiskStalled {
+		r.releaseWaiters()
+	}
+	if r.Tenure != nil || len(r.proposals) == 0 && r.transfer.done == nil {
+		return clock.Never
+	}
+	if deadline := r.Since.Add(abandonAfter); r.Set.Loop.Now.Mono < deadline {
+		return deadline
+	}
+	r.abandonProposals()
+	return clock.Never
+}
+
+// facts returns what the keeper needs. It is good until the next call for any replica.
+func (r *Replica) facts() *keeper.Range {
+	s, held := r.Set, r.State.Lease
+	r.Keeping.load.Read(r.Door.Requests.Load(), s.Loop.Now.Mono)
+	facts := &s.schedule.facts
+	*facts = keeper.Range{
+		Desc: r.State.Desc, Self: r.Member(r.Self), Preferred: s.placement.Preferred(r.State.Desc), Load: r.Keeping.load.Rate,
+		Leader: r.Leader(), Since: r.Since, Heir: held.Target, Restraint: r.Keeping.Restraint, Damaged: r.Damaged(),
+		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt,
+	}
+	if r.Keeping.reclaiming {
+		facts.Heir = r.Self
+	}
+	t := r.Tenure
+	if t == nil {
+		facts.Promised, facts.Outdated = max(r.promised(), r.carriedUntil()), r.Group.Outdated()
+		return facts
+	}
+	facts.Tenure, facts.RenewAt, facts.DoubtedAt = t.Phase, t.renewAt, r.Takeover.doubtedAt
+	facts.Waited = s.Loop.Now.Mono.Sub(max(r.Since, t.phaseSetAt))
+	if t.Phase == keeper.Elected {
+		if _, plain := r.inherit(); plain {
+			facts.Tenure = keeper.Vacant
+		}
+	}
+	switch {
+	case facts.Tenure == keeper.Vacant:
+		facts.Free = r.Free()
+	case t.Phase == keeper.Holding && t.extendedAt < s.Peers.Self.SteppedAt:
+		facts.Unservable = true
+	case t.Phase == keeper.Holding && (r.uncounted() || len(r.missingNames()) > 0):
+		facts.RenewAt, facts.Unservable = s.Loop.Now.Mono, !t.vouchers.Majority(r.State.Desc, s.Loop.Now)
+	}
+	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = max(t.serveUntil.Mono.Add(lease.Stasis), r.carriedUntil()), t.acquiredAt, t.moveDeadline
+	facts.Busy, facts.CaughtUp = t.ChangingRange, r.MayTakeOver
+	return facts
+}
+
+// promised returns when the lease that a follower's log shows runs out. A follower
+// hears of a renewal's commit only with the next entry, so it has to count one
+// that it has not applied. Counting more would let a leader that cannot commit
+// hold it off for ever.
+func (r *Replica) promised() clock.Mono {
+	until := r.State.Lease.Lapses(r.leaseSeen)
+	r.Group.Unapplied(func(e consensus.Entry) bool {
+		c, _ := replica.DecodeCommand(e.Data) // Apply panics on a bad one.
+		if c.Period.Length != 0 {
+			until = max(until, e.Appended.Add(c.Period.Length))
+		}
+		return c.Period.Length == 0
+	})
+	return until
+}

@@ -1,0 +1,142 @@
+package replicas
+
+import (
+	"sync/atomic"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// Set is a node's replicas. The loop owns it, apart from the methods that take a callback or say otherwise.
+type Set struct {
+	Loop    *loop.Loop
+	Peers   *peer.Set
+	server  *serve.Server
+	applier *apply.Applier
+	// These must be set before the first replica is opened.
+	Lifecycle Lifecycle
+	Cuts      Cuts
+	// NewUpkeep is called for each replica that is opened.
+	NewUpkeep func(*Replica) Upkeep
+	// LogDamaged is told when some of a replica's applied entries cannot be read back.
+	LogDamaged func(r *Replica, damage error)
+
+	byID  map[ranges.ID]*Replica
+	Index Index
+	// placement is the loop's, and publishedPlacement is for other goroutines.
+	placement          *placement.Table
+	publishedPlacement atomic.Pointer[placement.Table]
+	changed            chan struct{}
+
+	schedule  schedule
+	elections elections
+	catchUps  catchUps
+	// watched is in order of time. Only a range with entries that some healthy follower may lack is ever there.
+	watched []watch
+	scratch []consensus.Follower
+	Parking Parking
+	// stalledWrites wait to be proposed until the log's sync has finished.
+	stalledWrites []*serve.Evaluated
+	// gaps lists the replicas that may know of no valid lease.
+	gaps     gapCount
+	waitList waitList
+}
+
+// New returns a set with no replicas.
+func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier) *Set {
+	return &Set{
+		Loop: l, Peers: peers, server: server, applier: applier,
+		byID: map[ranges.ID]*Replica{}, changed: make(chan struct{}, 1),
+		schedule: schedule{nodes: peers.Node}, elections: elections{allowance: firstElections, left: firstElections},
+	}
+}
+
+// StartBeat renews the allowances of a node that takes part.
+func (s *Set) StartBeat() {
+	s.schedule.budget.Refill(s.Peers.Self.Leases)
+	s.elections.refill(s.electionLag(), s.outOfTouch())
+	s.Peers.RefillCatchUps()
+	s.RetryParked()
+}
+
+// Due returns when the keeper next has a replica to look at.
+func (s *Set) Due() clock.Mono {
+	return min(s.schedule.agenda.Next(), s.elections.due(s.Loop.Now.Mono))
+}
+
+// CloseAll closes every replica, and returns the requests that were waiting for any.
+func (s *Set) CloseAll() (waiting []serve.Request) {
+	for _, e := range s.Index.all() {
+		s.Close(e.Replica)
+	}
+	s.Index.publish()
+	for _, r := range s.Parking.waiting {
+		waiting = append(waiting, r.parked...)
+	}
+	for _, e := range s.stalledWrites {
+		waiting = append(waiting, e.Request)
+	}
+	return append(waiting, s.Parking.reads...)
+}
+
+// Open starts the local replica of st's range.
+func (s *Set) Open(st replica.State) (*Replica, error) {
+	member, _ := st.Desc.On(s.Loop.Node)
+	r := &Replica{Set: s, Self: member.ID, State: st, Cursor: s.applier.NewCursor(st.Applied.Index), leaseSeen: s.Loop.Now.Mono, Since: s.Loop.Now.Mono}
+	r.Upkeep = s.NewUpkeep(r)
+	var err error
+	if r.Group, err = s.Loop.Host.Open(&r.State, r.Self, r); err != nil {
+		return nil, err
+	}
+	s.byID[st.Desc.ID] = r
+	s.Peers.Claims.Sent = s.Peers.Claims.Sent || st.Roll != proof.Roll{}
+	s.Index.add(r)
+	s.Peers.Share(st.Desc, +1)
+	r.Set.Lifecycle.NoteEpoch(r)
+	r.Poke()
+	return r, nil
+}
+
+// Close stops r, and leaves its log and data alone.
+func (s *Set) Close(r *Replica) {
+	r.Cursor.Unshelve()
+	r.endTenure()
+	r.abandonProposals()
+	r.Upkeep.Close()
+	r.Group.Close()
+	r.Closed = true
+	delete(s.byID, r.State.Desc.ID)
+	s.Index.remove(r)
+	s.Peers.Share(r.State.Desc, -1)
+	s.schedule.agenda.Set(r, clock.Never)
+}
+
+// HearsSomeMajority is false in a region that is cut off, whose nodes still hear each other.
+// It is true of a node with no replicas.
+func (s *Set) HearsSomeMajority() bool {
+	heard := func(member ranges.Replica) bool {
+		l := s.Peers.Links.Find(member.Node)
+		return l == nil || l.Condition() != health.Silent
+	}
+	for _, e := range s.Index.Current {
+		if e.Replica.State.Desc.Majority(heard) {
+			return true
+		}
+	}
+	return len(s.Index.Current) == 0
+}
+
+// Get returns the node's replica of a range, or nil.
+func (s *Set) Get(id ranges.ID) *Replica { return s.byID[id] }
+
+// Count returns how many replicas the node has.
+func (s *Set) Count() int { return len(s.byID) }

@@ -1,0 +1,178 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+)
+
+// Takeover is one replica's part in replacing a holder that has not released its lease:
+// as the candidate that asks, and as the holder that is asked about.
+type Takeover struct {
+	// standsIn is the term that the keeper's latest campaign would stand in. A campaign
+	// that follows a release asks nothing.
+	standsIn uint64
+	Inquiry  vouch.Inquiry
+	// names lists the nodes whose promises have excepted this range.
+	names []naming
+	// doubtedAt is when a leader last heard that another replica is campaigning.
+	doubtedAt clock.Mono
+}
+
+// naming says that node does not vouch for this replica in any term below term.
+type naming struct {
+	node ranges.NodeID
+	term uint64
+}
+
+// Subject returns the process that holds the applied lease.
+func (r *Replica) Subject() vouch.Subject {
+	holder := r.State.Lease.Holder
+	return vouch.Subject{Node: r.Member(holder.Replica).Node, Process: holder.Process}
+}
+
+// holderHasStopped reports whether the applied lease's holder is known to serve no more.
+func (r *Replica) holderHasStopped() bool {
+	return !r.State.Lease.Held() || r.Yielded || r.State.Lease.Holder.Replica == r.Self && r.speaksForHolder(r.Set.Loop.Process)
+}
+
+// speaksForHolder reports whether a process of the holder's node can say that the holder has stopped.
+// One that is not proved may run on a copy of the disk, while the holder goes on elsewhere.
+func (r *Replica) speaksForHolder(process ranges.ProcessID) bool {
+	holder := r.State.Lease.Holder
+	return process == holder.Process || r.proved(r.Member(holder.Replica))
+}
+
+// Question returns what a replica that has stood in the present term wants to know.
+func (r *Replica) Question() vouch.Question {
+	return vouch.Question{Range: r.State.Desc.ID, Term: r.Group.Standing().Term, Asker: r.Self, About: r.Subject()}
+}
+
+// Free returns when the applied lease's holder is sure to have stopped serving. The lease's
+// expiry is no proof of that: a holder whose clocks have been stopped never sees it pass.
+func (r *Replica) Free() clock.Mono {
+	switch in := &r.Takeover.Inquiry; {
+	case r.holderHasStopped():
+		return 0
+	case in.Question != r.Question():
+		return clock.Never
+	default:
+		return in.Free(r.State.Desc, r.Doubts())
+	}
+}
+
+// inquire starts to gather answers about the applied lease's holder, with this replica's own.
+func (r *Replica) inquire() {
+	if q := r.Question(); r.Takeover.Inquiry.Question != q {
+		r.Takeover.Inquiry = vouch.Inquiry{Question: q}
+		r.TakeQuestion(q)
+	}
+}
+
+// askWithVote puts the question on a request for a vote, so that the answers come back with
+// the votes.
+func (r *Replica) askWithVote(m *consensus.Message) {
+	if m.Kind == consensus.Vote && m.Term == r.Takeover.standsIn && m.Term == r.Group.Standing().Term && !r.holderHasStopped() {
+		r.inquire()
+		m.About = r.Subject()
+	}
+}
+
+// askVoters has a leader ask those that have not answered. An answer may have been lost,
+// or the leader's first entry may have revealed a later lease than the one it asked about.
+func (r *Replica) askVoters() {
+	r.inquire()
+	in := &r.Takeover.Inquiry
+	for _, member := range r.State.Desc.Replicas {
+		// A holder's node that cannot speak for it answers as any other voter does.
+		asked := member.Node != in.About.Node || !r.proved(member)
+		if member.Votes() && member.ID != r.Self && asked && in.Due(member.ID) == clock.Never {
+			r.Send(&consensus.Message{Range: in.Range, Kind: consensus.Question, From: r.Self, To: member.ID, Term: in.Term, Haste: consensus.Urgent, About: in.About})
+		}
+	}
+}
+
+// receiveTakeover takes the part of any message that concerns a takeover.
+func (r *Replica) receiveTakeover(m *consensus.Message) {
+	switch q := (vouch.Question{Range: m.Range, Term: m.Term, About: m.About}); {
+	case m.Kind == consensus.Answer:
+		q.Asker = r.Self
+		r.hearAnswer(q, m.From, r.Set.Loop.Now.Mono.Add(m.Wait))
+	case m.Kind == consensus.Doubt:
+		r.doubt()
+	case m.About != vouch.Subject{}:
+		q.Asker = m.From
+		r.TakeQuestion(q)
+	}
+}
+
+// TakeQuestion stops vouching for q's subject in this range, and says when that takes effect.
+func (r *Replica) TakeQuestion(q vouch.Question) {
+	s := r.Set
+	if q.About == (vouch.Subject{Node: s.Loop.Node, Process: s.Loop.Process}) {
+		return // A holder counts itself, so it answers only by leaving its term.
+	}
+	// An earlier process of ours may have promised anything to anyone just before we started.
+	due := s.Peers.Self.StartedAt.Add(vouch.MaxLength)
+	if l := s.Peers.Links.Find(q.About.Node); l != nil {
+		until, named := l.Heartbeats.Ask(q, s.Loop.Now.Mono)
+		due, l.Out.Prompt = max(due, until), l.Out.Prompt || named
+	}
+	r.answer(q, due)
+}
+
+// answer tells the asker that from the time due, q's subject counts none of this node's
+// promises. The asker times the wait from when the answer arrives, which is never too soon.
+func (r *Replica) answer(q vouch.Question, due clock.Mono) {
+	if q.Asker == r.Self {
+		r.hearAnswer(q, r.Self, due)
+		return
+	}
+	r.Send(&consensus.Message{
+		Range: q.Range, Kind: consensus.Answer, From: r.Self, To: q.Asker, Term: q.Term, Haste: consensus.Urgent,
+		About: q.About, Wait: max(due.Sub(r.Set.Loop.Now.Mono), 0),
+	})
+}
+
+func (r *Replica) hearAnswer(q vouch.Question, voter ranges.ReplicaID, due clock.Mono) {
+	if r.Takeover.Inquiry.Hear(q, voter, due) && r.Tenure != nil && r.Tenure.Phase <= keeper.Vacant {
+		r.Poke()
+	}
+}
+
+// hearName stops the replica from counting node's promises in any term below the given one.
+func (r *Replica) hearName(node ranges.NodeID, term uint64) {
+	present := r.Group.Standing().Term
+	if term <= present || slices.ContainsFunc(r.Takeover.names, func(n naming) bool { return n.node == node && n.term >= term }) {
+		return
+	}
+	superseded := func(n naming) bool { return n.node == node || n.term <= present }
+	r.Takeover.names = append(slices.DeleteFunc(r.Takeover.names, superseded), naming{node, term})
+	r.recount()
+}
+
+// namedBy reports whether node has excepted the range, in the present term, from its promises.
+func (r *Replica) namedBy(node ranges.NodeID) bool {
+	return slices.ContainsFunc(r.Takeover.names, func(n naming) bool { return n.node == node && n.term > r.Group.Standing().Term })
+}
+
+// doubtLeader follows a pre-vote that this replica refuses for its leader's sake. That leader
+// may have lost its majority, and the candidate may be unable to tell it so.
+func (r *Replica) doubtLeader() {
+	if r.Tenure != nil {
+		r.doubt()
+	} else {
+		r.notify(r.Group.Standing().Leader, consensus.Doubt)
+	}
+}
+
+func (r *Replica) doubt() {
+	if r.Tenure != nil {
+		r.Takeover.doubtedAt = r.Set.Loop.Now.Mono
+		r.Poke()
+	}
+}

@@ -1,0 +1,303 @@
+package replicas
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// failedMovePause keeps a target that cannot take over from costing a range more
+// than a small share of its time.
+const failedMovePause = 5 * time.Second
+
+// Tenure is a leader's hold on its range's lease. It lives in memory and ends with
+// the Raft term, so a holder that restarts or is deposed cannot go on serving.
+type Tenure struct {
+	Phase keeper.Tenure
+	// phaseSetAt is when SetPhase last ran, or zero.
+	phaseSetAt clock.Mono
+	// acquired is the index of the acquisition, and data the last task that must
+	// be in the engine before the lease is served.
+	acquired uint64
+	data     apply.Ticket
+	// serveUntil rests on the latest extension that has applied.
+	serveUntil clock.Time
+	// proposedIn and provenIn are the epochs of the latest entries to be proposed
+	// and to apply. vouchers has the streaks that were known by provenIn.
+	proposedIn, provenIn vouch.Epoch
+	vouchers             *peer.Vouchers
+	// pingedAt is when the last holder was last asked whether it has given up.
+	pingedAt clock.Mono
+	// extendedAt is when the latest extension was proposed.
+	extendedAt, renewAt clock.Mono
+	// acquiredAt and moveDeadline are those of keeper.Range.
+	acquiredAt, moveDeadline clock.Mono
+	ChangingRange            bool
+	// kept is the left half, from when a split is proposed until it applies.
+	kept *ranges.Descriptor
+	// opening means that the pipeline waits for the engine.
+	opening bool
+
+	Followers Followers
+}
+
+// Holding reports whether the replica leads, and its acquisition has applied.
+func (r *Replica) Holding() bool { return r.Tenure != nil && r.Tenure.Phase == keeper.Holding }
+
+// Acquiring reports whether the replica leads, and its acquisition is in the log.
+func (r *Replica) Acquiring() bool { return r.Tenure != nil && r.Tenure.Phase == keeper.Acquiring }
+
+// leadsOn reports whether the replica leads, and is not handing over.
+func (r *Replica) leadsOn() bool { return r.Tenure != nil && r.Tenure.Phase != keeper.Moving }
+
+// SetPhase is the only way into or out of Holding.
+func (r *Replica) SetPhase(phase keeper.Tenure) {
+	count := &r.Set.Peers.Self.Leases
+	if r.Holding() {
+		*count--
+	}
+	r.Tenure.Phase, r.Tenure.phaseSetAt = phase, r.Set.Loop.Now.Mono
+	if r.Holding() {
+		*count++
+	}
+	if !r.Holding() && !r.Acquiring() {
+		r.closePipeline()
+	}
+	r.openPipeline()
+	r.PublishGrant()
+	r.Poke()
+}
+
+func (r *Replica) endTenure() {
+	if r.Tenure != nil {
+		r.SetPhase(keeper.Vacant)
+		r.Tenure = nil
+	}
+}
+
+// PublishGrant shows request goroutines what the tenure now allows.
+func (r *Replica) PublishGrant() {
+	s, t := r.Set, r.Tenure
+	if !r.Holding() || !s.applier.Reached(t.data) {
+		r.Door.Grant.Store(nil)
+		return
+	}
+	g := &serve.Grant{Desc: r.State.Desc, Sequence: r.State.Lease.Sequence, Until: t.serveUntil, Vouchers: t.vouchers, Lost: r.State.Lost}
+	if t.kept != nil {
+		g.Desc = t.kept
+	}
+	r.Door.Grant.Store(g)
+	if len(r.parked) > 0 {
+		r.Poke()
+	}
+}
+
+// ask seeks proof that the last holder has stopped: its own word if it can be
+// reached, and otherwise its vouchers'.
+func (r *Replica) ask() {
+	now, t := r.Set.Loop.Now.Mono, r.Tenure
+	r.askVoters()
+	if l := r.Set.Peers.Links.Find(r.Subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
+		t.pingedAt = now
+		r.Group.Ping(r.State.Lease.Holder.Replica)
+	}
+}
+
+// stamp gives c a fresh period.
+func (r *Replica) stamp(c *replica.Command) {
+	s, timing := r.Set, keeper.TimingOf(r.State.Desc)
+	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(timing.Lease), Length: timing.Lease}
+	r.Tenure.extendedAt, r.Tenure.renewAt = s.Loop.Now.Mono, s.Loop.Now.Mono.Add(timing.Renew)
+}
+
+func (r *Replica) acquire() {
+	if r.proving.awaitsEpoch || r.Upkeep.AwaitsMatch() || r.Set.Cuts.HoldsAcquisition(r) {
+		return
+	}
+	inherited, _ := r.inherit()
+	c := replica.Command{Kind: replica.Acquire, Seen: inherited.state.Lease, Holder: lease.Holder{Replica: r.Self, Process: r.Set.Loop.Process}}
+	c.Epoch = r.Set.Cuts.EpochToStamp(r)
+	r.stamp(&c)
+	// Leases taken in one storm would otherwise be renewed in one, for ever.
+	renew := keeper.TimingOf(r.State.Desc).Renew
+	r.Tenure.renewAt = r.Tenure.renewAt.Add(-time.Duration(r.Set.Loop.Random.Int64N(int64(renew) * 4 / 5)))
+	r.Cause = r.acquisitionCause()
+	r.SetPhase(keeper.Acquiring)
+	r.addProposal(Proposal{position: r.append(&c, consensus.Announced)})
+	if names := r.missingNames(); len(names) > 0 {
+		r.proposeNames(new(replica.Command), names, consensus.Urgent)
+	}
+}
+
+func (r *Replica) renew(haste consensus.Haste) {
+	c := replica.Command{Kind: replica.Renew}
+	r.stamp(&c)
+	if names := r.missingNames(); len(names) > 0 {
+		r.proposeNames(&c, names, haste)
+	} else {
+		r.Propose(&c, haste, Proposal{})
+	}
+	r.Set.Loop.Counters.RenewalEntries++
+}
+
+// Propose logs c under the lease that the replica holds, or is acquiring. If the
+// acquisition is refused, so is c.
+func (r *Replica) Propose(c *replica.Command, haste consensus.Haste, p Proposal) replica.Position {
+	s := r.Set
+	c.Sequence, c.Epoch = r.State.Lease.Sequence, r.Set.Cuts.EpochToStamp(r)
+	if r.Acquiring() {
+		c.Sequence++
+	}
+	if c.Kind == replica.Write && s.Peers.Self.Condition != health.Silent &&
+		s.Loop.Now.Mono.Sub(r.Tenure.extendedAt) >= keeper.TimingOf(r.State.Desc).Piggyback() {
+		r.stamp(c)
+	}
+	c.Signature = r.signature()
+	p.position = r.append(c, haste)
+	r.addProposal(p)
+	return p.position
+}
+
+// move gives the lease up for good, and asks target to take over. The target has
+// to win an election to acquire it, which a replica that is behind cannot.
+func (r *Replica) move(target ranges.Replica, reason keeper.Reason) {
+	s := r.Set
+	r.closeGap() // A lease may be sent home in the turn that recovered it.
+	r.SetPhase(keeper.Moving)
+	r.Propose(&replica.Command{Kind: replica.Release, Target: target.ID}, consensus.Announced, Proposal{})
+	r.Group.Transfer(target.ID)
+
+	var slowest time.Duration
+	for _, member := range r.State.Desc.Replicas {
+		if link := s.Peers.Links.Find(member.Node); link != nil && link.Condition() == health.Fit {
+			slowest = max(slowest, link.RoundTrip)
+		}
+	}
+	r.Tenure.moveDeadline = s.Loop.Now.Mono.Add(keeper.MoveTime(slowest))
+	r.Keeping.sentTo, r.Keeping.movesResumeAt = target.ID, r.Tenure.moveDeadline.Add(failedMovePause)
+	r.Cause = string(reason)
+	s.Peers.Give(target.Node, r.Keeping.load.Rate)
+	s.Loop.Counters.Moves++
+	if reason == keeper.Balancing {
+		s.Loop.Counters.BalancingMoves++
+	}
+}
+
+func (r *Replica) abortMove() {
+	r.Group.Transfer(r.Self)
+	r.SetPhase(keeper.Vacant)
+	r.Set.Loop.Counters.FailedMoves++
+}
+
+// Resign steps down and says so, so that followers need not wait the lease out.
+func (r *Replica) Resign() {
+	r.Group.StepDown()
+	if r.Group.Leading() {
+		// A sole voter is its own majority. It must not give its word and go on holding.
+		r.Set.schedule.agenda.Set(r, r.Set.Loop.Pulse.Next)
+		return
+	}
+	for _, member := range r.State.Desc.Replicas {
+		if member.ID != r.Self {
+			r.notify(member.ID, consensus.Resign)
+		}
+	}
+	r.HoldBack()
+	r.Set.Loop.Counters.StepDowns++
+}
+
+// advanceTenure follows a command that was proposed in this tenure.
+func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *Proposal) {
+	s, t := r.Set, r.Tenure
+	if outcome.Prolonged {
+		t.serveUntil = lease.ServeUntil(p.at, c.Period.Length)
+	}
+	recount := t.vouchers == nil || p.epoch > t.provenIn || c.Kind == replica.Reconfigure
+	if recount {
+		t.provenIn, t.vouchers = p.epoch, r.vouchersThrough(p.epoch)
+	}
+	switch {
+	case c.Kind == replica.Acquire && outcome.Prolonged:
+		t.acquired, t.data, t.acquiredAt = r.State.Applied.Index, r.Cursor.Ticket, s.Loop.Now.Mono
+		t.ChangingRange, t.kept = false, nil
+		r.SetPhase(keeper.Holding)
+		if !s.applier.Reached(t.data) {
+			s.applier.After(t.data, func() {
+				if r.Tenure == t {
+					r.PublishGrant()
+				}
+			})
+		}
+		s.Loop.Counters.Acquisitions++
+		loop.Signal(s.changed)
+	case c.Kind == replica.Acquire, r.Holding() && (c.Kind == replica.Split && outcome.Refused != nil || errors.Is(outcome.Refused, replica.ErrOutOfOrder)):
+		// A refused split leaves keys that this sequence may never serve again, and a
+		// refused write leaves effects in the pipeline that the range does not have.
+		r.SetPhase(keeper.Vacant)
+	case c.Kind == replica.Split, c.Kind == replica.Reconfigure, c.Kind == replica.Outbid, c.Kind == replica.Nothing:
+		t.ChangingRange, t.kept = false, nil
+		r.PublishGrant()
+		r.openPipeline()
+	case outcome.Prolonged, recount:
+		r.PublishGrant()
+	}
+}
+
+// leaseChanged follows an acquisition or a release, whoever proposed it.
+func (r *Replica) leaseChanged() {
+	now := r.State.Lease
+	r.Yielded = false
+	if now.Released {
+		r.leaseSeen = r.Set.Loop.Now.Mono
+	} else if now.Holder.Replica == r.Keeping.sentTo {
+		r.Keeping.movesResumeAt = 0
+	}
+	r.record()
+	r.Set.Lifecycle.NoteEpoch(r)
+	r.Poke()
+	switch {
+	case now.Released:
+	case now.Holder.Replica == r.transfer.target:
+		r.finishTransfer(nil)
+	case r.transfer.done != nil:
+		r.finishTransfer(fmt.Errorf("%w: node %d took the lease instead", ErrTargetUnready, r.Member(now.Holder.Replica).Node))
+	}
+}
+
+func (r *Replica) signature() replica.Signature {
+	return replica.SignatureOf(lease.Holder{Replica: r.Self, Process: r.Set.Loop.Process})
+}
+
+// AnnounceMark logs an extra renewal, which is the range's mark unless a write came
+// first. Followers hear of its commit at once, so they pin without waiting for another
+// entry. It reports false if it should be tried again later.
+func (r *Replica) AnnounceMark() bool {
+	t := r.Tenure
+	switch {
+	case t == nil:
+		return true // The next holder's acquisition will be the mark.
+	case !r.Holding() || r.Set.Peers.Self.Condition == health.Silent || !r.HearsQuorum():
+		return false
+	}
+	// The regular renewals stay spread out as they were.
+	due := t.renewAt
+	r.renew(consensus.Announced)
+	t.renewAt = due
+	return true
+}
+
+// Serving reports whether the replica would answer in this turn, by this machine's clocks.
+func (r *Replica) Serving() bool { return r.Door.Grant.Load().Valid(r.Set.Loop.Now) }

@@ -1,0 +1,72 @@
+package replicas
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/store/stats"
+)
+
+// waitListEvery is how often a node goes over its replicas for those that wait.
+const waitListEvery = 500 * time.Millisecond
+
+// waitList is the latest such list. Status shares it, so it is replaced and never changed.
+type waitList struct {
+	ranges []stats.Waiting
+	at     clock.Mono
+}
+
+func (w *waitList) refresh(replicas Entries, now clock.Mono) []stats.Waiting {
+	if now.Sub(w.at) < waitListEvery {
+		return w.ranges
+	}
+	w.ranges, w.at = nil, now
+	for _, e := range replicas {
+		if e.Replica.awaitsProof() {
+			w.ranges = append(w.ranges, e.Replica.describeWait())
+		}
+	}
+	w.ranges = slices.Clip(w.ranges)
+	return w.ranges
+}
+
+func (r *Replica) awaitsProof() bool {
+	// The keeper looks again whenever a voter comes or goes, so it rules out most replicas cheaply.
+	if r.Keeping.Reason != keeper.AwaitingProof && r.Keeping.Campaigns < fruitlessCampaigns && len(r.stragglers()) == 0 {
+		return false
+	}
+	return r.State.Desc.Majority(r.mayVote) && !r.Doubts().Quorum(r.State.Desc, r.mayVote)
+}
+
+func (r *Replica) describeWait() stats.Waiting {
+	desc, doubts := r.State.Desc, r.Doubts()
+	w := stats.Waiting{Range: desc.ID, System: desc.System()}
+	for _, member := range desc.Replicas {
+		switch {
+		case !member.Votes():
+		case !r.mayVote(member):
+			w.Silent = append(w.Silent, member.Node)
+		case doubts.Of(member.ID) != proof.Proved:
+			w.Unproved = append(w.Unproved, member.Node)
+		}
+	}
+	return w
+}
+
+// UnprovedVoters returns the nodes whose confirmation would end the range's wait, or nil if it does not wait.
+func (r *Replica) UnprovedVoters() (nodes []uint32) {
+	if r.awaitsProof() {
+		for _, node := range r.describeWait().Unproved {
+			nodes = append(nodes, uint32(node))
+		}
+	}
+	return nodes
+}
+
+// AwaitingProof lists the ranges that wait for proof. The result must not be changed.
+func (s *Set) AwaitingProof() []stats.Waiting {
+	return s.waitList.refresh(s.Index.Current, s.Loop.Now.Mono)
+}

@@ -1,0 +1,170 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// write has a worker evaluate a write that came through the loop.
+func (r *Replica) write(p *serve.Pipeline, q serve.Request) {
+	refused := r.admit(&q)
+	r.Door.Throttled.Store(refused != nil)
+	// That refusal is final, so it must not be the answer to a write that has already applied.
+	q.OnlyIfRepeat = refused == admission.DiskFull && q.Id != nil
+	switch {
+	case refused != nil && !q.OnlyIfRepeat:
+		q.Done(r.Set.Loop.Admission.Refuse(refused))
+	case q.Ticket.NeedsSlot():
+		q.Ticket.Requeue()
+	case p.Add(q):
+		r.Set.Loop.Workers.Go(loop.EvaluateLane, p.Drain)
+	}
+}
+
+// ProposeWrite logs a write that has been evaluated, unless its pipeline has closed since.
+func (s *Set) ProposeWrite(e *serve.Evaluated) {
+	if s.Cuts.HoldsWrite(e) {
+		return
+	}
+	p := e.Pipeline
+	if !p.IsOpen() {
+		s.server.Counts.ProposedBytes.Add(-e.Size())
+		s.Route(e.Request)
+		return
+	}
+	r, haste := s.byID[p.Desc.ID], consensus.Soon
+	if e.GetBackground() {
+		haste = consensus.Lazy
+	}
+	if !e.System() && (r.Upkeep.Slowed() || !r.followersKeepUp()) {
+		r.Door.Throttled.Store(true)
+	}
+	r.Door.Requests.Add(1)
+	s.Loop.Counters.Writes++
+	e.Command.Over = p.Head
+	p.Head = r.Propose(&e.Command, haste, r.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
+}
+
+// openPipeline starts to take writes, as soon as the engine has every write that has applied. One
+// that was evaluated any sooner would not see them, and would overwrite them.
+func (r *Replica) openPipeline() {
+	s, t := r.Set, r.Tenure
+	changesData := func(p Proposal) bool { return p.write != nil }
+	switch {
+	case r.Door.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || t.kept != nil || t.opening:
+	case slices.ContainsFunc(r.proposals, changesData):
+		// They were proposed under an earlier lease, and will have applied once this one has.
+	case !s.applier.Reached(r.Cursor.Ticket):
+		t.opening = true
+		s.applier.After(r.Cursor.Ticket, func() {
+			if t.opening = false; r.Tenure == t {
+				r.openPipeline()
+			}
+		})
+	default:
+		inherited, plain := r.inherit()
+		evaluator := s.Loop.Engine.NewEvaluator(&inherited.state)
+		if !plain || !evaluator.Inherit(inherited.effects) {
+			return // They will have applied once the acquisition has.
+		}
+		s.server.OpenPipeline(&r.Door, r.State.Desc, inherited.state.Head, evaluator)
+		if len(r.parked) > 0 {
+			r.Poke()
+		}
+	}
+}
+
+// closePipeline drops the writes that have been evaluated and not proposed, which are then
+// routed afresh. It returns the last write or split in the log.
+func (r *Replica) closePipeline() (head replica.Position) {
+	r.Door.Pipeline.Store(nil)
+	for _, p := range slices.Backward(r.proposals) {
+		if p.write != nil {
+			return p.position
+		}
+	}
+	return r.State.Head
+}
+
+// ProposeWrites logs writes that have been evaluated, or holds them while the disk is stalled.
+//
+// Raft would go on sending them, though the holder could not apply them. One that reached a voter
+// just after the successor had stood would leave the successor's log too short to win that vote.
+func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
+	if s.Peers.SyncOverdue(s.Loop.Now.Mono) < peer.StalledSync {
+		for _, e := range s.stalledWrites {
+			s.ProposeWrite(e)
+		}
+		s.stalledWrites = nil
+		for _, e := range writes {
+			s.ProposeWrite(e)
+		}
+		return
+	}
+	s.stalledWrites = slices.DeleteFunc(append(s.stalledWrites, writes...), func(e *serve.Evaluated) bool {
+		closed := !e.Pipeline.IsOpen()
+		if closed {
+			s.ProposeWrite(e) // This only routes it afresh.
+		}
+		return closed
+	})
+}
+
+func (r *Replica) followersKeepUp() bool {
+	return r.State.Desc.Majority(func(member ranges.Replica) bool {
+		l := r.Set.Peers.Links.Find(member.Node)
+		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
+	})
+}
+
+// admit returns why the range should not take on a write, or nil.
+func (r *Replica) admit(q *serve.Request) *admission.Refusal {
+	s := r.Set
+	hasRoom := func(member ranges.Replica) bool {
+		l := s.Peers.Links.Find(member.Node)
+		return member.Votes() && l != nil && l.Latest.Flags&health.Full == 0 && l.Condition() != health.Silent
+	}
+	switch {
+	case q.System():
+		return nil
+	case s.Peers.Self.DiskFull && q.Shape.Grows && slices.ContainsFunc(r.State.Desc.Replicas, hasRoom):
+		return admission.LeaseLeavingFullDisk
+	case s.Peers.Self.DiskFull && q.Shape.Grows:
+		return admission.DiskFull
+	case r.Upkeep.OutrunsRepair():
+		return admission.OutrunsRepair
+	case !r.followersKeepUp():
+		return admission.FollowersBehind
+	}
+	return nil
+}
+
+// timeWrite has p record its stages when it is answered, if it is sampled.
+func (r *Replica) timeWrite(p Proposal, key []byte) Proposal {
+	s := r.Set
+	weight := s.Loop.Timings.Requests.Pick(s.Loop.Counters.Writes)
+	if weight == 0 {
+		return p
+	}
+	id, respond, w := r.State.Desc.ID, p.respond, &serve.Stopwatch{Weight: weight, Began: s.Loop.Now.Mono}
+	p.stopwatch, p.respond = w, func(resp *api.Response) {
+		if w.Committed != 0 {
+			now := s.Loop.Clock.Now().Mono
+			s.Loop.Timings.Requests.Add(measure.Sample{Range: id, Stage: measure.Replication, Weight: weight, End: now, Took: w.Committed.Sub(w.Began)}, key)
+			s.Loop.Timings.Requests.Add(measure.Sample{Range: id, Stage: measure.Apply, Weight: weight, End: now, Took: now.Sub(w.Committed)}, nil)
+			s.Loop.Timings.Writes.Add(now.Sub(w.Began), uint64(weight))
+		}
+		respond(resp)
+	}
+	return p
+}

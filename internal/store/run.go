@@ -1,0 +1,206 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+// beatSyncWait is how long a beat's frames wait for its sync, so that they can
+// carry the acknowledgements that it releases.
+const beatSyncWait = 20 * time.Millisecond
+
+// Run turns the loop until ctx ends or the store fails, and then stops it. The
+// error may wrap ErrOldDisk. It returns once no read or worker is in the engine.
+func (s *Store) Run(ctx context.Context) error {
+	defer s.Server.AwaitReads()
+	if s.loop.Workers == nil {
+		workers := loop.StartGoroutines()
+		s.loop.Workers = workers
+		defer workers.Stop()
+	}
+	beating, stopBeating := context.WithCancel(ctx)
+	defer stopBeating()
+	go s.Peers.RunHeartbeats(beating)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for roundEnds := time.Now(); ; {
+		idle, err := s.Turn()
+		if err != nil && s.loop.Failed != nil {
+			s.loop.Failed(err)
+		}
+		if err != nil || ctx.Err() != nil {
+			return errors.Join(err, s.Stop())
+		}
+		turned := time.Now()
+		// A saturated loop always has a prompt waiting, so a round that is over ends first.
+		if turned.Before(roundEnds) {
+			timer.Reset(roundEnds.Sub(turned))
+			select {
+			case <-s.loop.Prompt:
+				continue
+			case <-timer.C:
+			}
+		}
+		idle = max(idle-time.Since(turned), 0)
+		if s.Woken() {
+			idle = 0
+		}
+		s.Monitor.EndRound(time.Since(roundEnds), idle)
+		timer.Reset(idle)
+		select {
+		case <-s.loop.Wake:
+		case <-timer.C:
+		}
+		roundEnds = time.Now().Add(s.loop.Pulse.Round)
+	}
+}
+
+// Woken reports whether Turn should be called before the time that it asked for.
+func (s *Store) Woken() bool { return len(s.loop.Wake) > 0 }
+
+// Turn does all that is due, and returns how long the loop may then be idle. It
+// is for callers that do not use Run. After an error they must call Stop.
+func (s *Store) Turn() (idle time.Duration, err error) {
+	s.loop.ClearSignals()
+	// The queues are emptied in the reverse of the order in which they are worked through. So whatever
+	// was added before an item, and should be done before it, is taken with it.
+	requests, evaluated, calls, frames := s.Server.Requests.Take(), s.Server.Evaluated.Take(), s.loop.Calls.Take(), s.Peers.Frames.Take()
+	s.loop.ReadClock()
+
+	s.Lifecycle.EnforceEpochs()
+	for _, a := range frames {
+		s.Peers.Receive(a)
+	}
+	for _, c := range calls {
+		c.Run()
+	}
+	// The requests below may need a lease that this applies.
+	s.loop.Host.Process()
+	s.Replicas.ProposeWrites(evaluated)
+	for _, q := range requests {
+		s.Replicas.Route(q)
+	}
+	if s.loop.Failure != nil {
+		return 0, s.loop.Failure // An old disk must not send even this turn's messages.
+	}
+	if s.loop.Now.Mono >= s.loop.Pulse.Next {
+		s.beat()
+	}
+	wake := min(s.Peers.Judge(), s.Cuts.TendCuts())
+	s.Replicas.Review()
+
+	s.Monitor.ReportBacklog()
+	s.Replicas.StartReads()
+	s.Replicas.StartCatchUps()
+	s.Repairer.StartSnapshots()
+	s.applier.Start(&s.Peers.Self.Disk)
+	wake = min(wake, s.startSync())
+	// What a quick sync is about to release should share the frames that are due.
+	if s.loop.Pulse.SyncedAt == s.loop.Now.Mono && s.loop.Pulse.SyncTook < s.loop.Pulse.Round {
+		wake = min(wake, s.loop.Now.Mono.Add(s.loop.Pulse.Round))
+	} else {
+		wake = min(wake, s.Peers.SendFrames())
+	}
+	s.Replicas.PublishIndex()
+
+	wake = min(wake, s.loop.Pulse.Next, s.Replicas.Due())
+	if s.loop.Pulse.FramesAt != 0 {
+		wake = min(wake, s.loop.Pulse.FramesAt)
+	}
+	return wake.Sub(s.loop.Now.Mono), s.loop.Failure
+}
+
+func (s *Store) beat() {
+	const beat = clock.Mono(health.Beat)
+	s.loop.Pulse.Next = (s.loop.Now.Mono/beat + 1) * beat
+	s.loop.Pulse.FramesAt = s.loop.Now.Mono.Add(beatSyncWait)
+
+	s.Monitor.Measure()
+	s.Peers.ExamineSelf()
+	s.Peers.WatchVersion()
+	s.Repairer.WatchLosses()
+	s.Peers.PruneLinks()
+	s.Monitor.PublishStatus()
+	if !s.Peers.Self.Vetted {
+		// No write may move the log's position until peers have judged it.
+		s.loop.Pulse.SyncOwed = s.Peers.Self.Claiming
+		return
+	}
+	s.loop.Pulse.SyncOwed = true
+	s.Monitor.StartHeartbeats()
+	s.Replicas.StartBeat()
+	s.Server.PollWitnesses()
+	s.Repairer.TendRepairs()
+	s.applier.Shelves.Beat()
+	s.checkpoints.StartIfDue()
+}
+
+// startSync returns when to try again, if it is too soon after the last one.
+func (s *Store) startSync() clock.Mono {
+	forBeat := s.loop.Pulse.SyncOwed
+	if s.loop.Host.Writing() || !s.Peers.Self.Vetted && !s.Peers.Self.Claiming || !forBeat && !s.loop.Host.SyncUrgent() {
+		return clock.Never
+	}
+	if next := s.loop.Pulse.SyncedAt.Add(s.loop.Pulse.Round - loop.MinRound/8); s.loop.Now.Mono < next {
+		return next
+	}
+	s.loop.Pulse.SyncOwed, s.loop.Pulse.SyncedAt = false, s.loop.Now.Mono
+	write, started := s.loop.Host.StartSync(), s.loop.Now.Mono
+	s.Peers.Published.SyncingSince.Store(int64(s.loop.Clock.Now().Mono))
+	s.loop.Work(loop.LogLane, func() error {
+		defer s.Peers.Published.SyncingSince.Store(0)
+		err := write.Run()
+		if err == nil && s.loop.Synced != nil {
+			s.loop.Synced(write.Position())
+		}
+		return err
+	}, func() {
+		s.loop.Host.FinishSync(write)
+		if sweep := s.loop.Log.StartSweep(s.Peers.Self.DiskFull); sweep != nil {
+			s.loop.Work(loop.ChoreLane, sweep.Run, func() {})
+		}
+		s.Peers.Self.Disk.Synced(started, s.loop.Now.Mono)
+		s.loop.Timings.Syncs.Add(s.loop.Now.Mono.Sub(started), 1)
+		s.loop.Pulse.SyncTook = s.loop.Now.Mono.Sub(started)
+		if forBeat {
+			s.loop.Pulse.FramesAt = s.loop.Now.Mono
+		}
+	})
+	return clock.Never
+}
+
+// Stop gives up every lease, answers every request and closes the log. It is for
+// callers that do not use Run.
+func (s *Store) Stop() error {
+	defer s.loop.Admission.Close()
+	requests, evaluated, calls := s.Server.Requests.Close(), s.Server.Evaluated.Close(), s.loop.Calls.Close()
+	s.Peers.Frames.Close()
+	requests = slices.Concat(requests, s.Replicas.CloseAll(), s.Cuts.HeldRequests())
+	s.Server.Witnesses.Stop()
+	s.Peers.Self.Stopped = true
+	s.Monitor.PublishStatus()
+
+	for _, e := range evaluated {
+		requests = append(requests, e.Request)
+	}
+	for _, q := range requests {
+		q.Done(serve.Refusal(api.Code_CODE_UNAVAILABLE, nil, loop.ErrStopped.Error()))
+	}
+	for _, c := range calls {
+		if c.Stopped != nil {
+			c.Stopped()
+		}
+	}
+	s.applier.Abandon()
+	s.Repairer.Abandon()
+	s.Lifecycle.Abandon()
+	return s.loop.Log.Close()
+}

@@ -1,0 +1,145 @@
+package serve
+
+import (
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// Door is the part of a replica that request goroutines use.
+type Door struct {
+	// Grant is nil unless the replica holds the lease and the engine has every
+	// write from before it.
+	Grant atomic.Pointer[Grant]
+	// Leader is the leader's node, or zero.
+	Leader   atomic.Uint32
+	Requests atomic.Uint64
+	// Pipeline is nil unless the replica holds the lease or is acquiring it.
+	Pipeline atomic.Pointer[Pipeline]
+	// Throttled means that the loop must admit each write before it is evaluated.
+	Throttled atomic.Bool
+}
+
+// Grant is leave to serve some keys for some time. Only its streaks change.
+type Grant struct {
+	Desc     *ranges.Descriptor
+	Sequence lease.Sequence
+	Until    clock.Time
+	Vouchers *peer.Vouchers
+	// Lost is the range's lost keys, as of a write that the engine has.
+	Lost *keys.Set
+}
+
+// Valid judges the grant by this machine's clocks alone. That is enough to take a write,
+// which the log decides, but a frozen machine passes it, so no read may rest on it.
+func (g *Grant) Valid(now clock.Time) bool { return g.validBy(now, stamp.Stamp{}) }
+
+func (g *Grant) validBy(now clock.Time, by stamp.Stamp) bool {
+	return g != nil && by.Later(now).Before(g.Until) && g.Vouchers.StampedMajority(g.Desc, now, by)
+}
+
+// confirms is the check that follows a read which began under before.
+//
+// It loads the grant twice. The loop drops a voucher from the grant before it takes a
+// promise that names the range, so an unchanged grant shows that no such promise was counted.
+func (d *Door) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
+	after := d.Grant.Load()
+	if !after.validBy(now, by) || after.Sequence != before.Sequence || after.Desc != before.Desc {
+		return false
+	}
+	again := d.Grant.Load()
+	return again != nil && again.Vouchers == after.Vouchers
+}
+
+// SampleClock reads this process's clock, for a caller that will stamp its reads.
+func (s *Server) SampleClock() *api.ClockSample {
+	return &api.ClockSample{NodeId: uint32(s.loop.Node), Process: uint64(s.loop.Process), Nanos: int64(s.loop.Clock.Now().Mono)}
+}
+
+// stampOf returns the request's stamp, which is not valid unless it is of this process's clock.
+func (s *Server) stampOf(req *api.Request) stamp.Stamp {
+	sample := req.GetStamp().GetSample()
+	if sample.GetNodeId() != uint32(s.loop.Node) || sample.GetProcess() != uint64(s.loop.Process) {
+		return stamp.Stamp{}
+	}
+	// A caller that names no machine may be on this one. Until an upgrade is final that would
+	// slow down every read from the previous release's nodes and clients.
+	machine := clock.Machine(req.Stamp.Machine)
+	local := machine == s.loop.Machine || machine == 0 && s.loop.Version.Allows(version.StampsNameMachines)
+	return stamp.Stamp{Sampled: clock.Mono(sample.GetNanos()), Elapsed: time.Duration(req.Stamp.ElapsedNanos), Local: local}
+}
+
+// finishedRead is a read that has run under the grant before, and has yet to be answered.
+type finishedRead struct {
+	Request
+	resp   *api.Response
+	door   *Door
+	before *Grant
+	watch  Stopwatch
+}
+
+// read reports whether this node has taken q on. It then answers q or routes it afresh,
+// now or once a peer's clock has been read.
+//
+// It checks the grant on both sides of the read. The one before shows that the engine has
+// every write that this node has acknowledged. The one after shows that no snapshot, split
+// or removal has touched the keys, however long the goroutine was held up. With a stamp, it
+// also shows that no other node had taken over when the read began, even if this machine has
+// been frozen.
+func (s *Server) read(q *Request) bool {
+	desc, door := s.Hooks.Find(q.GetSpace(), q.Shape.Key, q.Shape.Before)
+	if door == nil {
+		return false
+	}
+	before := door.Grant.Load()
+	if !before.Valid(s.loop.Clock.Now()) || !q.Shape.In(before.Desc.Span) {
+		return false
+	}
+	watch := s.timeRead(s.Counts.ReadsStarted.Add(1))
+	if door.Grant.Load() == nil {
+		// The store may have stopped, too soon to wait for this read.
+		s.Counts.ReadsFinished.Add(1)
+		return false
+	}
+	resp, err := s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, q.Ticket)
+	s.Counts.ReadsFinished.Add(1)
+	if s.interrupted(q, err) {
+		return true
+	}
+	if err != nil {
+		s.Hooks.ReportDamage(q.GetSpace(), before.Desc.Span, err)
+		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, desc, err.Error()))
+		return true
+	}
+
+	q.ran(resp, 0)
+	read := finishedRead{Request: *q, resp: resp, door: door, before: before, watch: watch}
+	switch now, by := s.loop.Clock.Now(), s.stampOf(q.Request); {
+	case by.Valid() && door.confirms(before, now, by):
+		s.answerRead(&read)
+	case !door.confirms(before, now, stamp.Stamp{}):
+		return false
+	case before.Vouchers.Alone(before.Desc):
+		s.answerRead(&read)
+	default:
+		s.hold(read)
+	}
+	return true
+}
+
+func (s *Server) answerRead(read *finishedRead) {
+	desc, resp := read.before.Desc, read.resp
+	read.door.Requests.Add(1)
+	s.noteRead(read.watch, desc.ID, read.Shape.Key)
+	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(desc.ID), uint64(read.before.Sequence), uint32(s.loop.Node)
+	resp.RecoveryEpoch = uint64(desc.RecoveryEpoch())
+	read.Done(resp)
+}
