@@ -2,6 +2,7 @@ package main
 
 import (
 	"os/exec"
+	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -37,6 +38,28 @@ func TestNoPackageImportsAHigherLayer(t *testing.T) {
 		paths := strings.Fields(line)
 		for _, imported := range paths[1:] {
 			if strings.HasPrefix(imported, module) && layerOf(t, imported) > layerOf(t, paths[0]) {
+				t.Errorf("%s imports %s", paths[0], imported)
+			}
+		}
+	}
+}
+
+// storeParts has the store's packages, from the lowest. Package store itself is above them all.
+var storeParts = []string{
+	"consensus", "heartbeat", "stats", "loop", "peer", "serve", "apply", "replicas",
+	"cuts", "lifecycle", "repair", "checkpoint", "rebuild", "monitor", "store",
+}
+
+func TestNoPartOfTheStoreImportsAHigherOne(t *testing.T) {
+	const store = module + "internal/store"
+	rank := func(pkg string) int { return slices.Index(storeParts, path.Base(pkg)) }
+	for _, line := range list(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, store+"/...") {
+		paths := strings.Fields(line)
+		if rank(paths[0]) < 0 {
+			t.Errorf("%s has no place in storeParts", paths[0])
+		}
+		for _, imported := range paths[1:] {
+			if strings.HasPrefix(imported, store) && rank(imported) > rank(paths[0]) {
 				t.Errorf("%s imports %s", paths[0], imported)
 			}
 		}
