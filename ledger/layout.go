@@ -108,16 +108,38 @@ func appendPadded(b []byte, n int64, width int) []byte {
 // format 1 refuses the entry, and does not take a time for an amount.
 const entryTag = "v2 "
 
-// Where the store puts two numbers into what entryTemplate returns.
+// Where the store puts three numbers into what entryTemplate returns.
 const (
 	entryBalanceOffset = len(entryTag)
 	entryLatestOffset  = entryBalanceOffset + 1
+	// entryClockOffset is past the 0 that starts a time of commit.
+	entryClockOffset = entryLatestOffset + len(" 0")
 )
 
-func entryTemplate(p Posting, unixMilli int64) []byte {
-	const room = len(entryTag + "  253402300799999 -9223372036854775808 128 ")
-	b := append(make([]byte, 0, room+len(p.ID)+len(p.Data)), entryTag+" "...)
-	for _, n := range [...]int64{unixMilli, p.Amount, int64(len(p.ID))} {
+// timing says whose time an entry has. It is stored as the width to which TIME is padded with
+// zeros, since release 0.2 reads such a number, and would refuse an entry with one more.
+type timing int
+
+const (
+	timeOfEarlierRelease timing = 0
+	timeOfCommit         timing = 1 + client.ClockDigits
+	// timeOfPoster leaves a 0 in front of the last millisecond of the year 9999.
+	timeOfPoster timing = 16
+)
+
+// timingOf takes an entry's value from the start of its TIME.
+func timingOf(value []byte) timing {
+	if width := timing(bytes.IndexByte(value, ' ')); (width == timeOfCommit || width == timeOfPoster) && value[0] == '0' {
+		return width
+	}
+	return timeOfEarlierRelease
+}
+
+func entryTemplate(p Posting, whose timing) []byte {
+	const room = len(entryTag + "  0253402300799999 -9223372036854775808 128 ")
+	b := append(make([]byte, 0, room+len(p.ID)+len(p.Data)), entryTag+"  "...)
+	b = appendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
+	for _, n := range [...]int64{p.Amount, int64(len(p.ID))} {
 		b = strconv.AppendInt(append(b, ' '), n, 10)
 	}
 	return append(append(append(b, ' '), p.ID...), p.Data...)
@@ -127,8 +149,8 @@ func entryTemplate(p Posting, unixMilli int64) []byte {
 // that every copy of a post gets the same answer. The error matches the store's too.
 func (p Posting) checkSize() error {
 	// The store allows for the longest number in each of the entry's two splices.
-	const maxValue, spliced, lastMilli = 1 << 20, 2 * len("-9223372036854775808"), 253402300799999
-	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, lastMilli)) + spliced + len(p.Data); size > maxValue {
+	const maxValue, spliced = 1 << 20, 2 * len("-9223372036854775808")
+	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster)) + spliced + len(p.Data); size > maxValue {
 		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
 	}
 	return nil
@@ -140,6 +162,7 @@ type storedEntry struct {
 	// latest is the highest time of the entries up to this one, in Unix milliseconds.
 	// It is 0 in format 1.
 	latest int64
+	timing timing
 }
 
 func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
@@ -148,7 +171,9 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	var ok bool
 	rest, timed := bytes.CutPrefix(kv.Value, []byte(entryTag))
 	if timed {
-		rest, ok = cutNumbers(rest, &e.Balance, &e.latest, &unixMilli, &e.Amount, &idLength)
+		rest, _ = cutNumbers(rest, &e.Balance, &e.latest) // A failure leaves nothing, and so fails the next.
+		e.timing = timingOf(rest)
+		rest, ok = cutNumbers(rest, &unixMilli, &e.Amount, &idLength)
 		e.Time = time.UnixMilli(unixMilli).UTC()
 	} else {
 		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)

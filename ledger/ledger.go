@@ -4,7 +4,7 @@
 // The first answer for an ID, a receipt or a decline, is final however late the
 // post is repeated, and every read reflects all posts acknowledged before it began.
 // If a post's error matches client.ErrOutcomeUnknown, repeat it with the same ID
-// and content until it gets a receipt, ErrDeclined or ErrConflict. Any other error
+// and content until it gets a receipt, ErrDeclined, ErrConflict or ErrClosed. Any other error
 // means that this call made no entry, and says nothing of an earlier call.
 //
 // Only this package, or a client that follows docs/ledger-format.md, may write a
@@ -35,12 +35,14 @@ type Ledger struct {
 	lists  listCache
 	// pause is purgePause, except in tests.
 	pause time.Duration
+	// now is time.Now, except in tests.
+	now func() time.Time
 }
 
 // New returns a ledger on kv, which the caller still closes.
 func New(kv client.Requester) *Ledger {
 	return &Ledger{
-		kv: kv, pause: purgePause,
+		kv: kv, pause: purgePause, now: time.Now,
 		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
 	}
 }

@@ -83,12 +83,13 @@ func wantEntriesAfter(t *testing.T, l *Ledger, oldEntries, count int64) {
 	}
 }
 
-// wantLiveKeys checks that the group has only its head, the fence, any keys that account for refusals or for the archive, and count entries with their IDs.
+// wantLiveKeys checks that the group has only its head, the fence, any keys that account for refusals, for days or for the archive, and count entries with their IDs.
 func wantLiveKeys(t *testing.T, kv *client.Client, count int) {
 	t.Helper()
 	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
 	page.KeyValues = slices.DeleteFunc(page.KeyValues, func(kv *client.KeyValue) bool {
-		return slices.Contains([]string{refusedKey, listedKey, movedKey}, shop.keys().nameIn("", kv.Key))
+		name := shop.keys().nameIn("", kv.Key)
+		return slices.Contains([]string{refusedKey, listedKey, movedKey, todayKey}, name) || strings.HasPrefix(name, dayMarks)
 	})
 	if want := 2 + 2*count; err != nil || len(page.KeyValues) != want {
 		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)

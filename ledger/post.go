@@ -40,8 +40,10 @@ const keysOverhead = 160
 //
 // The first answer for an ID is final. A repeat changes nothing, and returns the
 // same receipt or decline, or ErrConflict if its content differs.
+//
+// The first post opens m's account, with no currency. A new post to a closed one gets ErrClosed.
 func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, error) {
-	a, err := m.newAttempt(p)
+	a, err := m.newAttempt(p, l.now())
 	if err != nil {
 		return Receipt{}, err
 	}
@@ -68,6 +70,8 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 			// That undid the batch. Unless it is recorded, an earlier attempt that is
 			// still on its way could apply after the caller has been told no.
 			a.overflows, err = true, nil
+		case errors.Is(err, client.ErrOverflow):
+			err = l.whyNoRoom(ctx, m)
 		case err != nil:
 		case result.Succeeded:
 			if a.copied > 0 {
@@ -89,6 +93,17 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 	return Receipt{}, m.archiveKeptMoving()
 }
 
+// whyNoRoom explains the overflow of a batch that adds nothing to the balance.
+func (l *Ledger) whyNoRoom(ctx context.Context, m Merchant) error {
+	switch h, _, err := l.readHead(ctx, m); {
+	case err != nil:
+		return err
+	case h.closed():
+		return m.because(ErrClosed)
+	}
+	return m.damaged("one of its counters cannot be raised")
+}
+
 func (m Merchant) archiveKeptMoving() error {
 	return fmt.Errorf("%w: the archive of %v kept moving during one post", client.ErrOverloaded, m)
 }
@@ -107,6 +122,9 @@ type attempt struct {
 	keys
 	Posting
 	content digest
+	// timing says whether Time is the poster's, or stands in for the store's clock as now does.
+	timing timing
+	now    time.Time
 	// copied is a round of Archive that had been copied before this attempt looked in
 	// the archive, or 0 if it did not look.
 	copied int64
@@ -116,14 +134,20 @@ type attempt struct {
 	overflows bool
 }
 
-func (m Merchant) newAttempt(p Posting) (attempt, error) {
-	if err := errors.Join(m.checkID(p.ID), m.checkKey(p.ID), p.checkTime(), p.checkSize()); err != nil {
+func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
+	if err := p.Check(m); err != nil {
 		return attempt{}, err
 	}
+	a := attempt{keys: m.keys(), Posting: p, content: digestOf(p.Amount, p.Data), timing: timeOfPoster, now: now}
 	if p.Time.IsZero() {
-		p.Time = time.Now()
+		a.Time, a.timing = now, timeOfCommit
 	}
-	return attempt{keys: m.keys(), Posting: p, content: digestOf(p.Amount, p.Data)}, nil
+	return a, nil
+}
+
+// Check returns the ErrInvalid that posting p to m would get, or nil.
+func (p Posting) Check(m Merchant) error {
+	return errors.Join(m.checkID(p.ID), m.checkKey(p.ID), p.checkTime(), p.checkSize())
 }
 
 // checkKey refuses an ID whose key the store would, which takes a very long region.
@@ -146,6 +170,15 @@ func (k keys) fenceIfNew() client.Op {
 	})
 }
 
+// beforePosts is the first operation of a batch of posts. Entries that have their poster's time
+// show nothing of when they were committed, so they need the day's mark.
+func (a *attempt) beforePosts() client.Op {
+	if a.timing == timeOfCommit {
+		return a.fenceIfNew()
+	}
+	return client.Nested(client.Batch{Then: []client.Op{a.fenceIfNew(), a.markDay(a.now)}})
+}
+
 // nonePurgedSince holds if every ID that has left the group was copied by the given round.
 func (key headAt) nonePurgedSince(copied int64) client.Condition {
 	return key.field(purgedField).Is(client.Less, copied+1)
@@ -159,7 +192,7 @@ func (a *attempt) batch() client.Batch {
 	b := client.Batch{
 		If: append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...),
 		Then: []client.Op{
-			a.fenceIfNew(),
+			a.beforePosts(),
 			thenWritten: head.field(writtenField).Add(a.size()),
 			thenVerdict: a.verdict(id, head),
 		},
@@ -178,21 +211,35 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	if a.overflows {
 		return client.Nested(client.Batch{Then: a.refuse(id, overflowed)})
 	}
-	entries, unixMilli := a.of(liveEntries), a.Time.UnixMilli()
-	b := client.Batch{Then: []client.Op{
-		addSeq:      head.field(seqField).Add(1),
-		addBalance:  head.field(balanceField).Add(a.Amount),
-		raiseLatest: head.field(latestField).Raise(unixMilli),
-		client.Put(entries, entryTemplate(a.Posting, unixMilli), client.InKey(addSeq, len(entries), seqDigits),
-			client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0)),
-		// An idRecord, with a number to go before each space.
-		client.Put(id, append([]byte("  "), a.content[:]...), client.InValue(addSeq, 0, 0), client.InValue(addBalance, 1, 0)),
-	}}
+	b := client.Batch{Then: a.writeEntry(id, head)}
 	if tooLow, possible := a.highestDeclined(); possible {
 		b.If = []client.Condition{head.field(balanceField).Is(client.Greater, tooLow)}
 		b.Else = a.refuse(id, declined)
 	}
 	return client.Nested(b)
+}
+
+// writeEntry returns the operations that make the entry and its receipt. They must start their branch.
+func (a *attempt) writeEntry(id string, head headAt, balance ...client.Bound) []client.Op {
+	entries, value := a.of(liveEntries), entryTemplate(a.Posting, a.timing)
+	numbers := []client.Splice{
+		client.InKey(addSeq, len(entries), seqDigits),
+		client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0),
+	}
+	var latest, entry client.Op
+	if a.timing == timeOfCommit {
+		latest, entry = head.field(latestField).RaiseToNow(time.Millisecond, a.now), client.PutWithClock(entries, value, entryClockOffset, numbers...)
+	} else {
+		latest, entry = head.field(latestField).Raise(a.Time.UnixMilli()), client.Put(entries, value, numbers...)
+	}
+	return []client.Op{
+		addSeq:      head.field(seqField).Add(1),
+		addBalance:  head.field(balanceField).Add(a.Amount, balance...),
+		raiseLatest: latest,
+		entry,
+		// An idRecord, with a number to go before each space.
+		client.Put(id, append([]byte("  "), a.content[:]...), client.InValue(addSeq, 0, 0), client.InValue(addBalance, 1, 0)),
+	}
 }
 
 // highestDeclined returns the highest balance from which p would break its floor,

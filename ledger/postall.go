@@ -21,7 +21,7 @@ const (
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
 	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
-	// last has 500 conditions on the others and 203 of its own, of the 1,024 allowed.
+	// last has 500 conditions on the others and 204 of its own, of the 1,024 allowed.
 	batchesPerWave = 6
 )
 
@@ -42,7 +42,7 @@ type Answer struct {
 
 // PostAll is Post for each of posts in turn, at hundreds of posts for each round trip.
 // The new entries are in the order of posts, and other callers' may come between them.
-// A decline or a conflict does not stop the posts after it.
+// A decline or a conflict does not stop the posts after it. A new post to a closed account ends the call with ErrClosed.
 //
 // It is not atomic. After an error, any first part of posts may have been posted.
 // Repeat the call to post the rest, in order. A recovery of m's key group during the
@@ -53,7 +53,7 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 	}
 	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
 	for i, p := range posts {
-		a, err := m.newAttempt(p)
+		a, err := m.newAttempt(p, l.now())
 		if err != nil {
 			return nil, fmt.Errorf("post %d: %w", i, err)
 		}
@@ -210,13 +210,27 @@ func (in *importer) upgrade(ctx context.Context) error {
 // noteOverflow follows a batch that an overflow has undone. That does not say which post is at fault, so
 // each is sent again alone. One that overflows alone is sent a third time, to record its refusal.
 func (in *importer) noteOverflow(ctx context.Context, posts []*openPost) error {
-	if posts[0].overflows {
-		return in.unlessRebuilt(ctx, in.m.damaged("one of its counters cannot be raised"))
+	switch h, _, err := in.readHead(ctx); {
+	case err != nil:
+		return err
+	case h.closed():
+		return in.settleRepeats(ctx, posts)
+	case posts[0].overflows:
+		return in.m.damaged("one of its counters cannot be raised")
 	}
 	for _, p := range posts {
 		p.alone, p.overflows = true, len(posts) == 1
 	}
 	return nil
+}
+
+// settleRepeats answers posts to a closed account, which refuses a whole batch even if all of it is repeats.
+func (in *importer) settleRepeats(ctx context.Context, posts []*openPost) error {
+	var repeats errgroup.Group
+	for _, p := range posts {
+		repeats.Go(func() error { return p.settle(in.l.Post(ctx, in.m, p.Posting)) })
+	}
+	return repeats.Wait()
 }
 
 // firstBatch returns as many of posts as one batch takes, and at least one.
@@ -250,7 +264,9 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 			If: []client.Condition{client.Missing(id)}, Then: []client.Op{p.verdict(id, head)}, Else: []client.Op{client.Get(id)},
 		}))
 	}
-	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = k.fenceIfNew(), head.field(writtenField).Add(size), getHead
+	// If any post needs the day's mark, that one's first operation serves them all.
+	timed := max(0, slices.IndexFunc(posts, func(p *openPost) bool { return p.timing == timeOfPoster }))
+	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = posts[timed].beforePosts(), head.field(writtenField).Add(size), getHead
 	b.Then[manyPosts] = client.Nested(each)
 	return b
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -55,7 +56,7 @@ func TestADeclineDuringACheckHidesNoOthersLoss(t *testing.T) {
 	l := hasty(client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
 		if !declined && req.Batch.ThenOps[0].GetScan() != nil {
 			// As for an ID whose own range in the archive has not been rebuilt.
-			a, err := shop.newAttempt(payout("meanwhile", 5000))
+			a, err := shop.newAttempt(payout("meanwhile", 5000), time.Now())
 			check(t, err)
 			declined, a.copied = true, poster.rounds.get(shop)
 			_, err = poster.kv.Do(ctx, a.batch())

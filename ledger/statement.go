@@ -14,31 +14,38 @@ var errEnough = errors.New("the caller has enough entries")
 
 // EntriesAfter yields m's entries from just after mark up to last, oldest first, and moves
 // mark past each. It ends earlier at the newest entry as of its start, and after yielding an error.
-// A statement starts at the bookmark of the one before it. Times cannot divide statements:
-// they are the callers' own, and a post can arrive at any time.
+// A statement starts at the bookmark of the one before it. Period finds the numbers for a statement by date.
 //
 // Another merchant's bookmark gets ErrInvalid. After a recovery, a restore or an erasure of m it
 // first reads again all that mark has passed, and the error is ErrRewritten if any of that has been
 // lost. If a recovery of m's key group comes between its reads, the error matches client.ErrUnavailable.
 func (l *Ledger) EntriesAfter(ctx context.Context, m Merchant, mark *Bookmark, last int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		in := l.history(m)
-		newest, err := in.resume(ctx, mark)
-		if err == nil {
-			err = m.walk(ctx, in.scanGroup, in.scanArchive, mark.Last+1, min(last, newest), func(e storedEntry) error {
-				passed := mark.fingerprint()
-				passed.add(e.Entry)
-				mark.First, mark.Last, mark.Hash = cmp.Or(mark.First, e.Seq), passed.last, passed.hash
-				if !yield(e.Entry, nil) {
-					return errEnough
-				}
-				return nil
-			})
-		}
-		if err != nil && !errors.Is(err, errEnough) {
+		if err := l.history(m).entriesAfter(ctx, mark, last, func(e storedEntry) bool { return yield(e.Entry, nil) }); err != nil {
 			yield(Entry{}, err)
 		}
 	}
+}
+
+// entriesAfter shows visit each entry of EntriesAfter until it returns false.
+func (in *history) entriesAfter(ctx context.Context, mark *Bookmark, last int64, visit func(storedEntry) bool) error {
+	newest, err := in.resume(ctx, mark)
+	if err != nil {
+		return err
+	}
+	err = in.m.walk(ctx, in.scanGroup, in.scanArchive, mark.Last+1, min(last, newest), func(e storedEntry) error {
+		passed := mark.fingerprint()
+		passed.add(e.Entry)
+		mark.First, mark.Last, mark.Hash = cmp.Or(mark.First, e.Seq), passed.last, passed.hash
+		if !visit(e) {
+			return errEnough
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
 }
 
 // Entries is EntriesAfter from the number first, with no check of the entries before it. Its

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,6 +30,8 @@ type oneRange struct {
 	desc   *ranges.Descriptor
 	// intercept sees each write first, and may refuse it.
 	intercept atomic.Pointer[func(*api.Request) (refuse bool)]
+	// stopped, unless it is 0, is the time of every write in Unix nanoseconds.
+	stopped atomic.Int64
 
 	mu     sync.Mutex
 	closed bool
@@ -101,7 +104,18 @@ func (s *oneRange) run(req *api.Request) (*api.Response, error) {
 		}
 		return resp, err
 	}
-	return statetest.Write(s.engine, &s.state, req, clock.System{}.Now().Wall)
+	if at := s.stopped.Load(); at != 0 {
+		// The request's ID is left out, since it is dated by the real clock.
+		return statetest.Write(s.engine, &s.state, &api.Request{Batch: req.Batch}, clock.Wall(at))
+	}
+	// Tests rebuild a range by running its writes again, which must give them the same times.
+	return statetest.Write(s.engine, &s.state, req, clock.Wall(req.Id.GetUnixMilli()*int64(time.Millisecond)))
+}
+
+// setClocks stops the store's clock and l's at the given time.
+func (s *oneRange) setClocks(l *Ledger, at time.Time) {
+	s.stopped.Store(at.UnixNano())
+	l.now = func() time.Time { return at }
 }
 
 func check(t *testing.T, err error) {

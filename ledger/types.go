@@ -96,8 +96,8 @@ type Posting struct {
 	// Floor, if set, is the lowest balance that the post may leave. It is not
 	// part of the content: a repeat returns the first answer under any floor.
 	Floor *int64
-	// Time is the entry's time, to the millisecond. Zero means now, by this
-	// machine's clock. It is not part of the content either.
+	// Time is the entry's time, to the millisecond. Zero means the time of its commit.
+	// It is not part of the content either, and has no effect on the entry's date.
 	Time time.Time
 }
 

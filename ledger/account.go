@@ -1,0 +1,156 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// The errors that an account's state causes. A call that gets one has changed nothing.
+var (
+	// ErrNoAccount means that the account has never been opened or posted to.
+	ErrNoAccount = errors.New("no such account")
+	// ErrClosed means that the account has been closed, which is final.
+	ErrClosed = errors.New("the account is closed")
+	// ErrNotEmpty means that the account cannot be closed yet.
+	ErrNotEmpty = errors.New("the account is not empty")
+	// ErrCurrency means that an account has no currency, or not the one that the call needs.
+	ErrCurrency = errors.New("wrong currency")
+)
+
+// currencyKey has the account's currency. It is missing until Open, and then never changes.
+const currencyKey = "}/currency"
+
+// closedMark is the count of bytes written in a closed account's head. Every post of every release
+// adds to that count, so the store undoes it with an overflow. Closing thus adds nothing to a post's
+// cost, and programs of release 0.2 can still read, check and archive the account.
+const closedMark = math.MaxInt64
+
+func (h head) exists() bool { return h.created != 0 }
+func (h head) closed() bool { return h.written == closedMark }
+
+// Account is the state of a merchant's account at one instant.
+type Account struct {
+	// Currency is empty if the account was opened by a post, and Open has yet to be called.
+	Currency string
+	Closed   bool
+	Balance  int64
+	// Entries is the number of the latest entry.
+	Entries int64
+}
+
+// ParseMerchant reads the name of an account, such as east/42.
+func ParseMerchant(name string) (Merchant, error) {
+	slash := strings.LastIndexByte(name, '/')
+	number, err := strconv.ParseUint(name[slash+1:], 10, 32)
+	if slash < 0 || err != nil {
+		return Merchant{}, fmt.Errorf("%w: %.100q is not an account: write a region and a number, such as east/42", ErrInvalid, name)
+	}
+	m := Merchant{Region: name[:slash], Number: uint32(number)}
+	return m, m.check()
+}
+
+// Name returns what ParseMerchant reads.
+func (m Merchant) Name() string { return m.Region + "/" + strconv.FormatUint(uint64(m.Number), 10) }
+
+// because returns err with the name of the account that caused it.
+func (m Merchant) because(err error) error { return fmt.Errorf("%w: %s", err, m.Name()) }
+
+var currencyForm = regexp.MustCompile(`^[A-Z]{3}$`)
+
+// Open opens m's account with a currency of three capital letters, such as EUR. It also gives a
+// currency to an account that a post has opened. A repeat changes nothing, and another currency gets ErrCurrency.
+func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account, error) {
+	if !currencyForm.MatchString(currency) {
+		return Account{}, fmt.Errorf("%w: a currency is three capital letters, such as EUR, not %.20q", ErrInvalid, currency)
+	}
+	k := m.keys()
+	a, err := l.changeAccount(ctx, m, client.Batch{
+		If: []client.Condition{client.Missing(k.of(currencyKey)), k.head().field(writtenField).Is(client.Less, closedMark)},
+		// The touch creates the head of a new account.
+		Then: []client.Op{k.fenceIfNew(), k.touchHead(), client.Put(k.of(currencyKey), []byte(currency))},
+	})
+	switch {
+	case err != nil:
+		return Account{}, err
+	case a.Closed:
+		return Account{}, m.because(ErrClosed)
+	case a.Currency != currency:
+		return Account{}, fmt.Errorf("%w: %s is already open in %s, and an account's currency never changes", ErrCurrency, m.Name(), a.Currency)
+	}
+	return a, nil
+}
+
+// Close closes m's account for good, or fails with ErrNotEmpty unless its balance is 0. From then
+// on new posts get ErrClosed. It can still be read, and repeats still get their first answers.
+func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
+	head := m.keys().head()
+	a, err := l.changeAccount(ctx, m, client.Batch{
+		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0)},
+		Then: []client.Op{head.field(writtenField).Raise(closedMark)},
+	})
+	if err == nil && !a.Closed {
+		return Account{}, fmt.Errorf("%w: %s has a balance of %d", ErrNotEmpty, m.Name(), a.Balance)
+	}
+	return a, err
+}
+
+// Account returns the state of m's account, or ErrNoAccount.
+func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
+	if err := m.check(); err != nil {
+		return Account{}, err
+	}
+	h, found, err := l.readHead(ctx, m, client.Get(m.keys().of(currencyKey)))
+	if err != nil {
+		return Account{}, err
+	}
+	return m.accountOf(h, found[0])
+}
+
+func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) {
+	if !h.exists() {
+		return Account{}, fmt.Errorf("%w: %s is not open", ErrNoAccount, m.Name())
+	}
+	a := Account{Closed: h.closed(), Balance: h.balance, Entries: h.seq}
+	if len(currency.Kvs) > 0 {
+		a.Currency = string(currency.Kvs[0].Value)
+	}
+	return a, nil
+}
+
+// changeAccount runs change, and returns the state just after it, whether or not its conditions held.
+func (l *Ledger) changeAccount(ctx context.Context, m Merchant, change client.Batch) (Account, error) {
+	if err := m.check(); err != nil {
+		return Account{}, err
+	}
+	k := m.keys()
+	results, err := l.runOnHead(ctx, m, client.Nested(change), client.Get(k.of(headKey)), client.Get(k.of(currencyKey)))
+	if err != nil {
+		return Account{}, err
+	}
+	h, _, err := m.parseHead(results[1])
+	if err != nil {
+		return Account{}, err
+	}
+	return m.accountOf(h, results[2])
+}
+
+// runOnHead runs ops that use the fields of m's head, and upgrades m first if it is of format 1.
+func (l *Ledger) runOnHead(ctx context.Context, m Merchant, ops ...client.Op) ([]*client.OpResult, error) {
+	result, err := l.kv.Do(ctx, client.Batch{Then: ops})
+	if errors.Is(err, client.ErrNotInteger) {
+		if err = l.upgrade(ctx, m); err == nil {
+			result, err = l.kv.Do(ctx, client.Batch{Then: ops})
+		}
+	}
+	if errors.Is(err, client.ErrNotInteger) {
+		return nil, m.damaged("%v", err)
+	}
+	return result.Ops, err
+}
