@@ -96,7 +96,7 @@ type Posting struct {
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// The lowest balance that the post may leave.
 	Floor *int64 `protobuf:"varint,4,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
-	// The entry's time. The default is now, by the clock of the node that is called.
+	// The entry's time. The default is the time of its commit.
 	UnixMilli     *int64 `protobuf:"varint,5,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -718,7 +718,13 @@ type StatementRequest struct {
 	// fails with rewritten if a recovery or a restore has lost entries that it has passed.
 	After string `protobuf:"bytes,6,opt,name=after,proto3" json:"after,omitempty"`
 	// 1 to 1,000. A page also stops at 2 MiB.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The first and last days of commit, in UTC, such as 2027-01-31. Either may be left out.
+	// from_date has no effect beside after, and cannot go with first_seq.
+	FromDate string `protobuf:"bytes,7,opt,name=from_date,json=fromDate,proto3" json:"from_date,omitempty"`
+	ToDate   string `protobuf:"bytes,8,opt,name=to_date,json=toDate,proto3" json:"to_date,omitempty"`
+	// Or end with this entry. On later pages it saves the search for to_date.
+	LastSeq       *int64 `protobuf:"varint,9,opt,name=last_seq,json=lastSeq,proto3,oneof" json:"last_seq,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -781,13 +787,38 @@ func (x *StatementRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *StatementRequest) GetFromDate() string {
+	if x != nil {
+		return x.FromDate
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetToDate() string {
+	if x != nil {
+		return x.ToDate
+	}
+	return ""
+}
+
+func (x *StatementRequest) GetLastSeq() int64 {
+	if x != nil && x.LastSeq != nil {
+		return *x.LastSeq
+	}
+	return 0
+}
+
 type StatementResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The number of the next page's first entry, or 0 after the last page.
 	NextSeq int64 `protobuf:"varint,2,opt,name=next_seq,json=nextSeq,proto3" json:"next_seq,omitempty"`
 	// Where this page ends. It is the next request's after.
-	Bookmark      string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	Bookmark string `protobuf:"bytes,3,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	// With to_date: the number of the latest entry up to that day.
+	LastSeq int64 `protobuf:"varint,4,opt,name=last_seq,json=lastSeq,proto3" json:"last_seq,omitempty"`
+	// With to_date: that day is over, so the statement will never change.
+	Final         bool `protobuf:"varint,5,opt,name=final,proto3" json:"final,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -843,6 +874,20 @@ func (x *StatementResponse) GetBookmark() string {
 	return ""
 }
 
+func (x *StatementResponse) GetLastSeq() int64 {
+	if x != nil {
+		return x.LastSeq
+	}
+	return 0
+}
+
+func (x *StatementResponse) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
 // LedgerEntry is a stored post. It never changes.
 type LedgerEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +900,9 @@ type LedgerEntry struct {
 	// Absent for an entry of format 1.
 	UnixMilli *int64 `protobuf:"varint,6,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
 	// Set in place of id if that is not UTF-8, which only a Go program can post.
-	RawId         []byte `protobuf:"bytes,7,opt,name=raw_id,json=rawId,proto3" json:"raw_id,omitempty"`
+	RawId []byte `protobuf:"bytes,7,opt,name=raw_id,json=rawId,proto3" json:"raw_id,omitempty"`
+	// In a statement: the day of its commit, in UTC.
+	Date          string `protobuf:"bytes,8,opt,name=date,proto3" json:"date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -939,6 +986,349 @@ func (x *LedgerEntry) GetRawId() []byte {
 	return nil
 }
 
+func (x *LedgerEntry) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
+type OpenAccountRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// Three capital letters, such as EUR.
+	Currency      string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OpenAccountRequest) Reset() {
+	*x = OpenAccountRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenAccountRequest) ProtoMessage() {}
+
+func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenAccountRequest.ProtoReflect.Descriptor instead.
+func (*OpenAccountRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *OpenAccountRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *OpenAccountRequest) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+type AccountRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountRequest) Reset() {
+	*x = AccountRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountRequest) ProtoMessage() {}
+
+func (x *AccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
+func (*AccountRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *AccountRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+// Account is the state of an account at one instant.
+type Account struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if a post opened the account, and OpenAccount has yet to be called.
+	Currency string `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
+	Closed   bool   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
+	Balance  int64  `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	// The number of the latest entry.
+	Entries       int64 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Account) Reset() {
+	*x = Account{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Account) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Account) ProtoMessage() {}
+
+func (x *Account) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Account.ProtoReflect.Descriptor instead.
+func (*Account) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Account) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *Account) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
+}
+
+func (x *Account) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Account) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only merchants whose keys start with this, such as "east/".
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The next of the page before.
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// 1 to 1,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ListAccountsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListAccountsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListAccountsResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Merchants []*Merchant            `protobuf:"bytes,1,rep,name=merchants,proto3" json:"merchants,omitempty"`
+	// Empty after the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListAccountsResponse) GetMerchants() []*Merchant {
+	if x != nil {
+		return x.Merchants
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type ReconcileResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Balance       int64                  `protobuf:"varint,2,opt,name=balance,proto3" json:"balance,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReconcileResponse) Reset() {
+	*x = ReconcileResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReconcileResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReconcileResponse) ProtoMessage() {}
+
+func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
+func (*ReconcileResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ReconcileResponse) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *ReconcileResponse) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
@@ -986,18 +1376,24 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"U\n" +
 	"\rLookupRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb0\x01\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x93\x02\n" +
 	"\x10StatementRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12 \n" +
 	"\tfirst_seq\x18\x02 \x01(\x03H\x00R\bfirstSeq\x88\x01\x01\x12\x14\n" +
 	"\x05after\x18\x06 \x01(\tR\x05after\x12\x14\n" +
-	"\x05limit\x18\x05 \x01(\rR\x05limitB\f\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tfrom_date\x18\a \x01(\tR\bfromDate\x12\x17\n" +
+	"\ato_date\x18\b \x01(\tR\x06toDate\x12\x1e\n" +
+	"\blast_seq\x18\t \x01(\x03H\x01R\alastSeq\x88\x01\x01B\f\n" +
 	"\n" +
-	"_first_seqJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\x81\x01\n" +
+	"_first_seqB\v\n" +
+	"\t_last_seqJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"\xb2\x01\n" +
 	"\x11StatementResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.LedgerEntryR\aentries\x12\x19\n" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
-	"\bbookmark\x18\x03 \x01(\tR\bbookmark\"\xbf\x01\n" +
+	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x19\n" +
+	"\blast_seq\x18\x04 \x01(\x03R\alastSeq\x12\x14\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\xd3\x01\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1006,15 +1402,42 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\"\n" +
 	"\n" +
 	"unix_milli\x18\x06 \x01(\x03H\x00R\tunixMilli\x88\x01\x01\x12\x15\n" +
-	"\x06raw_id\x18\a \x01(\fR\x05rawIdB\r\n" +
-	"\v_unix_milli2\xb9\x03\n" +
+	"\x06raw_id\x18\a \x01(\fR\x05rawId\x12\x12\n" +
+	"\x04date\x18\b \x01(\tR\x04dateB\r\n" +
+	"\v_unix_milli\"f\n" +
+	"\x12OpenAccountRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"F\n" +
+	"\x0eAccountRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"q\n" +
+	"\aAccount\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x16\n" +
+	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x18\n" +
+	"\abalance\x18\x03 \x01(\x03R\abalance\x12\x18\n" +
+	"\aentries\x18\x04 \x01(\x03R\aentries\"Y\n" +
+	"\x13ListAccountsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
+	"\x14ListAccountsResponse\x126\n" +
+	"\tmerchants\x18\x01 \x03(\v2\x18.leasekeeper.v1.MerchantR\tmerchants\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
+	"\x11ReconcileResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance2\xc0\x06\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
 	"\aBalance\x12\x1e.leasekeeper.v1.BalanceRequest\x1a\x1f.leasekeeper.v1.BalanceResponse\x12A\n" +
 	"\x04List\x12\x1b.leasekeeper.v1.ListRequest\x1a\x1c.leasekeeper.v1.ListResponse\x12D\n" +
 	"\x06Lookup\x12\x1d.leasekeeper.v1.LookupRequest\x1a\x1b.leasekeeper.v1.LedgerEntry\x12P\n" +
-	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponse\x12J\n" +
+	"\vOpenAccount\x12\".leasekeeper.v1.OpenAccountRequest\x1a\x17.leasekeeper.v1.Account\x12G\n" +
+	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12E\n" +
+	"\n" +
+	"GetAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12Y\n" +
+	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
+	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_ledger_proto_rawDescOnce sync.Once
@@ -1028,23 +1451,29 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
-	(*Merchant)(nil),          // 0: leasekeeper.v1.Merchant
-	(*Posting)(nil),           // 1: leasekeeper.v1.Posting
-	(*PostRequest)(nil),       // 2: leasekeeper.v1.PostRequest
-	(*Receipt)(nil),           // 3: leasekeeper.v1.Receipt
-	(*PostAllRequest)(nil),    // 4: leasekeeper.v1.PostAllRequest
-	(*PostAllResponse)(nil),   // 5: leasekeeper.v1.PostAllResponse
-	(*PostAnswer)(nil),        // 6: leasekeeper.v1.PostAnswer
-	(*BalanceRequest)(nil),    // 7: leasekeeper.v1.BalanceRequest
-	(*BalanceResponse)(nil),   // 8: leasekeeper.v1.BalanceResponse
-	(*ListRequest)(nil),       // 9: leasekeeper.v1.ListRequest
-	(*ListResponse)(nil),      // 10: leasekeeper.v1.ListResponse
-	(*LookupRequest)(nil),     // 11: leasekeeper.v1.LookupRequest
-	(*StatementRequest)(nil),  // 12: leasekeeper.v1.StatementRequest
-	(*StatementResponse)(nil), // 13: leasekeeper.v1.StatementResponse
-	(*LedgerEntry)(nil),       // 14: leasekeeper.v1.LedgerEntry
+	(*Merchant)(nil),             // 0: leasekeeper.v1.Merchant
+	(*Posting)(nil),              // 1: leasekeeper.v1.Posting
+	(*PostRequest)(nil),          // 2: leasekeeper.v1.PostRequest
+	(*Receipt)(nil),              // 3: leasekeeper.v1.Receipt
+	(*PostAllRequest)(nil),       // 4: leasekeeper.v1.PostAllRequest
+	(*PostAllResponse)(nil),      // 5: leasekeeper.v1.PostAllResponse
+	(*PostAnswer)(nil),           // 6: leasekeeper.v1.PostAnswer
+	(*BalanceRequest)(nil),       // 7: leasekeeper.v1.BalanceRequest
+	(*BalanceResponse)(nil),      // 8: leasekeeper.v1.BalanceResponse
+	(*ListRequest)(nil),          // 9: leasekeeper.v1.ListRequest
+	(*ListResponse)(nil),         // 10: leasekeeper.v1.ListResponse
+	(*LookupRequest)(nil),        // 11: leasekeeper.v1.LookupRequest
+	(*StatementRequest)(nil),     // 12: leasekeeper.v1.StatementRequest
+	(*StatementResponse)(nil),    // 13: leasekeeper.v1.StatementResponse
+	(*LedgerEntry)(nil),          // 14: leasekeeper.v1.LedgerEntry
+	(*OpenAccountRequest)(nil),   // 15: leasekeeper.v1.OpenAccountRequest
+	(*AccountRequest)(nil),       // 16: leasekeeper.v1.AccountRequest
+	(*Account)(nil),              // 17: leasekeeper.v1.Account
+	(*ListAccountsRequest)(nil),  // 18: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil), // 19: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),    // 20: leasekeeper.v1.ReconcileResponse
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -1059,23 +1488,36 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 9: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	0,  // 10: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	14, // 11: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	2,  // 12: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 13: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 14: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 15: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 16: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 17: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	3,  // 18: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 19: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 20: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 21: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 22: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 23: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	18, // [18:24] is the sub-list for method output_type
-	12, // [12:18] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 12: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 13: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 14: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	2,  // 15: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 16: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 17: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 18: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 19: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 20: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 21: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	16, // 22: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	16, // 23: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	18, // 24: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	16, // 25: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	3,  // 26: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 27: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 28: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 29: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 30: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 31: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 32: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	17, // 33: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	17, // 34: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	19, // 35: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	20, // 36: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	26, // [26:37] is the sub-list for method output_type
+	15, // [15:26] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -1096,7 +1538,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

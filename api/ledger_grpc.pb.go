@@ -19,12 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Post_FullMethodName      = "/leasekeeper.v1.Ledger/Post"
-	Ledger_PostAll_FullMethodName   = "/leasekeeper.v1.Ledger/PostAll"
-	Ledger_Balance_FullMethodName   = "/leasekeeper.v1.Ledger/Balance"
-	Ledger_List_FullMethodName      = "/leasekeeper.v1.Ledger/List"
-	Ledger_Lookup_FullMethodName    = "/leasekeeper.v1.Ledger/Lookup"
-	Ledger_Statement_FullMethodName = "/leasekeeper.v1.Ledger/Statement"
+	Ledger_Post_FullMethodName         = "/leasekeeper.v1.Ledger/Post"
+	Ledger_PostAll_FullMethodName      = "/leasekeeper.v1.Ledger/PostAll"
+	Ledger_Balance_FullMethodName      = "/leasekeeper.v1.Ledger/Balance"
+	Ledger_List_FullMethodName         = "/leasekeeper.v1.Ledger/List"
+	Ledger_Lookup_FullMethodName       = "/leasekeeper.v1.Ledger/Lookup"
+	Ledger_Statement_FullMethodName    = "/leasekeeper.v1.Ledger/Statement"
+	Ledger_OpenAccount_FullMethodName  = "/leasekeeper.v1.Ledger/OpenAccount"
+	Ledger_CloseAccount_FullMethodName = "/leasekeeper.v1.Ledger/CloseAccount"
+	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
+	Ledger_ListAccounts_FullMethodName = "/leasekeeper.v1.Ledger/ListAccounts"
+	Ledger_Reconcile_FullMethodName    = "/leasekeeper.v1.Ledger/Reconcile"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -41,6 +46,10 @@ const (
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry has the ID yet
+//	no-account        NOT_FOUND             the account has never been opened
+//	closed            FAILED_PRECONDITION   final: the account is closed
+//	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
+//	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
@@ -66,6 +75,16 @@ type LedgerClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LedgerEntry, error)
 	// Statement returns one page of consecutive entries, oldest first.
 	Statement(ctx context.Context, in *StatementRequest, opts ...grpc.CallOption) (*StatementResponse, error)
+	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
+	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// CloseAccount closes an empty account for good. It can still be read.
+	CloseAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// GetAccount returns an account's state, or fails with no-account.
+	GetAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// ListAccounts returns one page of the merchants that have an account.
+	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
+	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
+	Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error)
 }
 
 type ledgerClient struct {
@@ -136,6 +155,56 @@ func (c *ledgerClient) Statement(ctx context.Context, in *StatementRequest, opts
 	return out, nil
 }
 
+func (c *ledgerClient) OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_OpenAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) CloseAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_CloseAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_GetAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAccountsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListAccounts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReconcileResponse)
+	err := c.cc.Invoke(ctx, Ledger_Reconcile_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -150,6 +219,10 @@ func (c *ledgerClient) Statement(ctx context.Context, in *StatementRequest, opts
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry has the ID yet
+//	no-account        NOT_FOUND             the account has never been opened
+//	closed            FAILED_PRECONDITION   final: the account is closed
+//	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
+//	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
@@ -175,6 +248,16 @@ type LedgerServer interface {
 	Lookup(context.Context, *LookupRequest) (*LedgerEntry, error)
 	// Statement returns one page of consecutive entries, oldest first.
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
+	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
+	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
+	// CloseAccount closes an empty account for good. It can still be read.
+	CloseAccount(context.Context, *AccountRequest) (*Account, error)
+	// GetAccount returns an account's state, or fails with no-account.
+	GetAccount(context.Context, *AccountRequest) (*Account, error)
+	// ListAccounts returns one page of the merchants that have an account.
+	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
+	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
+	Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error)
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -202,6 +285,21 @@ func (UnimplementedLedgerServer) Lookup(context.Context, *LookupRequest) (*Ledge
 }
 func (UnimplementedLedgerServer) Statement(context.Context, *StatementRequest) (*StatementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Statement not implemented")
+}
+func (UnimplementedLedgerServer) OpenAccount(context.Context, *OpenAccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method OpenAccount not implemented")
+}
+func (UnimplementedLedgerServer) CloseAccount(context.Context, *AccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseAccount not implemented")
+}
+func (UnimplementedLedgerServer) GetAccount(context.Context, *AccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
+}
+func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAccounts not implemented")
+}
+func (UnimplementedLedgerServer) Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reconcile not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -332,6 +430,96 @@ func _Ledger_Statement_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_OpenAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(OpenAccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).OpenAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_OpenAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).OpenAccount(ctx, req.(*OpenAccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_CloseAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).CloseAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_CloseAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).CloseAccount(ctx, req.(*AccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetAccount(ctx, req.(*AccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListAccounts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAccountsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListAccounts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListAccounts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListAccounts(ctx, req.(*ListAccountsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Reconcile_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Reconcile(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Reconcile_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Reconcile(ctx, req.(*AccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -362,6 +550,26 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Statement",
 			Handler:    _Ledger_Statement_Handler,
+		},
+		{
+			MethodName: "OpenAccount",
+			Handler:    _Ledger_OpenAccount_Handler,
+		},
+		{
+			MethodName: "CloseAccount",
+			Handler:    _Ledger_CloseAccount_Handler,
+		},
+		{
+			MethodName: "GetAccount",
+			Handler:    _Ledger_GetAccount_Handler,
+		},
+		{
+			MethodName: "ListAccounts",
+			Handler:    _Ledger_ListAccounts_Handler,
+		},
+		{
+			MethodName: "Reconcile",
+			Handler:    _Ledger_Reconcile_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -16,7 +16,8 @@ const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, 
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // No repeat can change these errors, but for keys-lost once an operator has restored the keys.
-const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost']);
+const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost',
+  'no-account', 'closed', 'not-empty', 'currency', 'denied']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // No node reads a longer request.
@@ -76,7 +77,15 @@ const requests = {
   Balance: message({ merchant }),
   List: message({ merchant, limit: uint32 }),
   Lookup: message({ merchant, id: text }),
-  Statement: message({ merchant, firstSeq: optional(integer), after: optional(text), limit: uint32 }),
+  Statement: message({
+    merchant, firstSeq: optional(integer), after: optional(text), limit: uint32,
+    fromDate: optional(text), toDate: optional(text), lastSeq: optional(integer),
+  }),
+  OpenAccount: message({ merchant, currency: text }),
+  CloseAccount: message({ merchant }),
+  GetAccount: message({ merchant }),
+  ListAccounts: message({ prefix: optional(text), after: optional(bytes), limit: uint32 }),
+  Reconcile: message({ merchant }),
 };
 
 class Ledger {
@@ -95,6 +104,9 @@ class Ledger {
     this.#nodes.forEach((node) => node.getChannel().getConnectivityState(true));
   }
 
+  openAccount(merchant, currency) { return this.call('OpenAccount', { merchant, currency }); }
+  closeAccount(merchant) { return this.call('CloseAccount', { merchant }); }
+  account(merchant) { return this.call('GetAccount', { merchant }); }
   post(merchant, posting) { return this.call('Post', { merchant, posting }); }
   lookup(merchant, id) { return this.call('Lookup', { merchant, id }); }
   list(merchant, limit) { return this.call('List', { merchant, limit }); }

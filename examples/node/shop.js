@@ -12,6 +12,9 @@ async function main([region, number, ...addresses]) {
   assert(addresses.length > 0, 'usage: node shop.js REGION NUMBER HOST:PORT...');
   const books = new Ledger(addresses);
   const shop = { region, number: Number(number) };
+  await books.openAccount(shop, 'EUR');
+  await assert.rejects(books.openAccount(shop, 'USD'), { kind: 'currency' });
+  await assert.rejects(books.account({ ...shop, region: randomUUID() }), { kind: 'no-account' });
   const opening = await books.balance(shop);
 
   const sale = { id: randomUUID(), amount: 4000, data: Buffer.from('beans') };
@@ -37,6 +40,9 @@ async function main([region, number, ...addresses]) {
   const page = await books.call('Statement', { merchant: shop, firstSeq: receipt.seq, limit: 1 });
   assert.equal(page.entries[0].id, sale.id);
   assert.notEqual((await books.call('Statement', { merchant: shop, after: page.bookmark, limit: 1 })).entries[0]?.id, sale.id);
+  const { date } = page.entries[0];
+  assert.equal((await books.call('Statement', { merchant: shop, fromDate: date, toDate: date, limit: 1 })).entries[0].date, date);
+  assert.equal((await books.call('Reconcile', { merchant: shop }, { hedgeMs: 5000 })).balance, receipt.balance);
 
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();

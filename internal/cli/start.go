@@ -76,7 +76,7 @@ current, or after 'node confirm'.`,
 	flags.StringVar(&cfg.Dir, "dir", "", "the data directory, made if it is missing")
 	flags.StringVar(&cfg.Addr, "addr", defaultAddr, "where gRPC listens, for clients and other nodes")
 	flags.StringVar(&cfg.Advertise, "advertise", "", "where others reach --addr (default --addr)")
-	flags.StringVar(&cfg.HTTP, "http", "", "where leases, metrics and probes are served (default nowhere)")
+	flags.StringVar(&cfg.HTTP, "http", "", "where leases, metrics, probes and the ledger's JSON calls are served (default nowhere)")
 	flags.StringVar(&cfg.Region, "region", "default", "the node's region, fixed by the directory's first start")
 	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
 	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")

@@ -14,9 +14,9 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// errorTrailer carries the name of an error. Only the ledger sets it, so a caller cannot
+// ErrorTrailer carries the name of an error. Only the ledger sets it, so a caller cannot
 // take a status from gRPC or a proxy for a final answer.
-const errorTrailer = "leasekeeper-error"
+const ErrorTrailer = "leasekeeper-error"
 
 // kind is a row of the table in ledger.proto.
 type kind struct {
@@ -32,6 +32,10 @@ var kinds = []struct {
 	{ledger.ErrDeclined, kind{"declined", codes.FailedPrecondition}},
 	{ledger.ErrConflict, kind{"conflict", codes.AlreadyExists}},
 	{ledger.ErrNotFound, kind{"not-found", codes.NotFound}},
+	{ledger.ErrNoAccount, kind{"no-account", codes.NotFound}},
+	{ledger.ErrClosed, kind{"closed", codes.FailedPrecondition}},
+	{ledger.ErrNotEmpty, kind{"not-empty", codes.FailedPrecondition}},
+	{ledger.ErrCurrency, kind{"currency", codes.FailedPrecondition}},
 	{ledger.ErrRewritten, kind{"rewritten", codes.OutOfRange}},
 	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
@@ -62,6 +66,6 @@ func Overloaded(ctx context.Context, why error) error {
 // named returns the status for err, and puts its name in the call's trailer.
 func named(ctx context.Context, err error) error {
 	k := kindOf(err)
-	_ = grpc.SetTrailer(ctx, metadata.Pairs(errorTrailer, k.name)) // It fails only once the caller has gone.
+	_ = grpc.SetTrailer(ctx, metadata.Pairs(ErrorTrailer, k.name)) // It fails only once the caller has gone.
 	return status.Errorf(k.code, "%s: %v", k.name, err)
 }

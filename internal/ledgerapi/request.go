@@ -101,3 +101,8 @@ func merchantOf(m *api.Merchant) (ledger.Merchant, error) {
 	}
 	return ledger.Merchant{Region: m.Region, Number: m.Number}, nil
 }
+
+// Merchant returns the message that names m.
+func Merchant(m ledger.Merchant) *api.Merchant {
+	return &api.Merchant{Region: m.Region, Number: m.Number, NumberIsZero: m.Number == 0}
+}

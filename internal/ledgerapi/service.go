@@ -1,4 +1,4 @@
-// Package ledgerapi serves package ledger over gRPC.
+// Package ledgerapi serves package ledger over gRPC and as JSON.
 //
 // It only translates messages and errors. Each of the ledger's requests goes through
 // the node's KV service for users, and so meets the same checks and admission as a client's.
@@ -7,7 +7,6 @@ package ledgerapi
 import (
 	"context"
 	"fmt"
-	"math"
 	"time"
 	"unicode/utf8"
 
@@ -37,17 +36,24 @@ func New(cluster string, do client.DoFunc) *Service {
 	return &Service{cluster: cluster, books: ledger.New(client.Through(do))}
 }
 
-// serve runs a call that is meant for this cluster, and names its error.
+// serve is run for a call about one merchant.
 func serve[Response any](ctx context.Context, s *Service, of *api.Merchant, call func(ledger.Merchant) (*Response, error)) (*Response, error) {
+	return run(ctx, s, func() (*Response, error) {
+		m, err := merchantOf(of)
+		if err != nil {
+			return nil, err
+		}
+		return call(m)
+	})
+}
+
+// run runs a call that is meant for this cluster, and names its error.
+func run[Response any](ctx context.Context, s *Service, call func() (*Response, error)) (*Response, error) {
 	if err := rpc.CheckCluster(ctx, s.cluster); err != nil {
 		// Its own status has the code of a decline.
 		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
 	}
-	m, err := merchantOf(of)
-	if err != nil {
-		return nil, named(ctx, err)
-	}
-	resp, err := call(m)
+	resp, err := call()
 	if err != nil {
 		return nil, named(ctx, err)
 	}
@@ -111,56 +117,6 @@ func (s *Service) Lookup(ctx context.Context, req *api.LookupRequest) (*api.Ledg
 		e, err := s.books.Lookup(ctx, m, req.Id)
 		return entry(e), err
 	})
-}
-
-// Statement is one page of ledger.EntriesAfter.
-func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*api.StatementResponse, error) {
-	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.StatementResponse, error) {
-		if req.Limit < 1 || req.Limit > ledger.MaxList {
-			return nil, fmt.Errorf("%w: a page has 1 to %d entries, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
-		}
-		mark, err := startOf(req)
-		if err != nil {
-			return nil, err
-		}
-		// One entry past the page shows whether there is a next page.
-		last := min(mark.Last, math.MaxInt64-ledger.MaxList-1) + int64(req.Limit) + 1
-		resp, size, end := new(api.StatementResponse), 0, mark
-		for e, err := range s.books.EntriesAfter(ctx, m, &mark, last) {
-			if err != nil {
-				return nil, err
-			}
-			if e.Seq == last || size >= pageBytes {
-				resp.NextSeq, mark = e.Seq, end
-				break
-			}
-			resp.Entries, size, end = append(resp.Entries, entry(e)), size+len(e.ID)+len(e.Data), mark
-		}
-		resp.Bookmark = bookmark(mark)
-		return resp, nil
-	})
-}
-
-// bookmarkForm ends with a full stop, so that a bookmark which has been cut short is refused.
-const bookmarkForm = "%d:%d:%d:%d."
-
-func bookmark(b ledger.Bookmark) string {
-	return fmt.Sprintf(bookmarkForm, b.First, b.Last, b.Hash, b.LeaseSequence)
-}
-
-func startOf(req *api.StatementRequest) (b ledger.Bookmark, _ error) {
-	switch {
-	case req.FirstSeq != nil && req.After != "":
-		return b, fmt.Errorf("%w: give first_seq or after, not both", ledger.ErrInvalid)
-	case req.FirstSeq != nil:
-		return ledger.Before(*req.FirstSeq)
-	case req.After == "":
-		return b, nil
-	}
-	if _, err := fmt.Sscanf(req.After, bookmarkForm, &b.First, &b.Last, &b.Hash, &b.LeaseSequence); err != nil || bookmark(b) != req.After {
-		return b, fmt.Errorf("%w: %.100q is not a bookmark", ledger.ErrInvalid, req.After)
-	}
-	return b, nil
 }
 
 func posting(p *api.Posting) ledger.Posting {

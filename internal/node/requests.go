@@ -23,7 +23,7 @@ func requestMemory() int64 {
 }
 
 // registerKV adds the APIs that read and write keys. A node that has no store yet has no memory to count.
-func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter) {
+func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter) *ledgerapi.Service {
 	var controller *admission.Controller
 	counting := func(server.Overloaded) grpc.ServiceRegistrar { return s }
 	if serving, ok := kv.(*server.Server); ok {
@@ -32,7 +32,9 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, e
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
 	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, etcdWrites, id.Cluster, id.Node)
-	ledgerapi.Register(counting(ledgerapi.Overloaded), ledgerapi.New(id.Cluster, kv.Do))
+	books := ledgerapi.New(id.Cluster, kv.Do)
+	ledgerapi.Register(counting(ledgerapi.Overloaded), books)
+	return books
 }
 
 // yielding is a snapshot that gives way to requests, unless its range needs it for a majority.

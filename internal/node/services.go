@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -37,14 +38,15 @@ import (
 
 const healthEvery = 500 * time.Millisecond
 
-// registerPublic adds all that clients and operators may call.
-func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server) {
-	registerKV(s, id, kv, etcdWrites)
+// registerPublic adds all that clients and operators may call. It returns the ledger's service, which the HTTP port serves too.
+func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server) *ledgerapi.Service {
+	books := registerKV(s, id, kv, etcdWrites)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(s, namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
 	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))
 	grpc_reflection_v1alpha.RegisterServerReflectionServer(s, reflection.NewServer(described))
+	return books
 }
 
 // namedProbe names the node's cluster in each health check, by which commands choose a node.
@@ -70,7 +72,8 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
-	registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
+	books := registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
+	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, nil))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers) }
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,

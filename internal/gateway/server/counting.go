@@ -28,6 +28,11 @@ func (s *Server) Counting(registrar grpc.ServiceRegistrar, overloaded Overloaded
 	return countingRegistrar{registrar, s, overloaded}
 }
 
+// Arrive begins to count the memory of a unary call.
+func (s *Server) Arrive(call context.Context) admission.Arrival {
+	return s.controller.Arrive(callerOf(call))
+}
+
 type countingRegistrar struct {
 	next       grpc.ServiceRegistrar
 	server     *Server
@@ -50,7 +55,7 @@ func (r countingRegistrar) RegisterService(service *grpc.ServiceDesc, impl any) 
 
 func (r countingRegistrar) unary(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(srv any, ctx context.Context, _ func(any) error, intercept grpc.UnaryServerInterceptor) (any, error) {
-		memory := r.server.controller.Arrive(callerOf(ctx))
+		memory := r.server.Arrive(ctx)
 		defer memory.End()
 		if !memory.Claim(0) {
 			return r.refuse(ctx)

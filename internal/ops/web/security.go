@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,6 +18,13 @@ import (
 // admin's certificate.
 var lesserRoles = map[string]certs.Role{"/metrics": certs.Monitor, "/livez": certs.Client, "/readyz": certs.Client}
 
+func roleFor(path string) certs.Role {
+	if strings.HasPrefix(path, LedgerPath) {
+		return certs.Client
+	}
+	return cmp.Or(lesserRoles[path], certs.Admin)
+}
+
 // StartTLS is Start with mutual TLS. It also exports the certificates' expiry.
 func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
 	s.registry.MustRegister(keyringCollector{keyring})
@@ -27,7 +35,7 @@ func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
 			http.Error(w, "the certificate has expired, or its authority is no longer trusted", http.StatusForbidden)
 			return
 		}
-		if err := cmp.Or(lesserRoles[r.URL.Path], certs.Admin).Admit(*r.TLS); err != nil {
+		if err := roleFor(r.URL.Path).Admit(*r.TLS); err != nil {
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}

@@ -1,6 +1,6 @@
 // Package web serves a node's leases, metrics, probes and console over HTTP. Every answer
 // comes from memory, so it is given while the disk is stalled or the node has no
-// cluster, and looking changes nothing.
+// cluster, and looking changes nothing. The port also carries the ledger's calls, for a handler that it is given.
 package web
 
 import (
@@ -38,6 +38,8 @@ type Server struct {
 	http  http.Server
 	stage atomic.Pointer[stage]
 	syncs atomic.Uint64
+	// ledger is nil until ServeLedger.
+	ledger atomic.Pointer[http.Handler]
 
 	registry *prometheus.Registry
 }
@@ -62,6 +64,7 @@ func New(logger *slog.Logger) *Server {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", s.ready)
+	mux.HandleFunc("POST "+LedgerPath, s.ledgerCall)
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)

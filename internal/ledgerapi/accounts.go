@@ -1,0 +1,71 @@
+package ledgerapi
+
+import (
+	"context"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+// OpenAccount is ledger.Open.
+func (s *Service) OpenAccount(ctx context.Context, req *api.OpenAccountRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return account(s.books.Open(ctx, m, req.Currency))
+	})
+}
+
+// CloseAccount is ledger.Close.
+func (s *Service) CloseAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return account(s.books.Close(ctx, m))
+	})
+}
+
+// GetAccount is ledger.Account.
+func (s *Service) GetAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return account(s.books.Account(ctx, m))
+	})
+}
+
+func account(a ledger.Account, err error) (*api.Account, error) {
+	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries}, err
+}
+
+// ListAccounts is one page of ledger.Merchants.
+func (s *Service) ListAccounts(ctx context.Context, req *api.ListAccountsRequest) (*api.ListAccountsResponse, error) {
+	return run(ctx, s, func() (*api.ListAccountsResponse, error) {
+		if req.Limit < 1 || req.Limit > ledger.MaxList {
+			return nil, fmt.Errorf("%w: a page has 1 to %d accounts, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
+		}
+		merchants := s.books.Merchants(ctx, req.Prefix)
+		if len(req.After) > 0 {
+			after, err := ledger.ParseMerchant(string(req.After))
+			if err != nil {
+				return nil, err
+			}
+			merchants = s.books.MerchantsAfter(ctx, req.Prefix, after)
+		}
+		resp, size := new(api.ListAccountsResponse), 0
+		for m, err := range merchants {
+			if err != nil {
+				return nil, err
+			}
+			resp.Merchants, size = append(resp.Merchants, Merchant(m)), size+len(m.Region)
+			if len(resp.Merchants) == int(req.Limit) || size >= pageBytes {
+				resp.Next = []byte(m.Name())
+				break
+			}
+		}
+		return resp, nil
+	})
+}
+
+// Reconcile is ledger.Reconcile.
+func (s *Service) Reconcile(ctx context.Context, req *api.AccountRequest) (*api.ReconcileResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.ReconcileResponse, error) {
+		found, err := s.books.Reconcile(ctx, m)
+		return &api.ReconcileResponse{Entries: found.Entries, Balance: found.Balance}, err
+	})
+}
