@@ -66,6 +66,7 @@ func newRoot() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newTxnCommand(),
+		newLedgerCommand(),
 		newNodeCommand(),
 		newRangeCommand(),
 		newLeaseCommand(),
@@ -86,8 +87,9 @@ func newRoot() *cobra.Command {
 	root.Long = root.Short + `.
 
 A flag that is not given is read from the environment: --addr from
-LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not. Nor
-are those that decide one run: --escaped, start's --moved and --lab, workload's
+LEASEKEEPER_ADDR, and so on. Flags that choose keys, ranges or nodes are not, and
+neither are the ledger commands' own. Nor are those that decide one run:
+--escaped, start's --moved and --lab, workload's
 --addr, --dir and --save, verify's --dir, lab heal's --kind, and the flags of
 backup, restore, recover and lost that check, confirm or leave something out.`
 	root.Example = `  leasekeeper demo

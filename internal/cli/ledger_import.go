@@ -1,0 +1,211 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/internal/ledgerapi/sheet"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	// maxImportBytes bounds memory, since a whole file is checked before any of it is posted.
+	maxImportBytes = 256 << 20
+	// accountsAtOnce is how many accounts a command works on together.
+	accountsAtOnce = 32
+	// One call takes this much of an account's rows, which is two round trips at the node.
+	importCallRows, importCallBytes = 1200, 1 << 20
+	// shownMistakes is how many of many errors are printed.
+	shownMistakes = 20
+)
+
+func newLedgerImportCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Post the rows of a CSV file",
+		Long: `Post the rows of a CSV file, or of standard input if FILE is -. It has the columns
+account, id and amount, and may have time and data. Commas, semicolons or tabs may
+separate them. A time starts with its year, and is in UTC unless it gives a zone.
+
+Nothing is posted unless every row can be read and every account is open. Each
+account's rows are then posted in order. If the command stops, run it again: no row
+is posted twice. A row whose ID already belongs to another post, or that would
+overflow the balance, is named and left out, and the command then fails.`,
+		Example: "  leasekeeper ledger import sales.csv",
+		Args:    arguments(1, 1),
+	}
+	cluster := addLedgerFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		text, err := readInput(cmd, args[0], maxImportBytes)
+		if err != nil {
+			return err
+		}
+		file, err := sheet.Read(text)
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was posted", err)
+		}
+		if len(file.Ignored) > 0 {
+			cmd.PrintErrf("Ignoring the columns %.40q.\n", file.Ignored)
+		}
+		return cluster.withLedger(func(books api.LedgerClient) error {
+			run := &importRun{books: books, accounts: rowsByAccount(file.Rows), result: importResult{Refused: []refusedRow{}}}
+			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(len(file.Rows), "row")) }
+			result, err := meanwhile(cmd, status, func() (importResult, error) { return run.all(cmd.Context()) })
+			if err != nil {
+				return err
+			}
+			return cmp.Or(printWritten(cmd, result, result.print), result.err())
+		})
+	}
+	return cmd
+}
+
+func rowsByAccount(rows []sheet.Row) (accounts [][]sheet.Row) {
+	places := map[ledger.Merchant]int{}
+	for _, row := range rows {
+		place, seen := places[row.Merchant]
+		if !seen {
+			place, places[row.Merchant], accounts = len(accounts), len(accounts), append(accounts, nil)
+		}
+		accounts[place] = append(accounts[place], row)
+	}
+	return accounts
+}
+
+type importResult struct {
+	Posted   int          `json:"posted"`
+	Repeated int          `json:"repeated"`
+	Refused  []refusedRow `json:"refused"`
+}
+
+type refusedRow struct {
+	Line    int    `json:"line"`
+	Account blob   `json:"account"`
+	ID      blob   `json:"id"`
+	Error   string `json:"error"`
+}
+
+func (r importResult) print(w io.Writer) {
+	fmt.Fprintf(w, "%s posted, %d posted earlier, %d refused\n", count(r.Posted, "row"), r.Repeated, len(r.Refused))
+}
+
+func (r importResult) err() error {
+	if len(r.Refused) == 0 {
+		return nil
+	}
+	code, mistakes := exitNo, make([]error, len(r.Refused))
+	for i, row := range r.Refused {
+		why := "was declined"
+		if row.Error != "declined" {
+			code, why = exitFailed, "is in conflict with an earlier post, which has another amount or other data"
+		}
+		mistakes[i] = fmt.Errorf("line %d: the ID %s of %s %s", row.Line, row.ID, row.Account, why)
+	}
+	return exitError{firstMistakes(mistakes), code}
+}
+
+func firstMistakes(all []error) error {
+	if len(all) > shownMistakes {
+		return fmt.Errorf("%w\nand %d more", errors.Join(all[:shownMistakes]...), len(all)-shownMistakes)
+	}
+	return errors.Join(all...)
+}
+
+// importRun posts one file.
+type importRun struct {
+	books api.LedgerClient
+	// accounts has each account's rows, in the file's order.
+	accounts [][]sheet.Row
+
+	mu     sync.Mutex
+	result importResult
+}
+
+func (r *importRun) answered() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.result.Posted + r.result.Repeated + len(r.result.Refused)
+}
+
+func (r *importRun) all(ctx context.Context) (importResult, error) {
+	if err := r.checkAccounts(ctx); err != nil {
+		return importResult{}, fmt.Errorf("%w\nNothing was posted", err)
+	}
+	if err := r.eachAccount(ctx, r.post); err != nil {
+		return importResult{}, exitError{fmt.Errorf("%w\nSome rows may have been posted: import the same file again to post the rest", err), exitUnknown}
+	}
+	slices.SortFunc(r.result.Refused, func(a, b refusedRow) int { return a.Line - b.Line })
+	return r.result, nil
+}
+
+func (r *importRun) eachAccount(ctx context.Context, work func(ctx context.Context, account int) error) error {
+	calls, running := errgroup.WithContext(ctx)
+	calls.SetLimit(accountsAtOnce)
+	for i := 0; i < len(r.accounts) && running.Err() == nil; i++ {
+		calls.Go(func() error { return work(running, i) })
+	}
+	return cmp.Or(calls.Wait(), ctx.Err())
+}
+
+func (r *importRun) checkAccounts(ctx context.Context) error {
+	mistakes := make([]error, len(r.accounts))
+	err := r.eachAccount(ctx, func(ctx context.Context, account int) error {
+		first := r.accounts[account][0]
+		switch state, err := r.books.GetAccount(ctx, &api.AccountRequest{Merchant: ledgerapi.Merchant(first.Merchant)}); {
+		case ledgerErrorName(err) != "":
+			mistakes[account] = fmt.Errorf("line %d: %w", first.Line, err)
+		case err != nil:
+			return err
+		case state.Closed:
+			mistakes[account] = fmt.Errorf("line %d: %w: %s", first.Line, ledger.ErrClosed, first.Merchant.Name())
+		}
+		return nil
+	})
+	return cmp.Or(err, adviseOpening(firstMistakes(slices.DeleteFunc(mistakes, func(err error) bool { return err == nil }))))
+}
+
+func (r *importRun) post(ctx context.Context, account int) error {
+	for rows := r.accounts[account]; len(rows) > 0; {
+		req := &api.PostAllRequest{Merchant: ledgerapi.Merchant(rows[0].Merchant)}
+		for size := 0; len(req.Postings) < min(len(rows), importCallRows) && size < importCallBytes; {
+			row := rows[len(req.Postings)]
+			p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
+			if !row.Time.IsZero() {
+				p.UnixMilli = new(row.Time.UnixMilli())
+			}
+			req.Postings, size = append(req.Postings, p), size+len(row.Data)
+		}
+		resp, err := r.books.PostAll(ctx, req)
+		if err != nil {
+			return fmt.Errorf("posting to %s from line %d: %w", rows[0].Merchant.Name(), rows[0].Line, err)
+		}
+		r.note(rows, resp.Answers)
+		rows = rows[len(req.Postings):]
+	}
+	return nil
+}
+
+func (r *importRun) note(rows []sheet.Row, answers []*api.PostAnswer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, answer := range answers {
+		switch row, receipt := rows[i], answer.GetReceipt(); {
+		case receipt == nil:
+			r.result.Refused = append(r.result.Refused, refusedRow{row.Line, blob(row.Merchant.Name()), blob(row.ID), answer.GetError()})
+		case receipt.Repeat:
+			r.result.Repeated++
+		default:
+			r.result.Posted++
+		}
+	}
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+// reconcileTimeout is the default of --timeout, since one request reads all of an account's entries.
+const reconcileTimeout = 10 * time.Minute
+
+func newLedgerReconcileCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reconcile {ACCOUNT | --all}",
+		Short: "Check that accounts' entries add up",
+		Long: `Read every entry of an account, or of all accounts. Check that none is missing or
+altered, that they add up to the balance, and that no ID could be posted again.
+Posts may go on meanwhile. Exits 1 if any account is damaged, and names each.`,
+		Example: `  leasekeeper ledger reconcile east/42
+  leasekeeper ledger reconcile --all --prefix east/`,
+		Args: arguments(0, 1),
+	}
+	all := cmd.Flags().Bool("all", false, "check every account")
+	prefix := cmd.Flags().String("prefix", "", "with --all, only the accounts whose keys start with this, such as east/")
+	cluster := addLedgerFlags(cmd)
+	cluster.timeout, cmd.Flag("timeout").DefValue = reconcileTimeout, reconcileTimeout.String()
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *all == (len(args) == 1) || !*all && *prefix != "" {
+			return usagef(cmd, "give either one account, or --all with an optional --prefix")
+		}
+		return cluster.withLedger(func(books api.LedgerClient) error {
+			run := &reconcileRun{books: books, result: reconcileResult{Damaged: []damagedAccount{}}}
+			work := func() error { return run.all(cmd.Context(), *prefix) }
+			if !*all {
+				m, err := ledger.ParseMerchant(args[0])
+				if err != nil {
+					return usagef(cmd, "%w", err)
+				}
+				work = func() error { return run.named(cmd, m) }
+			}
+			if _, err := meanwhile(cmd, run.status, func() (struct{}, error) { return struct{}{}, work() }); err != nil {
+				return err
+			}
+			return run.result.report(cmd)
+		})
+	}
+	return cmd
+}
+
+type reconcileResult struct {
+	// Accounts and Entries count only what adds up.
+	Accounts int64            `json:"accounts,string"`
+	Entries  int64            `json:"entries,string"`
+	Damaged  []damagedAccount `json:"damaged"`
+}
+
+type damagedAccount struct {
+	Account blob   `json:"account"`
+	Problem string `json:"problem"`
+}
+
+func (r reconcileResult) report(cmd *cobra.Command) error {
+	slices.SortFunc(r.Damaged, func(a, b damagedAccount) int { return slices.Compare(a.Account, b.Account) })
+	err := printResult(cmd, r, func(w io.Writer) {
+		for _, d := range r.Damaged {
+			fmt.Fprintf(w, "%s\t%s\n", d.Account, safeLines(d.Problem))
+		}
+		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
+	})
+	if err == nil && len(r.Damaged) > 0 {
+		return fmt.Errorf("found damage in %s", count(len(r.Damaged), "account"))
+	}
+	return err
+}
+
+type reconcileRun struct {
+	books api.LedgerClient
+
+	mu     sync.Mutex
+	result reconcileResult
+}
+
+func (r *reconcileRun) status() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return "checked " + count(r.result.Accounts+int64(len(r.result.Damaged)), "account")
+}
+
+// named checks an account that may be mistyped. That is asked last, since a damaged account can seem not to exist.
+func (r *reconcileRun) named(cmd *cobra.Command, m ledger.Merchant) error {
+	a := accountCall{r.books, m, ledgerapi.Merchant(m)}
+	err := r.check(cmd.Context(), a.merchant)
+	if err == nil && len(r.result.Damaged) == 0 {
+		_, err = a.state(cmd)
+	}
+	return err
+}
+
+func (r *reconcileRun) all(ctx context.Context, prefix string) error {
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(accountsAtOnce)
+	for req := (&api.ListAccountsRequest{Prefix: prefix, Limit: ledger.MaxList}); ; {
+		page, err := r.books.ListAccounts(ctx, req)
+		for _, m := range page.GetMerchants() {
+			checks.Go(func() error { return r.check(ctx, m) })
+		}
+		if req.After = page.GetNext(); len(req.After) == 0 {
+			return cmp.Or(checks.Wait(), err)
+		}
+	}
+}
+
+func (r *reconcileRun) check(ctx context.Context, m *api.Merchant) error {
+	found, err := r.books.Reconcile(ctx, &api.AccountRequest{Merchant: m})
+	name := ledger.Merchant{Region: m.Region, Number: m.Number}.Name()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch kind := ledgerErrorName(err); {
+	case kind == "damaged" || kind == "keys-lost":
+		r.result.Damaged = append(r.result.Damaged, damagedAccount{blob(name), err.Error()})
+	case err != nil:
+		return fmt.Errorf("checking %s: %w", name, err)
+	default:
+		r.result.Accounts++
+		r.result.Entries += found.Entries
+	}
+	return nil
+}

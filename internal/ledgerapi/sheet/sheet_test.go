@@ -1,0 +1,111 @@
+package sheet
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+func describe(f File) (text string) {
+	for _, r := range f.Rows {
+		text += fmt.Sprintf("%s %s %d %s %s|", r.Merchant.Name(), r.ID, r.Amount, r.Time.Format(time.DateTime), r.Data)
+	}
+	return text
+}
+
+func TestEveryWayOfSavingAFileGivesTheSamePosts(t *testing.T) {
+	const plain = "account,id,amount,time,data\neast/1,a,1250,2027-01-05T10:00:00Z,Café\nwest/2,b,-30,,\"x y\"\n"
+	const want = "east/1 a 1250 2027-01-05 10:00:00 Café|west/2 b -30 0001-01-01 00:00:00 x y|"
+	with := func(pairs ...string) string { return strings.NewReplacer(pairs...).Replace(plain) }
+	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(with(",", "\t"))
+	for name, file := range map[string]string{
+		"plain":                  plain,
+		"Excel's CSV UTF-8":      "\ufeff" + with("\n", "\r\n"),
+		"Excel's Unicode text":   utf16,
+		"an old Mac":             with("\n", "\r"),
+		"semicolons":             "sep=;\n" + with(",", ";"),
+		"spaces":                 with(",", ", "),
+		"a title and empty rows": "Sales \"Q1\",,,,\nas of 01/02/2027,,,,\n,,,,\n" + plain + ",,,,\n  \n",
+		"another column":         with("data\n", "data,note\n", "\n", ",n\n"),
+		"an empty column":        with("\n", ",\n"),
+		"capitals":               with("account,id", "Account,ID"),
+		"another zone":           with("T10:00:00Z", " 15:30:00+05:30"),
+		"no zone":                with("2027-01-05T10:00:00Z", "2027/1/5 10:00"),
+		"a typographic minus":    with("-30", "\u221230"),
+	} {
+		if got, err := Read([]byte(file)); err != nil || describe(got) != want {
+			t.Errorf("%s: got %q, %v", name, describe(got), err)
+		}
+	}
+}
+
+func TestABadRowIsNamed(t *testing.T) {
+	const start = "title\naccount,id,amount,time\neast/1,\"two\nlines\",5,\n"
+	for file, want := range map[string]string{
+		"":                                         "no column named account or id or amount",
+		"account;id;sum\n":                         "no column named amount",
+		"account,id,amount,Amount\n":               "two columns are named amount",
+		"a/1,x,5\naccount,id,amount\n":             "line 1 looks like a post",
+		start + "east/1,a,12.00,":                  `line 5: the amount "12.00"`,
+		start + "east/1,a,\"1,250\",":              `line 5: the amount "1,250"`,
+		start + "east/1,a,1.2E+11,":                `line 5: the amount "1.2E+11"`,
+		start + "east/1,a,,":                       `line 5: the amount ""`,
+		start + "east/1,a,9223372036854775808,":    "does not fit 64 bits",
+		start + "east/1,a,1,250,2027-01-01":        "line 5: it has 5 cells",
+		start + "east/1,a,12":                      "line 5: it has 3 cells",
+		start + "east/1,a,1,01/02/2027":            `line 5: the time "01/02/2027"`,
+		start + "east/1,a,1,1969-01-01":            "1970 to 9999",
+		start + "east/1,1.23457E+15,1,":            "line 5: the ID",
+		start + "east/1,,1,":                       "an ID has 1 to 128 bytes",
+		start + "Total,,1,":                        `"Total" is not an account`,
+		start + "east/1,\"two\nlines\",6,":         "line 5: line 3 has the same account",
+		start + "east/1,\"open,1,\neast/1,b,1,":    "line 5: extraneous or missing",
+		start + "east/1,caf\xe9,1,":                "line 5 is not in the UTF-8",
+		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,": "line 7:",
+	} {
+		if got, err := Read([]byte(file)); err == nil || !strings.Contains(err.Error(), want) || len(got.Rows) > 0 {
+			t.Errorf("%q: got %q and %v, want an error with %q", file, describe(got), err, want)
+		}
+	}
+}
+
+func TestExportedTextStaysTextAndImportsAsItWas(t *testing.T) {
+	for text, cell := range map[string]string{
+		"=1+1": "'=1+1", "+1": "'+1", "-x": "'-x", "@SUM(A1)": "'@SUM(A1)", "\u00a0=1": "'\u00a0=1", "\tx": "'\tx", "＝1": "'＝1", "'=1": "''=1",
+		"007": "'007", "4111111111111111": "'4111111111111111", "1E+5": "'1E+5", "1009": "1009", "'tis": "'tis", "a=b": "a=b",
+	} {
+		var file bytes.Buffer
+		s, err := NewStatement(&file, ledger.Merchant{Region: "=east", Number: 1}, "EUR")
+		if err != nil || s.Add(&api.LedgerEntry{Seq: 1, Id: text, Amount: -5, Balance: -5, Data: []byte(text), Date: "2027-01-05"}) != nil || s.Flush() != nil {
+			t.Fatal("cannot write")
+		}
+		if want := fmt.Sprintf("\n'=east/1,1,2027-01-05,,%s,-5,-5,EUR,%[1]s\n", cell); !strings.HasSuffix(file.String(), want) {
+			t.Errorf("%q was written as %q", text, &file)
+		}
+		if back, err := Read(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text || back.Rows[0].Merchant.Region != "=east" {
+			t.Errorf("%q came back as %q, %v", text, describe(back), err)
+		}
+	}
+	if got := textCell("=\x1b[2J\xff"); got != `"=\x1b[2J\xff"` {
+		t.Errorf("bytes that are not text were written as %q", got)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add([]byte("t\naccount;id;amount;time;data\neast/1;a;5;2027-01-05;\"x\n\"\n"))
+	f.Fuzz(func(t *testing.T, file []byte) {
+		got, _ := Read(file)
+		for _, row := range got.Rows {
+			if err := row.Check(row.Merchant); err != nil || row.Line < 2 {
+				t.Errorf("line %d was accepted: %v", row.Line, err)
+			}
+		}
+	})
+}
