@@ -33,6 +33,7 @@ type Ledger struct {
 	checks singleflight.Group
 	sweeps sweeps
 	lists  listCache
+	reads  sharedReads
 	// pause is purgePause, except in tests.
 	pause time.Duration
 	// now is time.Now, except in tests.

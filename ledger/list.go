@@ -25,10 +25,10 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	}
 	// The first read decides which entry is the newest, and that entry is never archived. Entries
 	// never change, so it does not matter when the older ones are read, or where they come from.
-	list := listing{history: l.history(m), limit: limit, bytesLeft: maxBytes, next: maxSeq}
-	moreInGroup, err := list.readNewest(ctx)
-	for err == nil && moreInGroup && !list.complete() {
-		moreInGroup, err = list.readGroup(ctx)
+	list := l.newListing(m, limit, maxBytes)
+	err := list.shareNewest(ctx)
+	for err == nil && list.moreInGroup && !list.complete() {
+		err = list.readGroup(ctx)
 	}
 	// Archiving copies before it deletes, so the archive has whatever the group lacked.
 	for err == nil && len(list.entries) > 0 && !list.complete() {
@@ -42,11 +42,17 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 
 // listing is one call of ListWithin.
 type listing struct {
-	*history
+	history
 	limit, bytesLeft int
 	// entries is the answer so far, and next is the highest number that may follow it.
 	entries []Entry
 	next    int64
+	// moreInGroup means that the key group may have entries which are older than those read.
+	moreInGroup bool
+}
+
+func (l *Ledger) newListing(m Merchant, limit, maxBytes int) *listing {
+	return &listing{history: *l.history(m), limit: limit, bytesLeft: maxBytes, next: maxSeq}
 }
 
 func (list *listing) complete() bool {
@@ -58,35 +64,37 @@ func (list *listing) rest() client.ScanOptions {
 	return client.ScanOptions{Reverse: true, MaxKeys: list.limit - len(list.entries)}
 }
 
-// readNewest makes the first read, and reports whether the group may have older entries. If the
-// cache has enough entries for the whole list, the read stops at the newest of them.
-func (list *listing) readNewest(ctx context.Context) (moreInGroup bool, _ error) {
+// readNewest makes the first read. If the cache has enough entries for the whole list, the read
+// stops at the newest of them.
+func (list *listing) readNewest(ctx context.Context) error {
 	cached, first := list.l.lists.get(list.m), int64(1)
 	if cached.canFill(list.limit) {
 		first = cached.newest().Seq
 	}
 	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, first, maxSeq), list.rest()))
 	if err != nil {
-		return false, err
+		return err
 	}
 	if err := list.addStored(found[0].Kvs); err != nil {
-		return false, err
+		return err
 	}
 	read := newestEntries{era: list.era, entries: list.entries, stored: found[0].Kvs}
 	list.l.lists.update(list.m, cached, read, list.limit)
 	if read.confirms(cached) {
 		list.addCached(cached)
 	}
-	return first > 1 || len(found[0].Resume) > 0, nil
+	list.moreInGroup = first > 1 || len(found[0].Resume) > 0
+	return nil
 }
 
-// readGroup reads on in the key group, and reports whether that has still older entries.
-func (list *listing) readGroup(ctx context.Context) (more bool, _ error) {
+// readGroup reads one more page of the key group.
+func (list *listing) readGroup(ctx context.Context) error {
 	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, 1, list.next), list.rest()))
 	if err != nil {
-		return false, err
+		return err
 	}
-	return len(found[0].Resume) > 0, list.addStored(found[0].Kvs)
+	list.moreInGroup = len(found[0].Resume) > 0
+	return list.addStored(found[0].Kvs)
 }
 
 // readArchive reads one page of the archive, which must have the next entry.

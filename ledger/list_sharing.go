@@ -1,0 +1,125 @@
+package ledger
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+)
+
+// The cache alone saves little just when it is needed. Each list in flight reads all that was posted
+// since the last one was answered, so the slower the answers, the larger they get. Lists of one
+// merchant that overlap therefore share a read.
+//
+// A list never joins a read that has been sent, since that could miss a post which was acknowledged
+// before the list began. It waits for the next one.
+
+const (
+	// gatherFor is the longest that a read is held back while an earlier one is in flight.
+	// A busy holder applies posts about this often.
+	gatherFor = 3 * time.Millisecond
+	// sharedPatience is how long a list relies on a read that runs under another caller's deadline.
+	sharedPatience = time.Second
+)
+
+// sharedRead is the first read of one or more lists. The list that began it sends it.
+type sharedRead struct {
+	// limit is the highest among the lists, and joined counts those but the first. Both are
+	// guarded by sharedReads.mu until sent is set.
+	limit, joined int
+	sent          bool
+	// done is closed once found is final. That is nil if the read failed.
+	done  chan struct{}
+	found *listing
+}
+
+// sharedReads has the latest unanswered read of each merchant. It is safe for concurrent use.
+type sharedReads struct {
+	mu     sync.Mutex
+	latest map[Merchant]*sharedRead
+}
+
+// join returns the read that will serve a list of m, and whether the caller must send and finish it.
+// In that case it first waits a little for any earlier read, so that other lists can join.
+func (s *sharedReads) join(m Merchant, limit int) (_ *sharedRead, mustSend bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	earlier := s.latest[m]
+	if earlier != nil && !earlier.sent {
+		earlier.limit, earlier.joined = max(earlier.limit, limit), earlier.joined+1
+		return earlier, false
+	}
+	if s.latest == nil {
+		s.latest = map[Merchant]*sharedRead{}
+	}
+	read := &sharedRead{limit: limit, done: make(chan struct{})}
+	s.latest[m] = read
+	if earlier != nil {
+		s.mu.Unlock()
+		earlier.wait(context.Background(), gatherFor)
+		s.mu.Lock()
+	}
+	read.sent = true
+	return read, true
+}
+
+func (s *sharedReads) finish(m Merchant, read *sharedRead) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.latest[m] == read {
+		delete(s.latest, m)
+	}
+	close(read.done)
+}
+
+// wait returns what the read found, or nil if it fails or takes too long.
+func (read *sharedRead) wait(ctx context.Context, patience time.Duration) *listing {
+	timer := time.NewTimer(patience)
+	defer timer.Stop()
+	select {
+	case <-read.done:
+		return read.found
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+// shareNewest is readNewest, by a read that may serve other lists too.
+func (list *listing) shareNewest(ctx context.Context) error {
+	read, mustSend := list.l.reads.join(list.m, list.limit)
+	if !mustSend {
+		if found := read.wait(ctx, sharedPatience); found != nil {
+			list.copyFrom(found)
+			return nil
+		}
+		// The sender's error may be due to its own context, so each list gets one of its own.
+		return list.readNewest(ctx)
+	}
+	defer list.l.reads.finish(list.m, read)
+	if read.joined == 0 {
+		return list.readNewest(ctx)
+	}
+	longest := list.l.newListing(list.m, read.limit, math.MaxInt)
+	if err := longest.readNewest(ctx); err != nil {
+		return err
+	}
+	read.found = longest
+	list.copyFrom(longest)
+	return nil
+}
+
+// copyFrom starts list with the first read of another, whose limits are no lower.
+func (list *listing) copyFrom(other *listing) {
+	list.history, list.moreInGroup = other.history, other.moreInGroup
+	if len(other.entries) == 0 {
+		return
+	}
+	list.entries = make([]Entry, 0, min(list.limit, len(other.entries)))
+	for _, e := range other.entries {
+		if list.add(e); list.complete() {
+			break
+		}
+	}
+	unshareData(list.entries)
+}
