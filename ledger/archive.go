@@ -18,23 +18,11 @@ const (
 	// roundIDs is the most IDs that one round moves, which takes about 20 MB of
 	// memory. Each round can cost the posts in flight a retry.
 	roundIDs = 100_000
-	// copyBytes keeps a write of copies under the size at which a busy node puts it behind
-	// posts. History would then arrive faster than it leaves just when that matters most.
-	copyBytes = 24 << 10
-	// copyWrites is how many of those are in flight, which is a whole page of entries.
-	copyWrites = 192
-	// moveKeys is the most entries that are read and then deleted at a time, which one batch allows.
-	moveKeys = 10_000
-	// deletesPerBatch keeps a batch of usual IDs under that size too.
-	deletesPerBatch = 200
 	// purgeWrites is how many batches of deletes are in flight.
 	purgeWrites = 64
 	// purgePause lets posters learn of a round before its purge could turn them away. With no
 	// pause, rounds can follow each other faster than a distant post can look and then write.
 	purgePause = 300 * time.Millisecond
-	// A sweep that keeps up has one part in gentleness of those writes in flight, which is about
-	// 600 KB. Nodes that take a whole page at once are slow to fail over for the next 2 s.
-	gentleness = 8
 )
 
 // move is one pass of archiving.
@@ -43,25 +31,12 @@ type move struct {
 	m Merchant
 	// first and last are the numbers of the entries to move.
 	first, last int64
-	// sweeping means that posts began it, and are probably going on.
-	sweeping bool
+	// pace is set if posts began the pass, and so are probably going on.
+	pace *pace
 	// asOf covers every range that the pass relies on, or else the pass must begin again.
 	asOf checkpoint
 	// checking is the latest check that had begun before the pass copied anything.
 	checking int64
-}
-
-// inFlight returns how many writes to keep in flight, of the most that are allowed. A sweep
-// uses them all once its entries and those posted since make more than two pages.
-func (v move) inFlight(ctx context.Context, most int) (int, error) {
-	if !v.sweeping {
-		return most, nil
-	}
-	h, _, err := v.readHead(ctx, v.m)
-	if err != nil || h.seq-v.first > 2*moveKeys {
-		return most, err
-	}
-	return most / gentleness, nil
 }
 
 // Archive moves all but the newest keep of m's entries, with their IDs and its
@@ -79,12 +54,23 @@ func (l *Ledger) Archive(ctx context.Context, m Merchant, keep int64) (int64, er
 	if err := m.check(); err != nil {
 		return 0, err
 	}
-	return l.archive(ctx, m, keep, false)
+	return l.archive(ctx, m, keep, nil)
 }
 
 // oldestLive returns m's head, and the number of the oldest entry in its group, or 1.
 func (l *Ledger) oldestLive(ctx context.Context, m Merchant) (head, int64, error) {
-	h, oldest, err := l.readHead(ctx, m, client.Scan(m.keys().entries(liveEntries, 1, maxSeq), client.ScanOptions{MaxKeys: 1}))
+	stored, err := l.get(ctx, m.keys().of(movedKey))
+	if err != nil {
+		return head{}, 1, err
+	}
+	moved, err := m.parseFingerprint(stored.Ops[0])
+	if err != nil {
+		return head{}, 1, err
+	}
+	// A scan from the first entry would step over all those that were lately deleted.
+	in := l.history(m)
+	_ = in.saw(stored) // The first result is never of another history.
+	h, oldest, err := in.readHead(ctx, client.Scan(m.keys().entries(liveEntries, moved.last+1, maxSeq), client.ScanOptions{MaxKeys: 1}))
 	if err != nil || len(oldest[0].Kvs) == 0 {
 		return h, 1, err
 	}
@@ -92,16 +78,16 @@ func (l *Ledger) oldestLive(ctx context.Context, m Merchant) (head, int64, error
 	return h, e.Seq, err
 }
 
-// archive is Archive, which gives way to posts if it is sweeping.
-func (l *Ledger) archive(ctx context.Context, m Merchant, keep int64, sweeping bool) (int64, error) {
+// archive is Archive, at the given pace.
+func (l *Ledger) archive(ctx context.Context, m Merchant, keep int64, pace *pace) (int64, error) {
 	for {
-		if last, err := l.archiveOnce(ctx, m, keep, sweeping); !errors.Is(err, errRecovered) {
+		if last, err := l.archiveOnce(ctx, m, keep, pace); !errors.Is(err, errRecovered) {
 			return last, err
 		}
 	}
 }
 
-func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweeping bool) (int64, error) {
+func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, pace *pace) (int64, error) {
 	asOf, err := l.checkedSince(ctx, m, client.Result{})
 	if err != nil {
 		return 0, err
@@ -128,7 +114,7 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweepi
 		}
 		spared = 0
 	}
-	v := move{Ledger: l, m: m, first: oldest, last: last, sweeping: sweeping, asOf: asOf, checking: checking}
+	v := move{Ledger: l, m: m, first: oldest, last: last, pace: pace, asOf: asOf, checking: checking}
 	if err := v.ids(ctx, spared); err != nil {
 		return 0, err
 	}
@@ -143,25 +129,27 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, sweepi
 func (v move) ids(ctx context.Context, spared int64) error {
 	k := v.m.keys()
 	var round []*client.KeyValue
-	for kv, err := range v.kv.All(ctx, k.ids(liveIDs, "", ""), client.ScanOptions{}) {
+	for page, err := range v.pages(ctx, k.ids(liveIDs, "", "")) {
 		if err != nil {
 			return err
 		}
-		record, err := v.m.parseIDRecord(k.nameIn(liveIDs, kv.Key), kv.Value)
-		switch {
-		case err != nil:
-			return err
-		case record.refusal != "" && spared > 0:
-			spared--
-		case record.seq <= v.last:
-			// The page's memory is not kept for the sake of a few records.
-			round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision})
-		}
-		if len(round) == roundIDs {
-			if err := v.round(ctx, round); err != nil {
+		for _, kv := range page {
+			record, err := v.m.parseIDRecord(k.nameIn(liveIDs, kv.Key), kv.Value)
+			switch {
+			case err != nil:
 				return err
+			case record.refusal != "" && spared > 0:
+				spared--
+			case record.seq <= v.last:
+				// The page's memory is not kept for the sake of a few records.
+				round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision})
 			}
-			round = round[:0]
+			if len(round) == roundIDs {
+				if err := v.round(ctx, round); err != nil {
+					return err
+				}
+				round = round[:0]
+			}
 		}
 	}
 	if len(round) == 0 {
@@ -207,17 +195,14 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 		return err
 	}
 
-	limit, err := v.inFlight(ctx, purgeWrites)
-	if err != nil {
-		return err
-	}
 	purges, ctx := errgroup.WithContext(ctx)
-	purges.SetLimit(limit)
-	for chunk := range slices.Chunk(records, deletesPerBatch) {
-		ops := []client.Op{k.head().field(purgedField).Raise(round)}
-		for _, kv := range chunk {
-			ops = append(ops, client.Delete(string(kv.Key)))
+	purges.SetLimit(purgeWrites)
+	for len(records) > 0 {
+		ops, cost := []client.Op{k.head().field(purgedField).Raise(round)}, 0
+		for ; len(records) > 0 && cost < writeCost; records = records[1:] {
+			ops, cost = append(ops, client.Delete(string(records[0].Key))), cost+keyCost+len(records[0].Key)
 		}
+		v.pace.wait(cost)
 		purges.Go(func() error {
 			_, err := v.purge(ctx, revision, ops...)
 			return err
@@ -299,92 +284,6 @@ func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) ([]*c
 		return nil, errRecovered
 	}
 	return result.Ops[1].Batch.Results, nil
-}
-
-// entries moves the entries up to last, oldest first, so that those left in the
-// group never have a gap. No post depends on where an entry is.
-func (v move) entries(ctx context.Context) error {
-	if v.last < v.first {
-		return nil
-	}
-	revision, err := v.touch(ctx)
-	if err != nil {
-		return err
-	}
-	k := v.m.keys()
-	keyOf := k.moved(liveEntries, archiveEntries)
-	if v.asOf > 0 {
-		keyOf = v.stampedEntry
-	}
-	for rest := k.entries(liveEntries, 1, v.last); rest.Start < rest.End; {
-		page, err := v.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: moveKeys})
-		if err != nil || len(page.KeyValues) == 0 {
-			return err
-		}
-		extend, err := v.extendFingerprint(ctx, page.KeyValues)
-		if err != nil {
-			return err
-		}
-		copies := copyKeys{}
-		if err := v.copyAll(ctx, page.KeyValues, keyOf, copies); err != nil {
-			return err
-		}
-		if err := v.stillHave(ctx, copies); err != nil {
-			return err
-		}
-		rest.Start = string(page.KeyValues[len(page.KeyValues)-1].Key) + "\x00"
-		if _, err := v.purge(ctx, revision, client.DeleteRange(client.Span{Start: string(page.KeyValues[0].Key), End: rest.Start}), extend); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// copyKeys has one key for each range that took some copies.
-type copyKeys map[uint64]string
-
-// moved gives each key the same name in another place.
-func (k keys) moved(from, to string) func(*client.KeyValue) string {
-	return func(kv *client.KeyValue) string { return k.of(to) + k.nameIn(from, kv.Key) }
-}
-
-// copyAll writes each value, unchanged, under another key, and adds to copies. A copy may
-// arrive late or twice. Values change only in a recovery: see stamp.
-func (v move) copyAll(ctx context.Context, kvs []*client.KeyValue, keyOf func(*client.KeyValue) string, copies copyKeys) error {
-	limit, err := v.inFlight(ctx, copyWrites)
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex
-	note := func(inRange uint64, key []byte) {
-		mu.Lock()
-		defer mu.Unlock()
-		copies[inRange] = string(key)
-	}
-	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(limit)
-	for len(kvs) > 0 {
-		var pairs []*client.Pair
-		for size := 0; len(kvs) > 0 && len(pairs) < pageKeys && size < copyBytes; kvs = kvs[1:] {
-			pair := &client.Pair{Key: []byte(keyOf(kvs[0])), Value: kvs[0].Value}
-			pairs, size = append(pairs, pair), size+len(pair.Key)+len(pair.Value)
-		}
-		writes.Go(func() error { return v.putAll(ctx, pairs, note) })
-	}
-	return writes.Wait()
-}
-
-// putAll takes one write for each range that has some of the keys, and shows note the first.
-func (l *Ledger) putAll(ctx context.Context, pairs []*client.Pair, note func(inRange uint64, key []byte)) error {
-	for len(pairs) > 0 {
-		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.PutManyInFirstRange(pairs)}})
-		if err != nil {
-			return err
-		}
-		note(result.Range, pairs[0].Key)
-		pairs = pairs[result.Ops[0].Number:]
-	}
-	return nil
 }
 
 // maxRounds is far more merchants than are large enough to archive.

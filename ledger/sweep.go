@@ -119,6 +119,7 @@ func (l *Ledger) sweep(ctx context.Context, m Merchant) error {
 		return err
 	}
 
+	pace := &pace{step: l.sweeps.step}
 	var renewing sync.WaitGroup
 	done := make(chan struct{})
 	renewing.Go(func() {
@@ -127,31 +128,37 @@ func (l *Ledger) sweep(ctx context.Context, m Merchant) error {
 			case <-done:
 				return
 			case <-time.After(renewEvery):
-				_, _ = l.kv.Do(ctx, claim) // At worst, another client joins in.
+				// If this fails, the worst that can happen is that another client joins in.
+				if result, err := l.kv.Do(ctx, claim); err == nil {
+					pace.written.Store(result.Ops[0].Number)
+				}
 			}
 		}
 	})
-	err = l.catchUp(ctx, m, h.written)
+	err = l.catchUp(ctx, m, h.written, pace)
 	close(done)
 	renewing.Wait()
 	_, released := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Delete(k.of(sweepKey))}})
 	return errors.Join(err, released)
 }
 
-func (l *Ledger) catchUp(ctx context.Context, m Merchant, written int64) error {
+func (l *Ledger) catchUp(ctx context.Context, m Merchant, written int64, pace *pace) error {
 	newest := client.ScanOptions{Reverse: true, MaxKeys: keepEntries, MaxBytes: keepBytes}
+	pace.moved.Store(written - l.sweeps.step)
 	for {
+		pace.written.Store(written)
 		kept, err := l.kv.Scan(ctx, m.keys().entries(liveEntries, 1, maxSeq), newest)
 		if err != nil {
 			return err
 		}
-		if _, err := l.archive(ctx, m, max(1, int64(len(kept.KeyValues))), true); err != nil {
+		if _, err := l.archive(ctx, m, max(1, int64(len(kept.KeyValues))), pace); err != nil {
 			return err
 		}
 		h, _, err := l.readHead(ctx, m)
 		if err != nil || h.written-written < l.sweeps.step {
 			return err
 		}
+		pace.moved.Store(written)
 		written = h.written
 	}
 }
