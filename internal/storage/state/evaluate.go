@@ -53,7 +53,7 @@ type Evaluation struct {
 // NewEvaluator starts from st. The store must have every write up to st, but for those
 // that are then given to Inherit, and there must be no later one in the range's log.
 func (e *Engine) NewEvaluator(st *replica.State) *Evaluator {
-	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, lost: st.Lost, pending: newPending()}
+	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, lost: st.Lost}
 }
 
 // Inherit takes the effects of the last writes before the first evaluation, which the store may

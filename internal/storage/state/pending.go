@@ -2,8 +2,8 @@ package state
 
 import (
 	"bytes"
-
-	"github.com/tidwall/btree"
+	"slices"
+	"unsafe"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -12,10 +12,12 @@ import (
 // pending holds the changes of the writes that a holder has evaluated and the store does
 // not have yet. Evaluating over them lets writes to one key share a round trip.
 type pending struct {
-	// latest has the last change to each of the store's keys.
-	latest *btree.BTreeG[pendingChange]
-	// changes has them all, oldest first.
-	changes []pendingChange
+	// changes has them all, oldest first, and forgotten counts those that came before.
+	changes   []pendingChange
+	forgotten int
+	// latest has the position of the last change to each of the store's keys, counting the forgotten
+	// ones. It is not ordered, since every write looks keys up and few scan.
+	latest map[string]int
 }
 
 type pendingChange struct {
@@ -25,28 +27,52 @@ type pendingChange struct {
 	write uint64
 }
 
-func newPending() pending {
-	less := func(a, b pendingChange) bool { return bytes.Compare(a.key, b.key) < 0 }
-	return pending{latest: btree.NewBTreeGOptions(less, btree.Options{NoLocks: true})}
-}
+// smallPending is the most changes whose memory a range keeps while it has none in flight.
+const smallPending = 8
+
+// name returns the key as a string without copying it. The effects that it is a part of never change.
+func (c pendingChange) name() string { return unsafe.String(unsafe.SliceData(c.key), len(c.key)) }
 
 func (p *pending) add(c pendingChange) {
-	p.latest.Set(c)
+	if p.latest == nil {
+		p.latest = map[string]int{}
+	}
+	p.latest[c.name()] = p.forgotten + len(p.changes)
 	p.changes = append(p.changes, c)
 }
 
 func (p *pending) get(key []byte) (value []byte, changed bool) {
-	c, changed := p.latest.Get(pendingChange{key: key})
-	return c.value, changed
+	at, changed := p.latest[string(key)]
+	if !changed {
+		return nil, false
+	}
+	return p.changes[at-p.forgotten].value, true
+}
+
+// sorted returns the last change to each key of x, in key order.
+func (p *pending) sorted(x extent) (found []pendingChange) {
+	for i, c := range p.changes {
+		if x.contains(c.key) && p.latest[c.name()] == p.forgotten+i {
+			found = append(found, c)
+		}
+	}
+	slices.SortFunc(found, func(a, b pendingChange) int { return bytes.Compare(a.key, b.key) })
+	return found
 }
 
 // forget drops the changes of the writes up to and including through.
 func (p *pending) forget(through uint64) {
-	for len(p.changes) > 0 && p.changes[0].write <= through {
-		if last, _ := p.latest.Get(p.changes[0]); last.write <= through {
-			p.latest.Delete(p.changes[0])
+	for ; len(p.changes) > 0 && p.changes[0].write <= through; p.forgotten++ {
+		if name := p.changes[0].name(); p.latest[name] == p.forgotten {
+			delete(p.latest, name)
 		}
 		p.changes[0], p.changes = pendingChange{}, p.changes[1:]
+	}
+	if len(p.changes) == 0 {
+		if p.forgotten > smallPending {
+			p.latest, p.changes = nil, nil // A map never shrinks.
+		}
+		p.forgotten = 0
 	}
 }
 
@@ -73,19 +99,10 @@ func (v pendingView) Get(key []byte) (batch.Record, error) {
 
 func (v pendingView) Scan(span keys.Span, reverse bool, visit func([]byte, batch.Record) bool) error {
 	x := dataExtent(extent{}, v.stored.space, span)
-	it := v.pending.latest.Iter()
-	defer it.Release()
-	advance, sign := it.Next, 1
-	var valid bool
+	changes, sign := v.pending.sorted(x), 1
 	if reverse {
-		advance, sign = it.Prev, -1
-		if it.Seek(pendingChange{key: x.hi}) {
-			valid = it.Prev()
-		} else {
-			valid = it.Last()
-		}
-	} else {
-		valid = it.Seek(pendingChange{key: x.lo})
+		slices.Reverse(changes)
+		sign = -1
 	}
 
 	more := true
@@ -99,8 +116,8 @@ func (v pendingView) Scan(span keys.Span, reverse bool, visit func([]byte, batch
 	}
 	// showPending shows the changes up to and including key, or all of them if key is nil.
 	showPending := func(key []byte) (shadowed bool) {
-		for ; more && valid && x.contains(it.Item().key); valid = advance() {
-			c := it.Item()
+		for ; more && len(changes) > 0; changes = changes[1:] {
+			c := changes[0]
 			if key != nil && sign*bytes.Compare(c.key, key) > 0 {
 				break
 			}
