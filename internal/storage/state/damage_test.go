@@ -603,7 +603,8 @@ func TestRewrittenValueCostsOnlyItsKey(t *testing.T) {
 		key := dataKey(nil, api.Space_SPACE_USER, []byte(shopKey(3)))
 		record := []byte(s.dump(dataPrefix)[string(key)])
 		record[len(record)-1]++
-		must(t, s.db.Set(key, record, pebble.NoSync))
+		s.w.set(key, record)
+		must(t, s.w.Commit())
 		if err := find(s); !IsDamage(err) || s.lost(shopKey(3)+"/other") {
 			t.Errorf("%s gave %v, and the losses are %v", name, err, s.Losses())
 		}

@@ -52,8 +52,9 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys
 	done := len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil
 	if done {
 		// One lookup is one instant by itself.
-		r.view.cursor, r.view.latest, r.view.rows = cursor{}, e.db, &e.rows
+		r.view.follow(e)
 		err = r.read(req, desc, lost, resp)
+		err = cmp.Or(err, r.view.unfollow())
 		done = err != nil || !req.WantRevision || unchanged(resp)
 	}
 	if !done {

@@ -33,8 +33,8 @@ type view struct {
 	value []byte
 }
 
-// follow makes the view show e's latest commit, for lookups that mostly find nothing, as a
-// write's do. The caller must call unfollow.
+// follow makes the view show e's latest commit, and makes lookups that find nothing cheap.
+// The caller must call unfollow.
 func (v *view) follow(e *Engine) {
 	v.cursor, v.latest, v.rows, v.following = cursor{}, e.db, &e.rows, true
 }
