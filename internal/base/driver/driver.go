@@ -1,0 +1,225 @@
+// Package driver does a node's ordinary work on one goroutine, since waking a thread costs more
+// than serving a request. In each pass the driver reads the sockets that it has been lent, runs
+// the requests that they brought, turns the store's loop, stores what that committed, and answers.
+//
+// Three rules keep that from costing anything but a millisecond's wait:
+//
+//   - No step holds up the others for long. Requests and commits can wait on the disk, and a turn
+//     of the loop can have a whole failover to do. A watchdog then starts a new driver, which goes
+//     on with the pass. The old one finishes its step as any worker would, and ends.
+//   - Each step has a budget, and what is left waits for the next pass or goes to workers.
+//   - A driver that needs most of a core hands its busiest clients back to their own goroutines.
+//
+// Sockets can be lent only on Linux. Elsewhere the driver just turns the loop.
+package driver
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// tick is the time from one pass to the next while the driver lets work gather.
+	tick = time.Millisecond
+	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.
+	stepBudget = time.Millisecond
+)
+
+// Requests is the queue in which sources leave the requests that they have read.
+type Requests interface {
+	// RunQueued runs at most so many on the caller's goroutine, for about budget, and sets
+	// workers to the rest. It may wait on the disk.
+	RunQueued(most int, budget time.Duration)
+	// Start sets workers to all of them. It must not block.
+	Start()
+}
+
+// Driver is safe for concurrent use. Its zero value is ready to Run.
+type Driver struct {
+	// These are set before the first pass.
+	poller   *poller
+	requests Requests
+	// ended gets the reason why the loop will not be turned again.
+	ended chan error
+
+	// running has the watchdog, the driver, and the former drivers that are finishing a step.
+	running sync.WaitGroup
+	stopped atomic.Bool
+	// resting is a restState.
+	resting  atomic.Uint32
+	watchdog watchdog
+	sources  sources
+	counts   struct{ passes, reliefs, handedBack atomic.Uint64 }
+
+	// inRequests and inLoop mean that some driver, present or former, is in that step.
+	// rounds belongs to that one while inLoop is set, and otherwise to the present driver.
+	inRequests, inLoop atomic.Bool
+	rounds             rounds
+
+	// The rest belongs to the present driver, and passes to the one that relieves it.
+
+	// step is the next step of the pass that began at began.
+	step  step
+	began clock.Mono
+	// queued counts the requests that this pass has read, and commit is what its turn has left to store.
+	queued int
+	commit func()
+	// peers and clients have the sources that are to be read, and answers those that are to be flushed.
+	peers, clients, answers agenda
+	load                    load
+	rhythm                  rhythm
+	threads                 threads
+}
+
+// Run makes passes until the loop fails, or until a turn has followed the end of ctx. It then hands
+// back every socket, and the loop is the caller's again. Close must follow.
+func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
+	poller, err := newPoller()
+	if err != nil {
+		return fmt.Errorf("set up the polling of sockets: %w", err)
+	}
+	d.poller, d.requests, d.ended = poller, requests, make(chan error, 1)
+	d.rounds.ctx, d.rounds.loop = ctx, loop
+	d.sources.open(poller)
+	defer context.AfterFunc(ctx, d.Prompt)()
+	d.running.Go(d.watch)
+	d.running.Go(d.drive)
+	err = <-d.ended
+	d.sources.close()
+	d.stopped.Store(true)
+	d.rouse()
+	poller.stopAlarm()
+	return err
+}
+
+// Close waits for the requests and the commit that Run has left on their way, which a stalled
+// disk can put off for ever.
+func (d *Driver) Close() {
+	if d.running.Wait(); d.poller != nil {
+		d.poller.close()
+	}
+}
+
+// Counts only rise.
+type Counts struct {
+	Passes uint64
+	// Reliefs counts the drivers that were replaced because one step took too long.
+	Reliefs uint64
+	// HandedBack counts the clients that went back to goroutines because the driver was too busy.
+	HandedBack uint64
+}
+
+// Counts returns what the driver has done so far.
+func (d *Driver) Counts() Counts {
+	return Counts{d.counts.passes.Load(), d.counts.reliefs.Load(), d.counts.handedBack.Load()}
+}
+
+// step is one part of a pass.
+type step uint8
+
+const (
+	readStep step = iota
+	requestsStep
+	turnStep
+	commitStep
+	answerStep
+	restStep
+	steps
+)
+
+// drive makes passes until its goroutine is relieved. A new driver first finishes the pass of the
+// old one. If it began another, requests that keep missing the cache could starve the loop.
+func (d *Driver) drive() {
+	for drives := true; drives; {
+		present := d.step
+		d.step = (present + 1) % steps
+		switch present {
+		case readStep:
+			d.read()
+		case requestsStep:
+			drives = d.runRequests()
+		case turnStep:
+			drives = d.turn()
+		case commitStep:
+			drives = d.runCommit()
+		case answerStep:
+			d.answer()
+		case restStep:
+			d.rest()
+			drives = !d.stopped.Load()
+		}
+	}
+}
+
+// read begins a pass. Peers have a budget of their own, so that no crowd of clients delays them.
+func (d *Driver) read() {
+	d.counts.passes.Add(1)
+	d.began, d.watchdog.set = clock.Monotonic(), false
+	d.sources.eachEvent(d.poller.events(), func(s *Source) {
+		s.arrived = true
+		d.readsOf(s).add(&s.reading)
+	})
+	for _, reads := range [...]*agenda{&d.peers, &d.clients} {
+		reads.serve(func(s *Source, now clock.Mono) clock.Mono {
+			got := s.read(now)
+			d.queued += got.Requests
+			d.load.add(s, got)
+			return got.Again
+		})
+	}
+}
+
+func (d *Driver) readsOf(s *Source) *agenda {
+	if s.kind == Peer {
+		return &d.peers
+	}
+	return &d.clients
+}
+
+// runRequests runs no more than the pass has read. The queue also has the requests of clients that
+// are on goroutines, and taking those on would make one core the limit again.
+func (d *Driver) runRequests() (drives bool) {
+	count := d.queued
+	if d.queued = 0; count == 0 {
+		return true
+	}
+	if !d.inRequests.CompareAndSwap(false, true) {
+		// A former driver still waits on the disk, so this one probably would too.
+		d.requests.Start()
+		return true
+	}
+	defer d.inRequests.Store(false)
+	return d.risk(func() { d.requests.RunQueued(count, stepBudget) })
+}
+
+func (d *Driver) runCommit() (drives bool) {
+	commit := d.commit
+	switch d.commit = nil; {
+	case commit == nil:
+	case d.sources.refusesClients.Load():
+		d.running.Go(commit)
+	default:
+		return d.risk(commit)
+	}
+	return true
+}
+
+func (d *Driver) answer() {
+	d.sources.eachWoken(func(s *Source) {
+		if !s.begun {
+			// Its last reader may have left frames in its buffer, of which the socket says nothing.
+			s.begun, s.arrived = true, true
+			d.readsOf(s).add(&s.reading)
+		}
+		d.answers.add(&s.flushing)
+	})
+	d.answers.serve(func(s *Source, now clock.Mono) clock.Mono {
+		d.load.add(s, Outcome{})
+		return s.flush(now)
+	})
+}

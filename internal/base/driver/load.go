@@ -1,0 +1,109 @@
+package driver
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// reviewEvery is how often the driver weighs its load.
+	reviewEvery = 50 * time.Millisecond
+	// A driver that works for more than tooBusy of its time hands clients back, since requests
+	// would begin to queue behind each other. It aims for hasRoom, and takes new ones only below that.
+	tooBusy, hasRoom = 0.75, 0.6
+	// longestPass is what the budgets add up to. A longer pass was waiting for a core, which
+	// more goroutines would not help.
+	longestPass = 4*stepBudget + patience
+)
+
+// load is what the driver has done since its last review.
+type load struct {
+	since            clock.Mono
+	worked           time.Duration
+	frames, requests int
+	// clients lists those whose weight is above zero.
+	clients []*Source
+}
+
+// add counts one call to a source's handler.
+func (l *load) add(s *Source, got Outcome) {
+	l.frames, l.requests = l.frames+got.Frames, l.requests+got.Requests
+	if s.kind == Client {
+		if s.weight == 0 {
+			l.clients = append(l.clients, s)
+		}
+		s.weight += 1 + got.Requests
+	}
+}
+
+// review follows each pass.
+func (d *Driver) review(now clock.Mono) {
+	l := &d.load
+	l.worked += min(now.Sub(d.began), longestPass)
+	length := now.Sub(l.since)
+	if length < reviewEvery {
+		return
+	}
+	ticks, busy := float64(length)/float64(tick), float64(l.worked)/float64(length)
+	d.rhythm.review(now, float64(l.frames)/ticks, float64(l.requests)/ticks)
+	d.sources.refusesClients.Store(busy > hasRoom)
+	if busy > tooBusy {
+		for _, s := range busiest(l.clients, 1-hasRoom/busy) {
+			d.counts.handedBack.Add(1)
+			s.shed.Store(true)
+			s.Release()
+		}
+	}
+	for _, s := range l.clients {
+		s.weight = 0
+	}
+	clear(l.clients)
+	*l = load{since: now, clients: l.clients[:0]}
+}
+
+// busiest sorts the clients, and returns the fewest that make up a share of their weight.
+func busiest(clients []*Source, share float64) []*Source {
+	slices.SortFunc(clients, func(a, b *Source) int { return b.weight - a.weight })
+	total := 0
+	for _, s := range clients {
+		total += s.weight
+	}
+	count := 0
+	for taken := 0; float64(taken) < share*float64(total); count++ {
+		taken += clients[count].weight
+	}
+	return clients[:count]
+}
+
+const (
+	// Work gathers for a tick from startGathering frames a tick, and until there are fewer than
+	// stopGathering. Below that, ticks would wake the driver more often than the frames do.
+	startGathering, stopGathering = 1.5, 1.0
+	// promptFor is how long the driver answers at once after it has found that gathering slows its callers.
+	promptFor = 2 * time.Second
+)
+
+// rhythm chooses between a pass for each event, which answers soonest, and a pass each tick, which costs least.
+type rhythm struct {
+	gathers bool
+	// before is the requests a tick just before gathering began, until the next review.
+	before float64
+	// promptUntil is the earliest that gathering may begin again.
+	promptUntil clock.Mono
+}
+
+// review takes the frames and the requests a tick since the last one.
+func (r *rhythm) review(now clock.Mono, frames, requests float64) {
+	switch {
+	case !r.gathers:
+		r.gathers, r.before = frames >= startGathering && now >= r.promptUntil, requests
+	case r.before >= startGathering && requests < r.before/2:
+		// The callers send each request only once the last is answered, so a tick's wait is not
+		// a small delay to them but a limit on their rate.
+		r.gathers, r.promptUntil = false, now.Add(promptFor)
+	default:
+		r.gathers, r.before = frames >= stopGathering, 0
+	}
+}

@@ -1,0 +1,82 @@
+package driver
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+func TestWhenWorkGathers(t *testing.T) {
+	for _, c := range []struct {
+		name string
+		// These are the requests a tick while the driver answers at once, and while it gathers. Each has a frame.
+		prompt, gathered float64
+		peers            float64
+		// want is how many of 100 reviews end with the driver gathering.
+		want int
+	}{
+		{name: "an idle node", peers: 0.14},
+		{name: "a light load", prompt: 1, gathered: 1, peers: 0.4},
+		{name: "the peak", prompt: 4.4, gathered: 4.4, peers: 1, want: 100},
+		{name: "a node that only follows", peers: 2, want: 100},
+		{name: "one caller that waits for each answer", prompt: 10, gathered: 1, want: 3},
+		{name: "so many of those that they keep the node busy", prompt: 60, gathered: 50, want: 100},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			var r rhythm
+			got := 0
+			for review := range 100 {
+				requests := c.prompt
+				if r.gathers {
+					requests = c.gathered
+				}
+				if r.review(clock.Mono(1).Add(time.Duration(review)*reviewEvery), requests+c.peers, requests); r.gathers {
+					got++
+				}
+			}
+			if got != c.want {
+				t.Errorf("it gathered after %d reviews, want %d", got, c.want)
+			}
+		})
+	}
+}
+
+func TestAStepThatRunsOutOfTimeStarvesNobody(t *testing.T) {
+	var a agenda
+	for fd := range 3 {
+		a.add(&entry{source: &Source{fd: fd}})
+	}
+	var order []int
+	for range 6 {
+		a.serve(func(s *Source, now clock.Mono) clock.Mono {
+			order = append(order, s.fd)
+			time.Sleep(stepBudget)
+			return now
+		})
+	}
+	if want := []int{0, 1, 2, 0, 1, 2}; !slices.Equal(order, want) {
+		t.Errorf("six steps called %v, want %v", order, want)
+	}
+}
+
+func TestASourceIsCalledAtTheTimeThatItLastAskedFor(t *testing.T) {
+	var a agenda
+	soon, putOff, cancelled := &entry{source: new(Source)}, &entry{source: new(Source)}, &entry{source: new(Source)}
+	now := clock.Monotonic()
+	for _, e := range []*entry{putOff, soon, cancelled} {
+		a.schedule(e, now.Add(tick), now)
+	}
+	a.schedule(putOff, now.Add(time.Hour), now)
+	a.schedule(cancelled, clock.Never, now)
+	time.Sleep(tick)
+	var called []*Source
+	a.serve(func(s *Source, _ clock.Mono) clock.Mono {
+		called = append(called, s)
+		return clock.Never
+	})
+	if !slices.Equal(called, []*Source{soon.source}) || a.due() != now.Add(time.Hour) {
+		t.Errorf("%d sources were called, and the next is due in %v", len(called), a.due().Sub(now))
+	}
+}

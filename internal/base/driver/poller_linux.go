@@ -1,0 +1,162 @@
+package driver
+
+import (
+	"errors"
+	"os"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const pollsSockets = true
+
+// poller has the driver's sockets in an epoll set of its own, and the watchdog's alarm.
+//
+// The calls that each pass makes never wait, so they do not tell Go's scheduler. That would wake
+// its monitor thread, which costs more than they do.
+type poller struct {
+	sockets int
+	// gate is a second epoll set, which holds only the first, and which Go's runtime watches.
+	// While it is listening, a packet wakes a driver that waits as any goroutine does.
+	gate      watchedFile
+	listening bool
+	// alarm is a timer of the kernel's. One of Go's would wake a thread at each time that it
+	// had been set for, however often it was put off.
+	alarm watchedFile
+
+	// found has the events that have been taken from the kernel and not yet passed on.
+	found  []event
+	buffer [256]unix.EpollEvent
+	// collected is the method collect, as wait needs it.
+	collected func(uintptr) bool
+}
+
+// watchedFile is a descriptor for which a goroutine can wait without a thread.
+type watchedFile struct {
+	*os.File
+	fd  int
+	raw syscall.RawConn
+}
+
+// watch takes the result of a call that opens a descriptor.
+func watch(fd int, err error) (watchedFile, error) {
+	if err != nil {
+		return watchedFile{}, err
+	}
+	err = unix.SetNonblock(fd, true)
+	file := os.NewFile(uintptr(fd), "driver")
+	raw, rawErr := file.SyscallConn()
+	// Setting a deadline fails if the runtime could not watch the descriptor.
+	return watchedFile{file, fd, raw}, errors.Join(err, rawErr, file.SetReadDeadline(time.Time{}))
+}
+
+func newPoller() (*poller, error) {
+	sockets, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	gate, gateErr := watch(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	alarm, alarmErr := watch(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC))
+	p := &poller{sockets: sockets, gate: gate, alarm: alarm}
+	p.collected = func(uintptr) bool { return p.collect() }
+	if err = errors.Join(gateErr, alarmErr); err == nil {
+		err = unix.EpollCtl(gate.fd, unix.EPOLL_CTL_ADD, sockets, new(unix.EpollEvent))
+	}
+	if err != nil {
+		p.close()
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *poller) close() {
+	// Nothing was written to any of them, so an error loses nothing.
+	_, _, _ = unix.Close(p.sockets), p.gate.Close(), p.alarm.Close()
+}
+
+func (p *poller) add(fd int) error {
+	return unix.EpollCtl(p.sockets, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(fd)})
+}
+
+func (p *poller) remove(fd int) {
+	_ = unix.EpollCtl(p.sockets, unix.EPOLL_CTL_DEL, fd, nil) // It fails only if fd was never added.
+}
+
+// events returns the news since the last call, without waiting. It lasts until the next call or wait.
+func (p *poller) events() []event {
+	if len(p.found) == 0 {
+		p.collect()
+	}
+	found := p.found
+	p.found = found[:0]
+	return found
+}
+
+// collect reports whether there is any news.
+func (p *poller) collect() bool {
+	for full := true; full; {
+		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.buffer)), uintptr(len(p.buffer)), 0, 0, 0)
+		if errno != 0 {
+			panic(os.NewSyscallError("epoll_pwait", errno)) // With no timeout, only a bad argument makes it fail.
+		}
+		for _, e := range p.buffer[:n] {
+			p.found = append(p.found, event{fd: int(e.Fd), ended: e.Events&^unix.EPOLLIN != 0})
+		}
+		full = int(n) == len(p.buffer)
+	}
+	return len(p.found) > 0
+}
+
+// listen says whether packets are to end a wait. While they are, each one wakes a thread.
+func (p *poller) listen(on bool) {
+	if on == p.listening {
+		return
+	}
+	var interest unix.EpollEvent
+	if p.listening = on; on {
+		interest.Events = unix.EPOLLIN
+	}
+	if err := unix.EpollCtl(p.gate.fd, unix.EPOLL_CTL_MOD, p.sockets, &interest); err != nil {
+		panic(os.NewSyscallError("epoll_ctl", err)) // It allocates nothing, so only a bad argument makes it fail.
+	}
+}
+
+// setDeadline comes before each wait. An interrupt after it ends that wait, even before it has begun.
+func (p *poller) setDeadline(after time.Duration) {
+	_ = p.gate.SetReadDeadline(time.Now().Add(after)) // It fails only once the poller is closed.
+}
+
+func (p *poller) interrupt() { p.setDeadline(-1) }
+
+// wait returns when there is news, or at the deadline.
+func (p *poller) wait() {
+	_ = p.gate.raw.Read(p.collected) // The only error is the deadline's.
+}
+
+// setAlarm replaces the alarm's time. Zero cancels it.
+func (p *poller) setAlarm(after time.Duration) {
+	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
+	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.alarm.fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
+		panic(os.NewSyscallError("timerfd_settime", errno)) // Only a bad argument makes it fail.
+	}
+}
+
+// awaitAlarm reports false once stopAlarm has been called.
+func (p *poller) awaitAlarm() bool {
+	var rings [8]byte
+	_, err := p.alarm.Read(rings[:])
+	return err == nil
+}
+
+func (p *poller) stopAlarm() {
+	_ = p.alarm.SetReadDeadline(time.Unix(1, 0)) // It fails only once the poller is closed.
+}
+
+// sleepOnThread sleeps without telling Go's scheduler. The signal with which the runtime stops a
+// goroutine ends the sleep, so it holds up no garbage collection.
+func sleepOnThread(length time.Duration) {
+	span := unix.NsecToTimespec(int64(length))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0) // An early end only brings the next pass forward.
+}

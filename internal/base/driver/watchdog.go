@@ -1,0 +1,70 @@
+package driver
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// patience is how long a pass may take before a new driver goes on with it. It is longer than
+// a tick, so that each pass puts the alarm off before it rings, and no thread wakes for it.
+const patience = 2 * time.Millisecond
+
+// watchdog replaces a driver that is held up. It goes by time alone, so it needs to know
+// nothing of where a step can wait: a table's read, a lock and a write stall all look the same.
+type watchdog struct {
+	// risked is not zero while the driver is inside risk. Whoever swaps it for zero decides who drives next.
+	risked atomic.Uint64
+	// rang means that the alarm has rung since it was last set.
+	rang atomic.Bool
+
+	// The rest belongs to the present driver.
+
+	// risks numbers the calls to risk, so that a former driver cannot end a later one's.
+	risks uint64
+	// set means that this pass has set the alarm, and ticking that it has not been cancelled since.
+	set, ticking bool
+}
+
+// risk runs a job that may take long, and reports whether the caller still drives. If not, it must
+// touch nothing that belongs to the present driver.
+func (d *Driver) risk(job func()) (drives bool) {
+	w := &d.watchdog
+	w.risks++
+	mine := w.risks
+	d.setAlarm()
+	w.risked.Store(mine)
+	if w.rang.Swap(false) {
+		// It may have rung before the job was published, and found nobody to relieve.
+		d.poller.setAlarm(patience)
+	}
+	job()
+	return w.risked.CompareAndSwap(mine, 0)
+}
+
+// setAlarm does so once in a pass.
+func (d *Driver) setAlarm() {
+	if w := &d.watchdog; !w.set {
+		w.set, w.ticking = true, true
+		d.poller.setAlarm(patience)
+	}
+}
+
+func (d *Driver) cancelAlarm() {
+	if w := &d.watchdog; w.ticking {
+		w.ticking = false
+		d.poller.setAlarm(0)
+	}
+}
+
+// watch runs until the driver stops.
+func (d *Driver) watch() {
+	for w := &d.watchdog; d.poller.awaitAlarm(); {
+		w.rang.Store(true)
+		if w.risked.Swap(0) != 0 {
+			d.counts.reliefs.Add(1)
+			// The old driver may have been about to run these.
+			d.requests.Start()
+			d.running.Go(d.drive)
+		}
+	}
+}
