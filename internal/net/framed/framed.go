@@ -5,6 +5,8 @@
 // Sending never blocks: the sender's own goroutine encrypts and writes, and only what
 // the socket does not take is left to another. The package sets no limit on that
 // backlog, so a caller must bound it, by Backlog or AwaitBacklog.
+//
+// Receiving needs a goroutine for each connection, unless that lends the connection to a driver.
 package framed
 
 import (
@@ -19,6 +21,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
 // ClientGreeting is the first byte that a client sends to a node's port to speak in
@@ -43,6 +47,11 @@ type Conn struct {
 	// stream is the spool, or TLS on top of it.
 	stream net.Conn
 	in     *bufio.Reader
+	// partial is the start of a frame of partialSize bytes, if Receive has run dry in the middle of one.
+	partial     []byte
+	partialSize int
+	// lendAt is the earliest that the connection is lent to a driver again.
+	lendAt clock.Mono
 }
 
 // Client takes over the dialling end of conn, and closes it on failure. A nil config means
@@ -101,30 +110,49 @@ func (c *Conn) Send(frames ...[]byte) error {
 	return err
 }
 
+// Headroom is how many bytes SendInPlace needs before a frame.
+const Headroom = prefixBytes
+
+// SendInPlace is Send for the one frame that starts at buf[Headroom], and saves copying it.
+func (c *Conn) SendInPlace(buf []byte) error {
+	binary.LittleEndian.PutUint32(buf, uint32(len(buf)-Headroom))
+	_, err := c.stream.Write(buf)
+	return err
+}
+
 // Receive waits for the next frame, which may have at most limit bytes. It uses buf's memory
-// if the frame fits there. After an error the connection must be closed.
+// if the frame fits there. After ErrDry, or after ErrTooLong with a higher limit, the next call
+// goes on with the same frame. After any other error the connection must be closed.
 func (c *Conn) Receive(buf []byte, limit int) ([]byte, error) {
-	prefix, err := c.in.Peek(prefixBytes)
-	if err != nil {
-		return nil, err
+	frame, size := c.partial, c.partialSize
+	if c.partial, c.partialSize = nil, 0; size == 0 {
+		prefix, err := c.in.Peek(prefixBytes)
+		if err != nil {
+			return nil, err
+		}
+		announced := binary.LittleEndian.Uint32(prefix)
+		if int64(announced) > int64(limit) {
+			return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLong, announced, limit)
+		}
+		_, _ = c.in.Discard(prefixBytes) // Peek has buffered them.
+		frame, size = buf[:0], int(announced)
 	}
-	announced := binary.LittleEndian.Uint32(prefix)
-	if int64(announced) > int64(limit) {
-		return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLong, announced, limit)
-	}
-	_, _ = c.in.Discard(prefixBytes) // Peek has buffered them.
-	buf = buf[:0]
-	for size := int(announced); len(buf) < size; {
-		have := len(buf)
-		more := min(size-have, max(3*have, trustedBytes))
-		buf = slices.Grow(buf, more)[:have+more]
-		if _, err := io.ReadFull(c.in, buf[have:]); errors.Is(err, io.EOF) {
+	for len(frame) < size {
+		have := len(frame)
+		if have == 0 || have == cap(frame) {
+			frame = slices.Grow(frame, min(size-have, max(3*have, trustedBytes)))
+		}
+		n, err := c.in.Read(frame[have:min(size, cap(frame))])
+		switch frame = frame[:have+n]; {
+		case err == nil || len(frame) == size:
+		case errors.Is(err, io.EOF):
 			return nil, io.ErrUnexpectedEOF
-		} else if err != nil {
+		default:
+			c.partial, c.partialSize = frame, size
 			return nil, err
 		}
 	}
-	return buf, nil
+	return frame, nil
 }
 
 // Backlog returns how many bytes have been sent that the socket has yet to take.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/attributes"
@@ -130,7 +131,7 @@ func (i *insister) connect(ctx context.Context, addr string, insist bool) (net.C
 }
 
 // IsClosed reports whether this process has closed conn.
-func IsClosed(conn *net.TCPConn) bool {
+func IsClosed(conn syscall.Conn) bool {
 	raw, err := conn.SyscallConn()
 	return err != nil || raw.Control(func(uintptr) {}) != nil
 }

@@ -26,7 +26,7 @@ type certified struct {
 }
 
 type certifiedConn struct {
-	tcp *net.TCPConn
+	tcp socket
 	// admit is called once the other end has proved who it is, and may refuse it.
 	admit func() bool
 	// chains is nil until then.
@@ -34,7 +34,7 @@ type certifiedConn struct {
 }
 
 // expect must come before the connection's handshake.
-func (c *certified) expect(tcp *net.TCPConn, admit func() bool) {
+func (c *certified) expect(tcp socket, admit func() bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.conns == nil {

@@ -33,11 +33,11 @@ const (
 // full, since gRPC sets no socket options on a connection that is wrapped.
 type connCount struct {
 	mu    sync.Mutex
-	conns []*net.TCPConn
+	conns []socket
 }
 
 // add reports whether there was room for conn.
-func (c *connCount) add(conn *net.TCPConn, limit int) bool {
+func (c *connCount) add(conn socket, limit int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	room := c.under(limit)
@@ -56,7 +56,7 @@ func (c *connCount) hasRoom(limit int) bool {
 // under needs the lock.
 func (c *connCount) under(limit int) bool {
 	if len(c.conns) >= limit {
-		c.conns = slices.DeleteFunc(c.conns, rpc.IsClosed)
+		c.conns = slices.DeleteFunc(c.conns, func(conn socket) bool { return rpc.IsClosed(conn) })
 	}
 	return len(c.conns) < limit
 }
@@ -71,7 +71,7 @@ func (c *connCount) count() int {
 }
 
 // push is displace without its search for closed connections, which a flood would make it repeat.
-func (c *connCount) push(conn *net.TCPConn, limit int) {
+func (c *connCount) push(conn socket, limit int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.conns) >= limit {
@@ -82,12 +82,12 @@ func (c *connCount) push(conn *net.TCPConn, limit int) {
 }
 
 // displace adds conn, and closes the oldest connection if there is no room.
-func (c *connCount) displace(conn *net.TCPConn, limit int) {
+func (c *connCount) displace(conn socket, limit int) {
 	c.hasRoom(limit)
 	c.push(conn, limit)
 }
 
-func (c *connCount) remove(conn *net.TCPConn) {
+func (c *connCount) remove(conn socket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.Index(c.conns, conn); i >= 0 {
@@ -133,7 +133,7 @@ func (e *Endpoint) hasRoom(g greeting) bool {
 }
 
 // admit reports whether there was room for a client.
-func (e *Endpoint) admit(conn *net.TCPConn, g greeting) bool {
+func (e *Endpoint) admit(conn socket, g greeting) bool {
 	if !e.clients.add(conn, e.clientLimit(g)) {
 		return false
 	}

@@ -154,10 +154,11 @@ func (e *Endpoint) dialer(l lane) rpc.Connector {
 		if err != nil {
 			return nil, err
 		}
+		own := socketFor(l, conn.(*net.TCPConn))
 		if e.opts.DialNodes != nil {
-			e.certified.expect(conn.(*net.TCPConn), func() bool { return true })
+			e.certified.expect(own, func() bool { return true })
 		}
-		wrapped := e.wrap(conn, l, addr)
+		wrapped := e.opts.WrapLink(own, addr)
 		defer context.AfterFunc(ctx, func() { wrapped.Close() })()
 		if _, err := wrapped.Write(greeting); err != nil {
 			return nil, errors.Join(err, wrapped.Close())
@@ -166,11 +167,19 @@ func (e *Endpoint) dialer(l lane) rpc.Connector {
 	}
 }
 
-func (e *Endpoint) wrap(conn net.Conn, l lane, peer string) net.Conn {
-	if l != callLane {
-		conn = framed.Direct(conn)
+// socket is a TCP connection below any wrapper.
+type socket interface {
+	net.Conn
+	syscall.Conn
+}
+
+// socketFor returns the connection as its lane needs it. Whoever may have to close it later must
+// keep the result, since a connection for frames moves to another descriptor when it is lent.
+func socketFor(l lane, tcp *net.TCPConn) socket {
+	if l == clientLane || l == callLane {
+		return tcp // gRPC sets the options of a bare connection only.
 	}
-	return e.opts.WrapLink(conn, peer)
+	return framed.Direct(tcp).(socket)
 }
 
 func (e *Endpoint) accept() {
@@ -206,14 +215,14 @@ func (e *Endpoint) strangersLimit() int {
 func (e *Endpoint) sort(tcp *net.TCPConn) {
 	deadlineErr := tcp.SetReadDeadline(time.Now().Add(greetTimeout))
 	g, err := readGreeting(tcp)
-	l, conn, security := g.lane, net.Conn(tcp), e.opts.ServeClients
+	l, own, security := g.lane, socketFor(g.lane, tcp), e.opts.ServeClients
 	if !g.client() {
 		security = e.opts.ServeNodes
 	}
 	admit := func() bool {
 		e.strangers.remove(tcp)
 		// It is listed before the check, so that a TurnAway at this moment cannot miss it.
-		return !g.client() || e.admit(tcp, g) && !e.turnsAway(g)
+		return !g.client() || e.admit(own, g) && !e.turnsAway(g)
 	}
 	full := err == nil && g.client() && !e.hasRoom(g)
 	switch {
@@ -224,13 +233,14 @@ func (e *Endpoint) sort(tcp *net.TCPConn) {
 		e.strangers.remove(tcp)
 		l = refusedLane
 	case !full && security != nil:
-		e.certified.expect(tcp, admit)
+		e.certified.expect(own, admit)
 	case full || !admit():
 		e.dismiss(tcp)
 		return
 	}
+	conn := net.Conn(own)
 	if !g.client() {
-		conn = e.wrap(conn, l, g.peer)
+		conn = e.opts.WrapLink(conn, g.peer)
 	}
 	select {
 	case e.accepted[l] <- conn:

@@ -26,7 +26,7 @@ type Servers struct {
 	listeners map[lane]*laneListener
 	framed    map[lane]*frameServer
 	// receiver makes the handler of a lane of peers' frames.
-	receiver func() *frameReceiver
+	receiver func(lane) *frameReceiver
 }
 
 // NewServers returns the servers of a node that is not yet serving. Of other
@@ -41,15 +41,19 @@ func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...g
 		return e.former.Load().warn(h, e.notServing())
 	}
 	s := e.newServers(peerpb.UnimplementedPeerServer{}, refuse, clientOpts)
-	s.receiver = func() *frameReceiver { return &frameReceiver{version: e.opts.Version, member: refuse} }
+	s.receiver = func(lane) *frameReceiver { return &frameReceiver{version: e.opts.Version, member: refuse} }
 	return s
 }
 
 // NewServers returns the servers of a cluster member.
 func (t *Transport) NewServers(to Receiver) *Servers {
 	s := t.endpoint.newServers(&peerServer{store: to}, t.checkMember, nil)
-	s.receiver = func() *frameReceiver {
-		return &frameReceiver{version: t.endpoint.opts.Version, member: t.checkMember, store: to, heard: t.cfg.Heard}
+	s.receiver = func(l lane) *frameReceiver {
+		r := &frameReceiver{version: t.endpoint.opts.Version, member: t.checkMember, store: to, heard: t.cfg.Heard}
+		if l == frameLane {
+			r.driver = t.cfg.Driver
+		}
+		return r
 	}
 	return s
 }
@@ -111,8 +115,8 @@ func (s *Servers) Start() {
 	for l, server := range s.byLane() {
 		go server.Serve(s.listeners[l]) //nolint:errcheck // The listener fails only when Stop closes it.
 	}
-	s.framed[frameLane].start(s.receiver().serve)
-	s.framed[heartbeatLane].start(s.receiver().serve)
+	s.framed[frameLane].start(s.receiver(frameLane).serve)
+	s.framed[heartbeatLane].start(s.receiver(heartbeatLane).serve)
 	s.framed[sessionLane].start(s.Sessions)
 }
 

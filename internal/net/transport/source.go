@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/framed"
@@ -24,6 +25,8 @@ type frameReceiver struct {
 	// store and heard are nil if member refuses everyone.
 	store Receiver
 	heard func(ranges.NodeID, string)
+	// driver is nil if each connection is read by its own goroutine.
+	driver *driver.Driver
 
 	mu      sync.Mutex
 	sources map[ranges.NodeID]*frameSource
@@ -92,22 +95,21 @@ func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
 	if conn.Send(ours.encode()) != nil {
 		return
 	}
-	for heardAt := (time.Time{}); ; {
-		frame, err := conn.Receive(nil, rpc.MaxMessage)
+	var heardAt time.Time
+	_ = conn.Each(r.driver, rpc.MaxMessage, func(frame []byte) bool { // The caller learns why it ended by dialling again.
 		switch {
-		case err != nil, shutsOut(r.version, h.newest):
-			return
+		case shutsOut(r.version, h.newest):
+			return false
 		case len(frame) > 0:
-			if !source.deliver(r.store, h.from, frame, conn, number) {
-				return
-			}
+			return source.deliver(r.store, h.from, frame, conn, number)
 		case conn.Send(nil) != nil || conn.Backlog() > maxHandshake:
-			return
+			return false
 		case time.Since(heardAt) >= HeardEvery-pingEvery/2:
 			heardAt = time.Now()
 			r.heard(h.from, h.addr)
 		}
-	}
+		return true
+	})
 }
 
 // deliver reports false if a later connection has taken over.

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -43,6 +44,8 @@ type Config struct {
 	Advance func(version.Stage) error
 	// SnapshotBytesPerSecond is shared by all outgoing snapshots.
 	SnapshotBytesPerSecond int
+	// Driver, if set, reads the frames of peers. It never reads their heartbeats, which no work may delay.
+	Driver *driver.Driver
 }
 
 // Receiver is the store that frames and snapshots are for.

@@ -13,5 +13,6 @@ import "net"
 // A connection is a byte stream, so a cut must not leave a hole in it. Either hold
 // the bytes back until the heal, as TCP would, or discard them and Close the
 // connection at the heal, after which nodes redial within a second. Close must
-// unblock Write. A wrapper should pass on framed.TryWriter, or each frame wakes a goroutine.
+// unblock Write. A wrapper should pass on framed.TryWriter and framed.Lender,
+// or each frame wakes a goroutine.
 type WrapLink func(conn net.Conn, peer string) net.Conn

@@ -39,6 +39,7 @@ type link struct {
 	peer   string
 	opened time.Time
 	in     *flight
+	loan   loan
 	// abandoned is closed at the end of linger.
 	abandoned chan struct{}
 
