@@ -44,7 +44,7 @@ func (p *sharedPort) sort(conn net.Conn, kv api.KVServer) {
 		return
 	}
 	if first[0] == framed.ClientGreeting {
-		kvframes.Serve(p.ctx, must(framed.Server(p.ctx, conn, nil)), kv)
+		kvframes.Serve(p.ctx, must(framed.Server(p.ctx, conn, nil)), kv, nil)
 		conn.Close()
 		return
 	}

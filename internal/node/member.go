@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/health"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
@@ -36,6 +37,7 @@ type member struct {
 	lobby  *lobby
 	marker *marker.Marker
 
+	driver    driver.Driver
 	engine    *state.Engine
 	transport *transport.Transport
 	store     *store.Store
@@ -81,11 +83,12 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 	m.transport = transport.New(p.endpoint, transport.Config{
 		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard, Party: m.party, ProvedOld: m.provedOld, MisledBy: m.misledBy,
 		Dismissed: m.book.dismissed, TrustsDisks: m.countsUnproved, Advance: p.advance, SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
+		Driver: &m.driver,
 	})
 	m.store, err = store.New(store.Config{
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
 		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance,
-		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine,
+		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine, Driver: &m.driver,
 		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log, Version: p.version,
 		Retention: loop.Retention{Extended: loop.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})

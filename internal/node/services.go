@@ -74,7 +74,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	})
 	books := registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, nil))
-	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers) }
+	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers, &m.driver) }
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
 	}))

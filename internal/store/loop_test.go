@@ -20,7 +20,7 @@ func TestLoopThatIsNeverIdleLengthensItsRounds(t *testing.T) {
 			cancel()
 		}
 		holder.loop.Post(overrun, nil)
-		loop.Signal(holder.loop.Prompt)
+		holder.loop.Driver.Prompt()
 	}
 	holder.loop.Post(overrun, nil)
 	c.must(holder.Run(ctx))

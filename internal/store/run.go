@@ -21,55 +21,37 @@ const beatSyncWait = 20 * time.Millisecond
 // error may wrap ErrOldDisk. It returns once no read or worker is in the engine.
 func (s *Store) Run(ctx context.Context) error {
 	defer s.Server.AwaitReads()
+	defer s.loop.Driver.Close()
 	if s.loop.Workers == nil {
-		workers := loop.StartGoroutines()
+		workers := loop.StartGoroutines(s.loop.Driver, func() int { return s.applier.Bytes })
 		s.loop.Workers = workers
 		defer workers.Stop()
 	}
 	beating, stopBeating := context.WithCancel(ctx)
 	defer stopBeating()
 	go s.Peers.RunHeartbeats(beating)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for roundEnds := time.Now(); ; {
-		idle, err := s.Turn()
-		if err != nil && s.loop.Failed != nil {
-			s.loop.Failed(err)
-		}
-		if err != nil || ctx.Err() != nil {
-			return errors.Join(err, s.Stop())
-		}
-		turned := time.Now()
-		// A saturated loop always has a prompt waiting, so a round that is over ends first.
-		if turned.Before(roundEnds) {
-			timer.Reset(roundEnds.Sub(turned))
-			select {
-			case <-s.loop.Prompt:
-				continue
-			case <-timer.C:
-			}
-		}
-		idle = max(idle-time.Since(turned), 0)
-		if s.Woken() {
-			idle = 0
-		}
-		s.Monitor.EndRound(time.Since(roundEnds), idle)
-		timer.Reset(idle)
-		select {
-		case <-s.loop.Wake:
-		case <-timer.C:
-		}
-		roundEnds = time.Now().Add(s.loop.Pulse.Round)
+	err := s.loop.Driver.Run(ctx, drivenLoop{s}, s.loop.Admission)
+	if err != nil && s.loop.Failed != nil {
+		s.loop.Failed(err)
 	}
+	return errors.Join(err, s.Stop())
+}
+
+// drivenLoop implements driver.Loop.
+type drivenLoop struct{ *Store }
+
+func (s drivenLoop) EndRound(late, idle time.Duration) time.Duration {
+	s.Monitor.EndRound(late, idle)
+	return s.loop.Pulse.Round
 }
 
 // Woken reports whether Turn should be called before the time that it asked for.
-func (s *Store) Woken() bool { return len(s.loop.Wake) > 0 }
+func (s *Store) Woken() bool { return s.loop.Woken.Load() }
 
 // Turn does all that is due, and returns how long the loop may then be idle. It
 // is for callers that do not use Run. After an error they must call Stop.
 func (s *Store) Turn() (idle time.Duration, err error) {
-	s.loop.ClearSignals()
+	s.loop.Woken.Store(false) // This comes before the queues are emptied, so that nothing is added unnoticed.
 	// The queues are emptied in the reverse of the order in which they are worked through. So whatever
 	// was added before an item, and should be done before it, is taken with it.
 	requests, evaluated, calls, frames := s.Server.Requests.Take(), s.Server.Evaluated.Take(), s.loop.Calls.Take(), s.Peers.Frames.Take()

@@ -49,19 +49,23 @@ var buffers = sync.Pool{New: func() any { return new([]byte) }}
 // send writes head and then m as one frame. It returns once the socket has taken it, which
 // bounds what a reader that has stopped can make this end keep.
 func send(conn *framed.Conn, head []byte, m message) error {
-	buf := buffers.Get().(*[]byte)
-	size := m.SizeVT()
-	frame := slices.Grow(append((*buf)[:0], head...), size)[:len(head)+size]
-	_, err := m.MarshalToSizedBufferVT(frame[len(head):])
-	if err == nil {
-		err = conn.Send(frame)
-	}
-	*buf = frame
-	buffers.Put(buf)
-	if err != nil || conn.Backlog() == 0 {
+	if err := write(conn, head, m); err != nil || conn.Backlog() == 0 {
 		return err
 	}
 	return conn.AwaitBacklog(0)
+}
+
+// write is send without the wait.
+func write(conn *framed.Conn, head []byte, m message) error {
+	buf := buffers.Get().(*[]byte)
+	defer buffers.Put(buf)
+	size := framed.Headroom + len(head) + m.SizeVT()
+	*buf = slices.Grow((*buf)[:0], size)[:size]
+	copy((*buf)[framed.Headroom:], head)
+	if _, err := m.MarshalToSizedBufferVT(*buf); err != nil {
+		return err
+	}
+	return conn.SendInPlace(*buf)
 }
 
 var messageHead = []byte{byte(kindMessage)}
@@ -83,8 +87,10 @@ type receiver struct {
 }
 
 // next returns a frame, which lasts until the next call.
-func (r *receiver) next() (kind, []byte, error) {
-	frame, err := r.conn.Receive(r.buf, rpc.MaxMessage)
+func (r *receiver) next() (kind, []byte, error) { return r.nextUpTo(rpc.MaxMessage) }
+
+func (r *receiver) nextUpTo(limit int) (kind, []byte, error) {
+	frame, err := r.conn.Receive(r.buf, limit)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -13,6 +13,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/driver"
+	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -29,8 +31,9 @@ const (
 var errGone = errors.New("the client has gone, or has sent a malformed frame")
 
 // Serve answers one client's connection from kv, until it fails or ctx ends. The caller has
-// checked the client's certificate, and closes the connection afterwards.
-func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer) {
+// checked the client's certificate, and closes the connection afterwards. A stream is lent to d,
+// unless that is nil.
+func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer, d *driver.Driver) {
 	ctx = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
 	in := receiver{conn: conn, keep: keptBuffer}
 	for {
@@ -41,7 +44,7 @@ func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer) {
 		named, _ := metadata.FromOutgoingContext(rpc.ForCluster(context.Background(), cluster))
 		call := metadata.NewIncomingContext(ctx, named)
 		if k == kindStream {
-			serveStream(call, in, kv)
+			serveStream(call, in, kv, d)
 			return
 		}
 		if serveLocate(call, conn, body, kv) != nil {
@@ -83,10 +86,10 @@ func serveLocate(ctx context.Context, conn *framed.Conn, body []byte, kv api.KVS
 	return send(conn, messageHead, page)
 }
 
-func serveStream(ctx context.Context, in receiver, kv api.KVServer) {
+func serveStream(ctx context.Context, in receiver, kv api.KVServer, d *driver.Driver) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if err := kv.Stream(&serverStream{ctx: ctx, in: in}); err != nil {
+	if err := kv.Stream(&serverStream{ctx: ctx, in: in, driver: d}); err != nil {
 		_ = sendError(in.conn, err) // The connection ends either way.
 	}
 }
@@ -96,19 +99,38 @@ type serverStream struct {
 	grpc.ServerStream
 	ctx context.Context
 	in  receiver
+
+	driver *driver.Driver
+	// ends is zero unless the server lets the stream be lent.
+	ends session.Ends
+	// offering means that the driver is sending. The session lets only one goroutine send at a time.
+	offering bool
 }
 
 func (s *serverStream) Context() context.Context { return s.ctx }
 
-func (s *serverStream) Send(frame *api.Responses) error { return send(s.in.conn, messageHead, frame) }
+func (s *serverStream) Send(frame *api.Responses) error {
+	if s.offering {
+		return write(s.in.conn, messageHead, frame)
+	}
+	return send(s.in.conn, messageHead, frame)
+}
 
 // Recv never returns io.EOF. That would say that the client still awaits its responses, and it has gone.
 func (s *serverStream) Recv() (*api.Requests, error) {
+	if left, err := s.lend(); len(left) > 0 || err != nil {
+		return &api.Requests{Requests: left}, err
+	}
 	k, body, err := s.in.nextWithin(streamWait)
 	if err != nil || k != kindMessage {
-		s.in.conn.Close() // A Send may be waiting for a client that will never read.
-		return nil, errGone
+		return nil, s.hangUp()
 	}
 	frame := &api.Requests{}
 	return frame, rpc.Decode(body, frame)
+}
+
+// hangUp follows a failure to receive. A Send may be waiting for a client that will never read.
+func (s *serverStream) hangUp() error {
+	s.in.conn.Close()
+	return errGone
 }

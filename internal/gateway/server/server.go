@@ -165,11 +165,18 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	defer stop(nil)
 	run := session.New(ctx, session.Config{Store: s.cfg.Store, Forbid: s.forbid, SampleClock: s.cfg.SampleClock, Forward: s.forward})
 	caller := callerOf(ctx)
-	take := func(frame *api.Requests) error {
+	name := func(frame *api.Requests) {
 		for _, req := range frame.Requests {
 			s.name(req, caller)
 		}
+	}
+	take := func(frame *api.Requests) error {
+		name(frame)
 		return run.Send(frame)
+	}
+	send := stream.Send
+	if drivable, ok := stream.(session.Drivable); ok {
+		drivable.Drive(session.Ends{Session: run, Name: name, Send: send})
 	}
 	go func() {
 		if err := pump(stream.Recv, take); err != nil {
@@ -178,7 +185,7 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 		}
 		run.CloseSend()
 	}()
-	return pump(run.Recv, stream.Send)
+	return pump(run.Recv, send)
 }
 
 // pump moves frames until there are no more.

@@ -5,6 +5,21 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
+// Drivable is a stream that can move its frames to and from its session by itself, on a node's driver.
+type Drivable interface {
+	// Drive is called once, before the stream is used.
+	Drive(Ends)
+}
+
+// Ends are what a stream's server does with each frame. Neither function may wait for anything but the stream.
+type Ends struct {
+	Session *Session
+	// Name says who sent a frame's requests, and must come before the session gets them.
+	Name func(*api.Requests)
+	// Send passes one of the session's frames to the stream.
+	Send func(*api.Responses) error
+}
+
 // Outlet takes a session's frames on behalf of a caller that serves many sessions from one
 // goroutine, and so may wait for none of them.
 type Outlet interface {

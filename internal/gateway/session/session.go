@@ -167,7 +167,7 @@ func Refusal(code api.Code, message string) *api.Response {
 	return &api.Response{Error: &api.Error{Code: code, Message: message}}
 }
 
-func monotonic() clock.Mono { return clock.System{}.Now().Mono }
+func monotonic() clock.Mono { return clock.Monotonic() }
 
 func signal(c chan struct{}) {
 	select {

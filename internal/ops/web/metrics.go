@@ -48,6 +48,9 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("frames", "Frames sent to peers.", s.Frames)
 	counter("frame_bytes", "Bytes of frames sent to peers.", s.FrameBytes)
 	counter("bad_frames", "Frames received that could not be decoded.", s.BadFrames)
+	counter("driver_passes", "Passes in which the driver read its sockets, ran requests and answered.", s.Driver.Passes)
+	counter("driver_reliefs", "Times that a step held the driver up, and another goroutine took over.", s.Driver.Reliefs)
+	counter("driver_clients_handed_back", "Clients that the driver was too busy to keep.", s.Driver.HandedBack)
 
 	gauge := func(name, help string, value float64) {
 		out <- prometheus.MustNewConstMetric(describe(name, help), prometheus.GaugeValue, value)

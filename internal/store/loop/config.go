@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -57,6 +58,8 @@ type Config struct {
 	Packets func(to ranges.NodeID) health.Packets
 	// Logger must not wait on the disk.
 	Logger *slog.Logger
+	// Driver is what Run turns the loop with, and is nil for one of the store's own.
+	Driver *driver.Driver
 	// Workers is nil for goroutines.
 	Workers Workers
 	// RequestMemory is the budget for requests and responses, or zero for the largest.

@@ -3,9 +3,11 @@ package loop
 import (
 	"context"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/stats"
@@ -30,10 +32,9 @@ type Loop struct {
 	Pulse    Pulse
 	Counters stats.Counters
 
-	// Wake holds a token while something in a queue should not wait for a beat.
-	// Prompt holds one while it should not wait for the next round either.
-	Wake, Prompt chan struct{}
-	Calls        Queue[Call]
+	// Woken means that something in a queue should not wait for a beat.
+	Woken atomic.Bool
+	Calls Queue[Call]
 }
 
 // Call runs on the loop. If the loop has stopped, stopped runs instead.
@@ -43,11 +44,13 @@ type Call struct {
 
 // New returns the loop of a store that has opened the given log.
 func New(cfg Config, log *raftlog.Log) *Loop {
+	if cfg.Driver == nil {
+		cfg.Driver = new(driver.Driver)
+	}
 	l := &Loop{
 		Config: cfg, Admission: admission.New(admission.Config{Clock: cfg.Clock, Memory: cfg.RequestMemory}),
 		Now: cfg.Clock.Now(), Random: rand.New(rand.NewPCG(uint64(cfg.Node), uint64(cfg.Process))),
 		Log: log, Host: consensus.NewHost(log), Pulse: Pulse{Round: MinRound},
-		Wake: make(chan struct{}, 1), Prompt: make(chan struct{}, 1),
 	}
 	l.Host.SetTime(l.Now.Mono)
 	return l
@@ -73,17 +76,13 @@ func (l *Loop) Post(run, stopped func()) {
 	if !l.Calls.Add(Call{run, stopped}) && stopped != nil {
 		stopped()
 	}
-	Signal(l.Wake)
+	l.Wake()
 }
 
-// ClearSignals must come before the queues are emptied, so that nothing is added unnoticed.
-func (l *Loop) ClearSignals() {
-	for _, c := range [...]chan struct{}{l.Wake, l.Prompt} {
-		select {
-		case <-c:
-		default:
-		}
-	}
+// Wake has the loop turned in its next round. It is safe from any goroutine.
+func (l *Loop) Wake() {
+	l.Woken.Store(true)
+	l.Driver.Wake()
 }
 
 // Signal leaves a token in c, unless it has one.

@@ -2,6 +2,8 @@ package loop
 
 import (
 	"sync"
+
+	"tallybrook.example/leasekeeper/internal/base/driver"
 )
 
 // Lane says what kind of disk work a job is.
@@ -23,15 +25,22 @@ type Workers interface {
 	Go(lane Lane, job func())
 }
 
-// Goroutines keeps one goroutine for each busy lane, whose stack stays grown.
+// smallCommit is the most bytes that the driver stores itself, which takes well under a millisecond.
+const smallCommit = 64 << 10
+
+// Goroutines keeps one goroutine for each busy lane, whose stack stays grown. It leaves small
+// commits to the driver, which then answers their writes in the same pass.
 type Goroutines struct {
-	lanes   [ChoreLane]chan func()
-	running sync.WaitGroup
+	driver    *driver.Driver
+	unapplied func() (bytes int)
+	lanes     [ChoreLane]chan func()
+	running   sync.WaitGroup
 }
 
 // StartGoroutines returns the workers of a store that runs in real time. The caller stops them.
-func StartGoroutines() *Goroutines {
-	g := new(Goroutines)
+// unapplied returns the size of the applier's queue, and is called on the loop.
+func StartGoroutines(d *driver.Driver, unapplied func() (bytes int)) *Goroutines {
+	g := &Goroutines{driver: d, unapplied: unapplied}
 	for i := range g.lanes {
 		jobs := make(chan func(), 1)
 		g.lanes[i] = jobs
@@ -46,9 +55,12 @@ func StartGoroutines() *Goroutines {
 
 // Go implements Workers.
 func (g *Goroutines) Go(lane Lane, job func()) {
-	if lane >= ChoreLane {
+	switch {
+	case lane >= ChoreLane:
 		g.running.Go(job)
-	} else {
+	case lane == ApplyLane && g.unapplied() <= smallCommit:
+		g.driver.AfterTurn(job)
+	default:
 		g.lanes[lane] <- job
 	}
 }
@@ -70,7 +82,7 @@ func (l *Loop) Work(lane Lane, job func() error, finish func()) {
 		}
 		l.Post(finish, nil)
 		if lane == LogLane {
-			Signal(l.Prompt)
+			l.Driver.Prompt()
 		}
 	})
 }

@@ -22,7 +22,7 @@ func (s *Service) PublishStatus() {
 		Clogged: me.Clogging.Degraded(now), ClockAstray: me.Time.Astray, ClockOffset: s.loop.Now.Wall.Sub(cluster),
 		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Parked: s.replicas.Parking.Parked,
 		ApplyBacklog: s.applier.Bytes,
-		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Gaps: s.replicas.SumGaps(),
+		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Driver: s.loop.Driver.Counts(), Gaps: s.replicas.SumGaps(),
 	}
 	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()
 	s.lifecycle.Describe(status)

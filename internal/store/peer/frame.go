@@ -8,7 +8,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
-	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // A frame is one byte that says whether it is urgent, a health.Header, a
@@ -178,6 +177,6 @@ func (s *Set) Deliver(from ranges.NodeID, frame []byte) {
 	}
 	s.Frames.AddWithin(Arrival{from, frame, s.loop.Clock.Now().Mono}, len(frame), maxQueuedFrameBytes)
 	if frame[0]&^hasClaim != routineFrame {
-		loop.Signal(s.loop.Wake)
+		s.loop.Wake()
 	}
 }

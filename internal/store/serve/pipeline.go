@@ -165,7 +165,7 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 	if !s.Evaluated.Add(e) {
 		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, nil, loop.ErrStopped.Error()))
 	}
-	loop.Signal(s.loop.Wake)
+	s.loop.Wake()
 }
 
 // evaluateAtOnce runs a write on the caller's goroutine, and reports true, if the loop has

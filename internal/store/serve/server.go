@@ -116,7 +116,7 @@ func (s *Server) reroute(q Request) {
 	if !s.Requests.Add(q) {
 		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, nil, loop.ErrStopped.Error()))
 	}
-	loop.Signal(s.loop.Wake)
+	s.loop.Wake()
 }
 
 // Refusal returns the answer to a request that has failed. desc may be nil.

@@ -3,6 +3,7 @@ package stats
 import (
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
@@ -68,6 +69,7 @@ type Status struct {
 
 	Peers []PeerStatus
 	Counters
+	Driver driver.Counts
 }
 
 // PeerStatus is what a node knows of one with which it shares ranges.
