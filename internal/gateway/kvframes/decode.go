@@ -16,12 +16,16 @@ import (
 // maxDepth is past the nesting of any ordinary result.
 const maxDepth = 8
 
-// fields walks an encoded message. It fails at anything but a varint or a string of bytes.
+// fixed64 is above the number of every field that is known here.
+const fixed64 = 1000
+
+// fields walks an encoded message. It fails at anything but a varint, a fixed64 or a string of bytes.
 type fields struct {
 	rest   []byte
 	failed bool
 
-	// These are the present field's. Its tag is its number, negated for a string of bytes.
+	// These are the present field's. Its tag is its number, negated for a string of bytes, and with
+	// fixed64 added for one of those.
 	tag    int
 	number uint64
 	bytes  []byte
@@ -31,12 +35,17 @@ func (f *fields) next() bool {
 	if len(f.rest) == 0 {
 		return false
 	}
-	// Every field that is known here has a tag of one byte.
-	tag := f.rest[0]
-	value, n := protowire.ConsumeVarint(f.rest[1:])
-	f.tag, f.number, f.rest = int(tag>>3), value, f.rest[1+max(n, 0):]
-	switch kind := protowire.Type(tag & 7); {
-	case tag >= 0x80 || n < 0 || f.tag == 0:
+	tag, tagBytes := varint(f.rest)
+	kind, rest := protowire.Type(tag&7), f.rest[max(tagBytes, 0):]
+	value, n := varint(rest)
+	if kind == protowire.Fixed64Type {
+		value, n = protowire.ConsumeFixed64(rest)
+	}
+	switch f.tag, f.number, f.rest = int(tag>>3), value, rest[max(n, 0):]; {
+	case tagBytes < 0 || n < 0 || f.tag == 0 || tag>>3 >= fixed64:
+	case kind == protowire.Fixed64Type:
+		f.tag += fixed64
+		return true
 	case kind == protowire.VarintType:
 		return true
 	case kind == protowire.BytesType && value <= uint64(len(f.rest)):
@@ -46,6 +55,14 @@ func (f *fields) next() bool {
 	}
 	f.failed = true
 	return false
+}
+
+// varint is protowire.ConsumeVarint, with no call for the usual case.
+func varint(data []byte) (value uint64, size int) {
+	if len(data) > 0 && data[0] < 0x80 {
+		return uint64(data[0]), 1
+	}
+	return protowire.ConsumeVarint(data)
 }
 
 // count returns how many fields with the given tag an encoded message has.

@@ -8,7 +8,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/framed"
-	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // longestLentFrame is the longest that the driver decodes. A longer one could have to wait for
@@ -22,8 +21,9 @@ var errNoRoom = errors.New("the session has no room")
 type lentStream struct {
 	*framed.Loan
 	stream *serverStream
-	// frame has the requests that have been decoded and not queued.
-	frame api.Requests
+	frame  requestFrame
+	// left has the requests that were decoded, and for which the session then had no room.
+	left []*api.Request
 }
 
 // Drive implements session.Drivable.
@@ -43,13 +43,13 @@ func (s *serverStream) lend() (left []*api.Request, err error) {
 	s.ends.Session.Divert(lent)
 	defer s.ends.Session.Divert(nil)
 	if err = loan.Serve(lent); errors.Is(err, errNoRoom) || errors.Is(err, framed.ErrTooLong) {
-		return lent.frame.Requests, nil
+		return lent.left, nil
 	}
 	return nil, err
 }
 
 func (l *lentStream) Take() (size, requests int, err error) {
-	s, frame := l.stream, &l.frame
+	s, frame := l.stream, &l.frame.Requests
 	if s.ends.Session.Full() {
 		return 0, 0, errNoRoom
 	}
@@ -60,17 +60,16 @@ func (l *lentStream) Take() (size, requests int, err error) {
 	case err != nil || k != kindMessage:
 		return 0, 0, s.hangUp()
 	}
-	if err := rpc.Decode(body, frame); err != nil {
+	if err := l.frame.decode(body); err != nil {
 		return 0, 0, err
 	}
 	s.ends.Name(frame)
-	requests = s.ends.Session.Queue(frame)
+	requests = s.ends.Session.Queue(frame, l.frame.memory)
 	if l.Wake(); requests < len(frame.Requests) {
-		frame.Requests = frame.Requests[requests:]
+		l.left = frame.Requests[requests:]
 		return len(body), requests, errNoRoom
 	}
-	clear(frame.Requests)
-	*frame = api.Requests{Requests: frame.Requests[:0]}
+	l.frame.reset()
 	return len(body), requests, nil
 }
 

@@ -64,10 +64,17 @@ func (s *Session) Full() bool {
 	return s.full()
 }
 
+// Memory holds a request's messages, though not its keys and values.
+type Memory interface {
+	// Free is called once the request has succeeded, and lets another request have the memory. It is not
+	// called after a failure, since the store can fail a request that it has yet to finish with.
+	Free()
+}
+
 // Queue is Send for a diverted session. It stops where Send would wait, and returns how many of
 // the frame's requests it has taken. It wakes no worker, so the caller must see to it that the
-// controller's RunQueued or Start follows, and then Flush.
-func (s *Session) Queue(frame *api.Requests) (taken int) {
+// controller's RunQueued or Start follows, and then Flush. memory has that of each request, as far as it goes.
+func (s *Session) Queue(frame *api.Requests, memory []Memory) (taken int) {
 	s.noteFrame(frame)
 	now := s.client.Now()
 	s.mu.Lock()
@@ -77,7 +84,11 @@ func (s *Session) Queue(frame *api.Requests) (taken int) {
 		s.beats.lastFrame = monotonic()
 	}
 	for ; taken < len(frame.Requests) && !s.full(); taken++ {
-		s.accept(frame.Requests[taken], now)
+		var own Memory
+		if taken < len(memory) {
+			own = memory[taken]
+		}
+		s.accept(frame.Requests[taken], own, now)
 	}
 	return taken
 }

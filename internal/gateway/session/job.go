@@ -12,6 +12,8 @@ type job struct {
 	ticket  admission.Ticket
 	session *Session
 	req     *api.Request
+	// memory is nil unless req is in memory that can be used again.
+	memory Memory
 	// redirect is the store's answer, when what is left is to forward.
 	redirect *api.Error
 	// done is the method served. Jobs are reused with it, so that a request allocates nothing here.
@@ -20,13 +22,13 @@ type job struct {
 
 var spareJobs sync.Pool
 
-func newJob(s *Session, req *api.Request) *job {
+func newJob(s *Session, req *api.Request, memory Memory) *job {
 	j, ok := spareJobs.Get().(*job)
 	if !ok {
 		j = new(job)
 		j.done = j.served
 	}
-	j.session, j.req = s, req
+	j.session, j.req, j.memory = s, req, memory
 	return j
 }
 
@@ -69,10 +71,14 @@ func (j *job) answer(resp *api.Response) {
 		resp = s.controller.DropResult(j.req.Id != nil)
 		size = resp.SizeVT()
 	}
+	succeeded := resp.Error == nil
 	s.mu.Lock()
 	s.requests--
 	s.respond(j.req, resp, size)
 	s.mu.Unlock()
 	j.ticket.Finish(size)
+	if succeeded && j.memory != nil {
+		j.memory.Free()
+	}
 	j.free()
 }

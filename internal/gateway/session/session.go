@@ -27,6 +27,7 @@ const minChecked = 32 << 10
 // Store is the part of a node's store that serves requests.
 type Store interface {
 	// Serve either calls done exactly once, or queues the ticket again. It may wait on the disk.
+	// Once it has passed done a success, it may keep only the keys and values of req.
 	Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response))
 	Admission() *admission.Controller
 	Working() bool
@@ -101,7 +102,7 @@ func (s *Session) Send(frame *api.Requests) error {
 			}
 			now = s.client.Now()
 		}
-		if !s.accept(req, now) {
+		if !s.accept(req, nil, now) {
 			signal(s.replies.ready)
 		}
 	}
@@ -123,8 +124,8 @@ func (s *Session) noteFrame(frame *api.Requests) {
 }
 
 // accept queues req and reports true, or else queues its refusal.
-func (s *Session) accept(req *api.Request, now clock.Mono) bool {
-	refused := s.admit(req, now)
+func (s *Session) accept(req *api.Request, memory Memory, now clock.Mono) bool {
+	refused := s.admit(req, memory, now)
 	if refused != nil {
 		size := refused.SizeVT()
 		s.client.Hold(admission.ResponseCost(size))
@@ -134,7 +135,7 @@ func (s *Session) accept(req *api.Request, now clock.Mono) bool {
 }
 
 // admit queues req, or returns its refusal.
-func (s *Session) admit(req *api.Request, now clock.Mono) *api.Response {
+func (s *Session) admit(req *api.Request, memory Memory, now clock.Mono) *api.Response {
 	if s.cfg.Forbid != nil {
 		if refused := s.cfg.Forbid(req); refused != nil {
 			return refused
@@ -145,7 +146,7 @@ func (s *Session) admit(req *api.Request, now clock.Mono) *api.Response {
 			return Refusal(api.Code_CODE_INVALID, err.Error())
 		}
 	}
-	j := newJob(s, req)
+	j := newJob(s, req, memory)
 	if refused := s.client.Add(&j.ticket, j, req, now); refused != nil {
 		j.free()
 		return s.controller.Refuse(refused)

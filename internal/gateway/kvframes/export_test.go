@@ -1,0 +1,3 @@
+package kvframes
+
+var DecodeOrdinary = decodeOrdinary
