@@ -78,7 +78,9 @@ type DescribeResponse struct {
 	// The placement range did not answer, so this is the node's last copy.
 	Cached bool `protobuf:"varint,5,opt,name=cached,proto3" json:"cached,omitempty"`
 	// The address of every node that may be running.
-	Members       map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Members map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The keys of the certificates that have been revoked.
+	Revoked       []*RevokedKey `protobuf:"bytes,95,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -151,6 +153,13 @@ func (x *DescribeResponse) GetCached() bool {
 func (x *DescribeResponse) GetMembers() map[uint32]string {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *DescribeResponse) GetRevoked() []*RevokedKey {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -1148,6 +1157,8 @@ func (x *LastLoadedResponse) GetKey() []byte {
 
 type FinishRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in DescribeResponse. They are revoked before any client is let in.
+	Revoked []*RevokedKey `protobuf:"bytes,95,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	// The caller has marked as lost every key that its backup lacks. Release 0.2 does not, and
 	// a node cannot tell such a gap from an empty range.
 	GapsMarked    bool `protobuf:"varint,1,opt,name=gaps_marked,json=gapsMarked,proto3" json:"gaps_marked,omitempty"`
@@ -1183,6 +1194,13 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FinishRestoreRequest) GetRevoked() []*RevokedKey {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 func (x *FinishRestoreRequest) GetGapsMarked() bool {
@@ -1232,9 +1250,9 @@ var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"4\n" +
+	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"4\n" +
 	"\x0fDescribeRequest\x12!\n" +
-	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\xcc\x02\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\x82\x03\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +
@@ -1242,7 +1260,8 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12\x16\n" +
 	"\x06cached\x18\x05 \x01(\bR\x06cached\x12G\n" +
-	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x1a:\n" +
+	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x124\n" +
+	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
@@ -1300,8 +1319,9 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"&\n" +
 	"\x12LastLoadedResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"7\n" +
-	"\x14FinishRestoreRequest\x12\x1f\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"m\n" +
+	"\x14FinishRestoreRequest\x124\n" +
+	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x12\x1f\n" +
 	"\vgaps_marked\x18\x01 \x01(\bR\n" +
 	"gapsMarked\"\x17\n" +
 	"\x15FinishRestoreResponse2\xfd\a\n" +
@@ -1363,46 +1383,49 @@ var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	nil,                           // 24: leasekeeper.v1.DescribeResponse.MembersEntry
 	nil,                           // 25: leasekeeper.v1.IdentifyResponse.MembersEntry
 	(*InitRequest)(nil),           // 26: leasekeeper.v1.InitRequest
-	(*Range)(nil),                 // 27: leasekeeper.v1.Range
-	(*Import)(nil),                // 28: leasekeeper.v1.Import
+	(*RevokedKey)(nil),            // 27: leasekeeper.v1.RevokedKey
+	(*Range)(nil),                 // 28: leasekeeper.v1.Range
+	(*Import)(nil),                // 29: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
 	26, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
 	24, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
-	25, // 2: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
-	10, // 3: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
-	27, // 4: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
-	0,  // 5: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
-	2,  // 6: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
-	4,  // 7: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
-	6,  // 8: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
-	8,  // 9: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
-	11, // 10: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
-	13, // 11: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
-	15, // 12: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
-	15, // 13: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
-	28, // 14: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
-	20, // 15: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	28, // 16: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
-	22, // 17: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	1,  // 18: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 19: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
-	5,  // 20: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
-	7,  // 21: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
-	9,  // 22: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
-	12, // 23: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
-	14, // 24: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
-	16, // 25: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	17, // 26: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
-	18, // 27: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	21, // 28: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	19, // 29: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
-	23, // 30: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	18, // [18:31] is the sub-list for method output_type
-	5,  // [5:18] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	27, // 2: leasekeeper.v1.DescribeResponse.revoked:type_name -> leasekeeper.v1.RevokedKey
+	25, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
+	10, // 4: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
+	28, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
+	27, // 6: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	0,  // 7: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
+	2,  // 8: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
+	4,  // 9: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
+	6,  // 10: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
+	8,  // 11: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
+	11, // 12: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
+	13, // 13: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
+	15, // 14: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
+	15, // 15: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
+	29, // 16: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	20, // 17: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
+	29, // 18: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
+	22, // 19: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
+	1,  // 20: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 21: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 22: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 23: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 24: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 25: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 26: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 27: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 28: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 29: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	21, // 30: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	19, // 31: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
+	23, // 32: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	20, // [20:33] is the sub-list for method output_type
+	7,  // [7:20] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_backup_proto_init() }
@@ -1413,6 +1436,7 @@ func file_leasekeeper_v1_backup_proto_init() {
 	file_leasekeeper_v1_admin_proto_init()
 	file_leasekeeper_v1_batch_proto_init()
 	file_leasekeeper_v1_kv_proto_init()
+	file_leasekeeper_v1_security_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

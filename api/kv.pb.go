@@ -167,6 +167,11 @@ const (
 	// The transaction gave way to another, or met a fault. No attempt with this ID has
 	// had or will have any effect. Retry with a new ID.
 	Code_CODE_ABORTED Code = 115
+	// The caller's certificate lacks a right that the request needs. Do not retry.
+	Code_CODE_DENIED Code = 95
+	// The node has the key only in a lower recovery epoch than the request names. Send the
+	// request again with proved_epoch, or to another node.
+	Code_CODE_OLDER_EPOCH Code = 96
 )
 
 // Enum value maps for Code.
@@ -187,6 +192,8 @@ var (
 		12:  "CODE_DISK_FULL",
 		55:  "CODE_KEYS_LOST",
 		115: "CODE_ABORTED",
+		95:  "CODE_DENIED",
+		96:  "CODE_OLDER_EPOCH",
 	}
 	Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":     0,
@@ -204,6 +211,8 @@ var (
 		"CODE_DISK_FULL":       12,
 		"CODE_KEYS_LOST":       55,
 		"CODE_ABORTED":         115,
+		"CODE_DENIED":          95,
+		"CODE_OLDER_EPOCH":     96,
 	}
 )
 
@@ -570,8 +579,13 @@ type Request struct {
 	// serves them in turn. What a client puts here is ignored.
 	Caller uint32 `protobuf:"fixed32,13,opt,name=caller,proto3" json:"caller,omitempty"`
 	// The highest recovery epoch that the caller has seen for the batch's first key. A replica
-	// in a lower one has been superseded, so it stops for good and does not run the request.
+	// in a lower one answers CODE_OLDER_EPOCH.
 	RecoveryEpoch uint64 `protobuf:"varint,50,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// A span as a response gave it, seal included. It proves that a replica in a lower epoch has
+	// been superseded, which then stops for good. One without a valid seal is ignored.
+	ProvedEpoch *EpochSpan `protobuf:"bytes,95,opt,name=proved_epoch,json=provedEpoch,proto3" json:"proved_epoch,omitempty"`
+	// Fill in Response.epoch_span even if recovery_epoch is the range's.
+	WantEpochSpan bool `protobuf:"varint,96,opt,name=want_epoch_span,json=wantEpochSpan,proto3" json:"want_epoch_span,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +695,20 @@ func (x *Request) GetRecoveryEpoch() uint64 {
 		return x.RecoveryEpoch
 	}
 	return 0
+}
+
+func (x *Request) GetProvedEpoch() *EpochSpan {
+	if x != nil {
+		return x.ProvedEpoch
+	}
+	return nil
+}
+
+func (x *Request) GetWantEpochSpan() bool {
+	if x != nil {
+		return x.WantEpochSpan
+	}
+	return false
 }
 
 type RequestID struct {
@@ -1250,8 +1278,10 @@ type EpochSpan struct {
 	Space Space                  `protobuf:"varint,1,opt,name=space,proto3,enum=leasekeeper.v1.Space" json:"space,omitempty"`
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	// Exclusive. Empty means the end of the space.
-	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	End   []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// On a stream: the answering node's signature of the other fields, for Request.proved_epoch.
+	Seal          []byte `protobuf:"bytes,95,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,6 +1342,13 @@ func (x *EpochSpan) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *EpochSpan) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 type Replica struct {
@@ -1687,7 +1724,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x06R\amachine\"\x87\x03\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\"\xed\x03\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1701,7 +1738,9 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x1a\n" +
 	"\bunrouted\x18\f \x01(\bR\bunrouted\x12\x16\n" +
 	"\x06caller\x18\r \x01(\aR\x06caller\x12%\n" +
-	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\"@\n" +
+	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\x12<\n" +
+	"\fproved_epoch\x18_ \x01(\v2\x19.leasekeeper.v1.EpochSpanR\vprovedEpoch\x12&\n" +
+	"\x0fwant_epoch_span\x18` \x01(\bR\rwantEpochSpan\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +
@@ -1752,12 +1791,13 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fparent_epoch\x18\x02 \x01(\x04R\vparentEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"v\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\"\x8a\x01\n" +
 	"\tEpochSpan\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"t\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x12\n" +
+	"\x04seal\x18_ \x01(\fR\x04seal\"t\n" +
 	"\aReplica\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x16\n" +
@@ -1795,7 +1835,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x0fSTANDING_FENCED\x10\x02\x12\x16\n" +
 	"\x12STANDING_COMMITTED\x10\x03\x12\x14\n" +
 	"\x10STANDING_REFUSED\x10\x04\x12\x11\n" +
-	"\rSTANDING_LOST\x10\x05*\xc6\x02\n" +
+	"\rSTANDING_LOST\x10\x05*\xed\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x13\n" +
@@ -1812,7 +1852,9 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x12CODE_KEY_NOT_FOUND\x10\v\x12\x12\n" +
 	"\x0eCODE_DISK_FULL\x10\f\x12\x12\n" +
 	"\x0eCODE_KEYS_LOST\x107\x12\x10\n" +
-	"\fCODE_ABORTED\x10s*N\n" +
+	"\fCODE_ABORTED\x10s\x12\x0f\n" +
+	"\vCODE_DENIED\x10_\x12\x14\n" +
+	"\x10CODE_OLDER_EPOCH\x10`*N\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
@@ -1872,35 +1914,36 @@ var file_leasekeeper_v1_kv_proto_depIdxs = []int32{
 	9,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
 	0,  // 6: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
 	7,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
-	22, // 8: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
-	12, // 9: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
-	15, // 10: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
-	11, // 11: leasekeeper.v1.Response.vote:type_name -> leasekeeper.v1.Vote
-	1,  // 12: leasekeeper.v1.Vote.standing:type_name -> leasekeeper.v1.Standing
-	22, // 13: leasekeeper.v1.Vote.result:type_name -> leasekeeper.v1.BatchResult
-	12, // 14: leasekeeper.v1.Vote.error:type_name -> leasekeeper.v1.Error
-	2,  // 15: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
-	13, // 16: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
-	0,  // 17: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
-	16, // 18: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
-	14, // 19: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
-	0,  // 20: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
-	3,  // 21: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
-	0,  // 22: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
-	19, // 23: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
-	20, // 24: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
-	13, // 25: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
-	8,  // 26: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
-	4,  // 27: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
-	17, // 28: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
-	10, // 29: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
-	5,  // 30: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
-	18, // 31: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
-	29, // [29:32] is the sub-list for method output_type
-	26, // [26:29] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	15, // 8: leasekeeper.v1.Request.proved_epoch:type_name -> leasekeeper.v1.EpochSpan
+	22, // 9: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
+	12, // 10: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
+	15, // 11: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
+	11, // 12: leasekeeper.v1.Response.vote:type_name -> leasekeeper.v1.Vote
+	1,  // 13: leasekeeper.v1.Vote.standing:type_name -> leasekeeper.v1.Standing
+	22, // 14: leasekeeper.v1.Vote.result:type_name -> leasekeeper.v1.BatchResult
+	12, // 15: leasekeeper.v1.Vote.error:type_name -> leasekeeper.v1.Error
+	2,  // 16: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
+	13, // 17: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
+	0,  // 18: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
+	16, // 19: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
+	14, // 20: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
+	0,  // 21: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
+	3,  // 22: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
+	0,  // 23: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
+	19, // 24: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
+	20, // 25: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
+	13, // 26: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
+	8,  // 27: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
+	4,  // 28: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
+	17, // 29: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
+	10, // 30: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
+	5,  // 31: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
+	18, // 32: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
+	30, // [30:33] is the sub-list for method output_type
+	27, // [27:30] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_kv_proto_init() }
