@@ -23,6 +23,9 @@ import (
 
 	"google.golang.org/grpc"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -149,6 +152,9 @@ func (c *Client) enter(ctx context.Context, region string) error {
 	answer, err := c.locator.race(ctx, cachedRoute(nil), region)
 	if err == nil {
 		_, err = c.router.Learn(api.Space_SPACE_USER, answer)
+	}
+	if status.Code(err) == codes.PermissionDenied {
+		return &Error{Code: api.Code_CODE_DENIED, text: status.Convert(err).Message()}
 	}
 	if err != nil {
 		return fmt.Errorf("%w: no node answered: %w", ErrUnavailable, err)

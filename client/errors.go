@@ -30,6 +30,8 @@ var (
 	ErrKeysLost = errors.New("keys lost")
 	// ErrAborted means that a transaction kept giving way to others, or meeting faults, until its time ran out.
 	ErrAborted = errors.New("transaction aborted")
+	// ErrDenied means that the client's certificate lacks a right that the request needs.
+	ErrDenied = errors.New("permission denied")
 	// ErrOutOfBounds means that an Add broke a Bound.
 	ErrOutOfBounds = errors.New("sum out of bounds")
 	// ErrOverflow means that an Add's sum does not fit 64 bits.
@@ -52,6 +54,7 @@ var kinds = map[api.Code]error{
 	api.Code_CODE_DISK_FULL:       ErrDiskFull,
 	api.Code_CODE_KEYS_LOST:       ErrKeysLost,
 	api.Code_CODE_ABORTED:         ErrAborted,
+	api.Code_CODE_DENIED:          ErrDenied,
 	api.Code_CODE_OUT_OF_BOUNDS:   ErrOutOfBounds,
 	api.Code_CODE_OVERFLOW:        ErrOverflow,
 	api.Code_CODE_NOT_INTEGER:     ErrNotInteger,

@@ -13,12 +13,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
 
 const maxHosts = 100
 
 func newCertCommand() *cobra.Command {
-	return group("cert", "Create, list and renew the certificates of mutual TLS",
+	return group("cert", "Create, list, renew and revoke the certificates of mutual TLS",
 		newCreateCACommand(),
 		newCreateCertCommand(certs.Node, "serve at the given DNS names and IP addresses", "certs/n1 n1.example.com 10.0.0.1"),
 		newCreateCertCommand(certs.Admin, "operate the cluster, and read and write keys", "certs/admin --name alice"),
@@ -26,6 +27,8 @@ func newCertCommand() *cobra.Command {
 		newCreateCertCommand(certs.Monitor, "read metrics, and nothing else", "certs/prometheus"),
 		newListCertsCommand(),
 		newRenewCertsCommand(),
+		newRevokeCommand(),
+		newListRevokedCommand(),
 	)
 }
 
@@ -92,13 +95,21 @@ func newCreateCertCommand(role certs.Role, may, example string) *cobra.Command {
 	}
 	s := addSigningFlags(cmd, certs.Lifetime)
 	addCertDirFlag(cmd, &s.dir)
-	name := cmd.Flags().String("name", "", "who it is for, as shown in listings and refusals")
+	name := cmd.Flags().String("name", "", "who it is for, as shown in listings, refusals and the audit log")
+	rights := func() ([]auth.Grant, error) { return nil, nil }
+	if role == certs.Client {
+		rights = addRightsFlags(cmd)
+	}
 	cmd.RunE = func(cmd *cobra.Command, hosts []string) error {
+		grants, err := rights()
+		if err != nil {
+			return err
+		}
 		ca, err := s.authority()
 		if err != nil {
 			return err
 		}
-		info, err := ca.Issue(s.dir, certs.Identity{Role: role, Name: *name, Hosts: hosts}, s.expires())
+		info, err := ca.Issue(s.dir, certs.Identity{Role: role, Name: *name, Hosts: hosts, Grants: grants}, s.expires())
 		if errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%w, or 'leasekeeper cert renew'", err)
 		} else if err != nil {
@@ -112,8 +123,8 @@ func newCreateCertCommand(role certs.Role, may, example string) *cobra.Command {
 func newRenewCertsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use: "renew --ca DIR --certs DIR [HOST...]", Short: "Renew the certificates in a directory", Args: arguments(0, maxHosts),
-		Long: `Renew the certificates in a directory, keeping their keys. Hosts, if given, replace
-those of the node's. Running nodes and Go clients use the new files within seconds.`,
+		Long: `Renew the certificates in a directory, keeping their keys and rights. Hosts, if given,
+replace those of the node's. Running nodes and Go clients use the new files within seconds.`,
 		Example: "  leasekeeper cert renew --ca ca --certs certs/n1",
 	}
 	s := addSigningFlags(cmd, certs.Lifetime)
@@ -158,13 +169,14 @@ func newListCertsCommand() *cobra.Command {
 
 func printCerts(cmd *cobra.Command, infos ...certs.Info) error {
 	return printResult(cmd, map[string][]certs.Info{"certificates": infos}, func(w io.Writer) {
-		fmt.Fprintln(w, "FILE\tROLE\tNAME\tHOSTS\tEXPIRES\tUSABLE")
+		fmt.Fprintln(w, "FILE\tROLE\tNAME\tHOSTS\tEXPIRES\tUSABLE\tRIGHTS")
 		for _, c := range infos {
 			usable := "yes"
 			if c.Problem != "" {
 				usable = "no"
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\n", blob(c.File), c.Role, blob(c.Name), blob(cmp.Or(strings.Join(c.Hosts, ","), "-")), c.Expires.Format(time.DateOnly), usable)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\n", blob(c.File), c.Role, blob(c.Name), blob(cmp.Or(strings.Join(c.Hosts, ","), "-")), c.Expires.Format(time.DateOnly), usable,
+				rightsText(c.Role, c.Rights))
 		}
 	})
 }

@@ -229,7 +229,7 @@ func (c *cluster) explain(err error) error {
 func (c *cluster) unreachable(why string) error {
 	tlsAdvice := "If it uses TLS, give --certs"
 	if c.certs != "" {
-		tlsAdvice = "It must use TLS, with the authority in " + c.certs
+		tlsAdvice = "It must use TLS, with the authority in " + c.certs + ", and the certificate must not have been revoked"
 	}
 	return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr. %s", &c.addrs, why, tlsAdvice)
 }

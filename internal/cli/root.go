@@ -72,6 +72,8 @@ func newRoot() *cobra.Command {
 		newLeaseCommand(),
 		newPlacementCommand(),
 		newCertCommand(),
+		newAuditCommand(),
+		newTopCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
 		newScrubCommand(),

@@ -43,6 +43,7 @@ var kinds = []struct {
 	{client.ErrOverloaded, kind{"overloaded", codes.ResourceExhausted}},
 	{client.ErrDiskFull, kind{"disk-full", codes.ResourceExhausted}},
 	{client.ErrKeysLost, kind{"keys-lost", codes.DataLoss}},
+	{client.ErrDenied, kind{"denied", codes.PermissionDenied}},
 }
 
 // kindOf gives any error that it does not know an unknown outcome, which promises nothing.
@@ -62,6 +63,16 @@ func kindOf(err error) kind {
 func Overloaded(ctx context.Context, why error) error {
 	return named(ctx, fmt.Errorf("%w: %w", client.ErrOverloaded, why))
 }
+
+// Denied returns the error of a call whose caller lacks a right to one of its accounts.
+func Denied(ctx context.Context, why error) error {
+	return named(ctx, denial{why})
+}
+
+// denial is client.ErrDenied in the words of its reason.
+type denial struct{ error }
+
+func (denial) Is(target error) bool { return target == client.ErrDenied }
 
 // named returns the status for err, and puts its name in the call's trailer.
 func named(ctx context.Context, err error) error {

@@ -53,6 +53,7 @@ func (p *process) openLobby() *lobby {
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
 	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, new(etcdkv.Interrupter), l, probe)
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})
+	api.RegisterSecurityServer(l.servers.Clients, api.UnimplementedSecurityServer{})
 	api.RegisterUpgradeServer(l.servers.Clients, api.UnimplementedUpgradeServer{})
 	api.RegisterUpgradeLocalServer(l.servers.Nodes, api.UnimplementedUpgradeLocalServer{})
 	api.RegisterRecoveryServer(l.servers.Clients, p.recoveryWhileWaiting(l))

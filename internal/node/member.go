@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
+	"tallybrook.example/leasekeeper/internal/ops/security"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -48,6 +49,7 @@ type member struct {
 	directory *directory.Directory
 	sampler   allocator.Sampler
 	scrubber  *scrub.Scrubber
+	security  *security.Service
 	probe     *health.Server
 
 	// etcdWrites is interrupted before etcd's clients lose their connections.
@@ -105,6 +107,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		Node: m.id.Node, Store: m.store.Replicas, Members: m.tracker, Do: do, Ask: m.askToLocate, Routes: m.router, Clock: p.cfg.Clock, Logger: p.log,
 	})
 	m.scrubber = m.newScrubber()
+	m.security = m.newSecurity()
 	return m, nil
 }
 
@@ -145,11 +148,14 @@ func (m *member) run(stop context.Context) error {
 		work.Go(func() { duty(ctx) })
 	}
 	work.Go(func() { m.followVersion(ctx) })
+	releaseOperators := m.guard.HoldOperators()
+	work.Go(func() { m.security.Follow(ctx, releaseOperators) })
+	work.Go(func() { m.security.CopyRecords(ctx) })
 	servers, operators := m.newServers()
 	work.Go(func() { m.freeSetAside(ctx, operators) })
 	servers.Start()
 	m.lobby.leave()
-	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators))
+	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators).WithTop(m.security.Top))
 	m.log.Info("started", "node", m.id.Node, "cluster", m.id.Cluster)
 	if m.id.Copied {
 		m.log.Warn("the data directory is a copy, and takes no part until its peers prove it current or old: " +

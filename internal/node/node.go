@@ -20,6 +20,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/node/marker"
+	"tallybrook.example/leasekeeper/internal/ops/guard"
+	"tallybrook.example/leasekeeper/internal/ops/security"
 	"tallybrook.example/leasekeeper/internal/ops/web"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
@@ -44,6 +46,9 @@ type process struct {
 	web       *web.Server
 	// keyring is nil without certificates.
 	keyring *certs.Keyring
+	// guard checks every caller, and guarded has what it records and the keys that it refuses.
+	guard   *guard.Guard
+	guarded *security.Local
 	// version is the directory's stage. Only advance raises it, so it is never ahead of the disk.
 	version *version.Gate
 	// dir is set once, before any goroutine that uses it starts.
@@ -121,22 +126,15 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func (p *process) listen() error {
-	if p.cfg.HTTP != "" {
-		listener, err := p.cfg.listen("--http", p.cfg.HTTP)
-		if err != nil {
-			return err
-		}
-		if bounded := transport.Bound(listener, p.limits.http); p.keyring != nil {
-			p.web.StartTLS(bounded, p.keyring)
-		} else {
-			p.web.Start(bounded)
-		}
-	}
 	listener, err := p.cfg.listen("--addr", p.cfg.Addr)
 	if err != nil {
 		return err
 	}
 	if p.advertise, err = p.cfg.advertised(listener.Addr()); err == nil {
+		p.postGuard()
+		err = p.listenForHTTP()
+	}
+	if err == nil {
 		opts := p.endpointOptions()
 		opts.MaxClients = p.limits.clients
 		p.endpoint, err = transport.NewEndpoint(listener, opts)
@@ -145,6 +143,23 @@ func (p *process) listen() error {
 		listener.Close()
 	}
 	return err
+}
+
+func (p *process) listenForHTTP() error {
+	if p.cfg.HTTP == "" {
+		return nil
+	}
+	listener, err := p.cfg.listen("--http", p.cfg.HTTP)
+	if err != nil {
+		return err
+	}
+	p.web.Guard(p.guard)
+	if bounded := transport.Bound(listener, p.limits.http); p.keyring != nil {
+		p.web.StartTLS(bounded, p.keyring)
+	} else {
+		p.web.Start(bounded)
+	}
+	return nil
 }
 
 // enter says what the node is doing instead of serving.
@@ -171,6 +186,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
+	defer p.keepGuardsFiles()()
 	p.version.Advance(p.dir.Identity().Stage)
 	var loss error
 	for {

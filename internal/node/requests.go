@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/ops/guard"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
@@ -32,7 +33,9 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, e
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
 	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, etcdWrites, id.Cluster, id.Node)
-	books := ledgerapi.New(id.Cluster, kv.Do)
+	books := ledgerapi.New(id.Cluster, func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		return kv.Do(guard.ForLedger(ctx), req)
+	})
 	ledgerapi.Register(counting(ledgerapi.Overloaded), books)
 	return books
 }

@@ -4,20 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"strings"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 )
-
-// openToClients lists the services that a client's certificate may call. All
-// others need an admin's, so a new service is closed until it is named here.
-var openToClients = []string{"/leasekeeper.v1.KV/", "/leasekeeper.v1.Ledger/", "/etcdserverpb.", "/grpc.health.", "/grpc.reflection."}
 
 // loadKeyring reads the certificates, and keeps them current until ctx ends.
 func (p *process) loadKeyring(ctx context.Context) error {
@@ -35,26 +25,11 @@ func (p *process) loadKeyring(ctx context.Context) error {
 // endpointOptions lets only nodes open links, and only clients and above call at all.
 func (p *process) endpointOptions() transport.Options {
 	opts := transport.Options{Advertise: p.advertise, Version: p.version, WrapLink: p.cfg.WrapLink, Logger: p.log}
+	opts.Authorize, opts.ClientOptions = p.guard.BeginCall, p.guard.ServerOptions()
 	if p.keyring != nil {
 		opts.ServeClients = func() *tls.Config { return p.keyring.Serving(certs.Client) }
 		opts.ServeNodes = func() *tls.Config { return p.keyring.Serving(certs.Node) }
-		opts.DialNodes, opts.Accepts, opts.Authorize = p.keyring.Dialing, p.keyring.Accepts, authorize
+		opts.DialNodes, opts.Accepts = p.keyring.Dialing, p.keyring.Accepts
 	}
 	return opts
-}
-
-func authorize(ctx context.Context, method string) error {
-	for _, prefix := range openToClients {
-		if strings.HasPrefix(method, prefix) {
-			return nil
-		}
-	}
-	var caller credentials.TLSInfo
-	if p, ok := peer.FromContext(ctx); ok {
-		caller, _ = p.AuthInfo.(credentials.TLSInfo)
-	}
-	if err := certs.Admin.Admit(caller.State); err != nil {
-		return status.Error(codes.PermissionDenied, err.Error())
-	}
-	return nil
 }

@@ -142,7 +142,7 @@ func TestEachRoleMayDoOnlyItsOwnWork(t *testing.T) {
 			return second(api.NewKVClient(value(pools[role].Conn(n.cfg.Addr))).Locate(ctx, &api.LocateRequest{}))
 		}},
 		"metrics": {certs.Monitor, pageIs("/metrics")},
-		"probes":  {certs.Client, pageIs("/livez")},
+		"probes":  {certs.Monitor, pageIs("/livez")},
 		"status":  {certs.Admin, func(role certs.Role) error { return second(operator(role).Status(ctx, &api.StatusRequest{})) }},
 		"leases":  {certs.Admin, pageIs("/v1/leases")},
 		"pprof":   {certs.Admin, pageIs("/debug/pprof/heap")},

@@ -64,7 +64,10 @@ func (p namedProbe) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRe
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
-	forUsers := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed})
+	forUsers := server.New(server.Config{
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
+		Guard: m.guard, Signer: m.signer(),
+	})
 	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
@@ -73,11 +76,16 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
 	books := registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
-	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, nil))
-	s.Sessions = func(ctx context.Context, conn *framed.Conn) { kvframes.Serve(ctx, conn, forUsers, &m.driver) }
+	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
+	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
+		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, &m.driver)
+	}
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
+		Revoked: m.security,
 	}))
+	api.RegisterSecurityServer(s.Clients, m.security)
+	api.RegisterSecurityLocalServer(s.Nodes, m.guarded)
 	api.RegisterScrubServer(s.Clients, m.scrubber)
 	api.RegisterScrubServer(s.Nodes, m.scrubber)
 	api.RegisterRecoveryServer(s.Clients, m.recovery())
@@ -106,6 +114,8 @@ func (m *member) closed() string {
 		return "the cluster holds only part of a backup: wait for 'leasekeeper restore', or repeat it if it has stopped"
 	case rules.Version == 0:
 		return "the node has lost its cache, and has yet to read the placement range"
+	case !m.security.Informed():
+		return "the node has yet to hear from another which certificates are revoked"
 	}
 	return ""
 }

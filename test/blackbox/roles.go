@@ -25,6 +25,7 @@ type rank int
 
 const (
 	nobody rank = iota
+	asProbe
 	asClient
 	asAdmin
 	asNode
@@ -98,7 +99,7 @@ func (r *run) probeRoles(ctx context.Context) (err error) {
 	}
 	checkRoles(r.roles, []caller{
 		{"plain text", nobody, nil},
-		{"no certificate", nobody, &tls.Config{RootCAs: roots}},
+		{"no certificate", asProbe, &tls.Config{RootCAs: roots}},
 		{"another authority's admin", nobody, showing("other", "admin")},
 		{"a client", asClient, showing("client", "client")},
 		{"an admin", asAdmin, showing("admin", "admin")},
@@ -158,7 +159,7 @@ func grpcDeeds(ctx context.Context, addr string) []deed {
 }
 
 func webDeeds(addr string) (deeds []deed) {
-	for path, needs := range map[string]rank{"/livez": asClient, "/metrics": asClient, "/": asAdmin, "/v1/leases": asAdmin, "/debug/pprof/": asAdmin} {
+	for path, needs := range map[string]rank{"/livez": asProbe, "/metrics": asClient, "/": asAdmin, "/v1/leases": asAdmin, "/debug/pprof/": asAdmin} {
 		deeds = append(deeds, deed{path, needs, func(c caller) error {
 			scheme := "https://"
 			if c.tls == nil {

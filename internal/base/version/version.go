@@ -45,6 +45,8 @@ const (
 	LostKeys
 	// CertificateRevocation shuts a certificate out on every node.
 	CertificateRevocation
+	// AuditCopies has other nodes keep copies of a node's audit records.
+	AuditCopies
 	// StampsNameMachines trusts a read's stamp to be from another machine only if it says so.
 	StampsNameMachines
 	// Successions lets nodes tell each other their capacity, and holders name their heirs in the log.
@@ -61,6 +63,7 @@ var features = [...]struct {
 	RecoveryEpochs:        {"recovery epochs", V3},
 	LostKeys:              {"marking lost keys", V3},
 	CertificateRevocation: {"revoking certificates", V3},
+	AuditCopies:           {"copies of audit records", V3},
 	StampsNameMachines:    {"stamps that name their machines", V3},
 	Successions:           {"naming the heirs of leases", V3},
 	Transactions:          {"transactions", V3},

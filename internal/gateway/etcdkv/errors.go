@@ -56,6 +56,8 @@ func failure(e *api.Error) error {
 		return rpctypes.ErrGRPCNoSpace
 	case api.Code_CODE_KEYS_LOST:
 		return status.Error(codes.FailedPrecondition, prefix+e.Message)
+	case api.Code_CODE_DENIED:
+		return status.Error(codes.PermissionDenied, prefix+e.Message)
 	case api.Code_CODE_OVERLOADED:
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case api.Code_CODE_INVALID:

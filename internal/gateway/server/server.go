@@ -5,6 +5,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -32,6 +34,12 @@ const usersOnly = "only the user space is open to clients"
 
 // Store is the part of a node's store that serves requests.
 type Store = session.Store
+
+// Guard says why a caller may not do something, or returns nil. Its methods must not wait.
+type Guard interface {
+	CheckRequest(*auth.Caller, *api.Request) error
+	CheckLookup(*auth.Caller) error
+}
 
 // Config connects a Server to its node.
 type Config struct {
@@ -49,6 +57,10 @@ type Config struct {
 	System bool
 	// Closed, if set, says why users must be kept out for now, or "" if they need not.
 	Closed func() string
+	// Guard, if set, keeps each user within its rights.
+	Guard Guard
+	// Signer seals the recovery epochs that users are told of. It is nil without TLS.
+	Signer Signer
 }
 
 // Server implements api.KVServer.
@@ -59,32 +71,48 @@ type Server struct {
 	// locating is the client as which all calls to Locate wait for their turn.
 	locating *admission.Client
 	unsent   unsent
+	seals    seals
 	streams  atomic.Int64
 }
 
 // New returns a server. It needs no closing.
 func New(cfg Config) *Server {
 	controller := cfg.Store.Admission()
-	return &Server{cfg: cfg, controller: controller, locating: controller.NewClient(nil), unsent: unsent{controller: controller}}
+	return &Server{
+		cfg: cfg, controller: controller, locating: controller.NewClient(nil), unsent: unsent{controller: controller},
+		seals: seals{cluster: cfg.Cluster, signer: cmp.Or[Signer](cfg.Signer, checksum{})},
+	}
 }
 
 // Admission returns the controller that decides the server's requests.
 func (s *Server) Admission() *admission.Controller { return s.controller }
 
-// forbid keeps users to what is open to them. It returns nil if the caller may send req.
-func (s *Server) forbid(req *api.Request) *api.Response {
-	switch {
-	case s.cfg.System:
+// forbid keeps users to what is open to them. It returns nil if the caller may send req. Every
+// request for keys passes here, whichever API it came by.
+func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
+	if s.cfg.System {
 		return nil
+	}
+	var denied error
+	if s.cfg.Guard != nil {
+		denied = s.cfg.Guard.CheckRequest(who, req) // It comes first, since it also records what is refused.
+	}
+	switch {
 	case req.Space != api.Space_SPACE_USER:
 		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
 	case batch.Imported(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may import keys")
 	case batch.StepOf(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only nodes may send the steps of a transaction")
+	case denied != nil:
+		return session.Refusal(api.Code_CODE_DENIED, denied.Error())
 	case batch.TransactionOf(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "this node does not run transactions")
-	case s.cfg.Closed == nil:
+	}
+	if req.ProvedEpoch != nil {
+		req.ProvedEpoch = s.seals.open(who, req.ProvedEpoch)
+	}
+	if s.cfg.Closed == nil {
 		return nil
 	}
 	if why := s.cfg.Closed(); why != "" {
@@ -108,7 +136,7 @@ func (s *Server) Do(ctx context.Context, req *api.Request) (*api.Response, error
 }
 
 func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
-	if refused := s.forbid(req); refused != nil {
+	if refused := s.forbid(auth.CallerOf(ctx), req); refused != nil {
 		return refused
 	}
 	size := req.SizeVT() + admission.CallOverhead
@@ -163,7 +191,12 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
-	run := session.New(ctx, session.Config{Store: s.cfg.Store, Forbid: s.forbid, SampleClock: s.cfg.SampleClock, Forward: s.forward})
+	who, sealing := auth.CallerOf(ctx), streamSeals{seals: &s.seals}
+	forbid := func(req *api.Request) *api.Response {
+		sealing.note(req)
+		return s.forbid(who, req)
+	}
+	run := session.New(ctx, session.Config{Store: s.cfg.Store, Forbid: forbid, SampleClock: s.cfg.SampleClock, Forward: s.forward})
 	caller := callerOf(ctx)
 	name := func(frame *api.Requests) {
 		for _, req := range frame.Requests {
@@ -174,7 +207,12 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 		name(frame)
 		return run.Send(frame)
 	}
-	send := stream.Send
+	send := func(frame *api.Responses) error {
+		if !s.cfg.System {
+			sealing.seal(frame)
+		}
+		return stream.Send(frame)
+	}
 	if drivable, ok := stream.(session.Drivable); ok {
 		drivable.Drive(session.Ends{Session: run, Name: name, Send: send})
 	}
@@ -211,6 +249,11 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	}
 	if !s.serves(req.Space) {
 		return nil, status.Error(codes.InvalidArgument, usersOnly)
+	}
+	if s.cfg.Guard != nil {
+		if err := s.cfg.Guard.CheckLookup(auth.CallerOf(ctx)); err != nil {
+			return nil, status.Error(codes.PermissionDenied, err.Error())
+		}
 	}
 	req, err := s.excludeFirstRelease(ctx, req)
 	if err != nil {

@@ -6,7 +6,6 @@ import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
-	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
@@ -18,6 +17,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
 
 // Default lifetimes.
@@ -28,6 +29,9 @@ const (
 
 // backdate lets a machine whose clock is behind accept a new certificate.
 const backdate = time.Hour
+
+// maxRightsBytes keeps a certificate within what TLS libraries take in a handshake.
+const maxRightsBytes = 16 << 10
 
 var hostName = regexp.MustCompile(`^(\*\.)?[\w-]{1,63}(\.[\w-]{1,63})*$`)
 
@@ -45,6 +49,8 @@ type Identity struct {
 	Name string
 	// Hosts are the names and IP addresses at which a node is dialled.
 	Hosts []string
+	// Grants, if there are any, are all that a client may do.
+	Grants []auth.Grant
 }
 
 // CreateAuthority writes ca.crt and ca.key in dir. It replaces nothing.
@@ -62,7 +68,7 @@ func CreateAuthority(dir string, expires time.Time) (Info, error) {
 
 // OpenAuthority reads ca.crt and ca.key from dir.
 func OpenAuthority(dir string) (*Authority, error) {
-	pair, err := tls.LoadX509KeyPair(certPath(dir, caName), keyPath(dir, caName))
+	pair, err := readPair(dir, caName)
 	if err != nil {
 		return nil, fmt.Errorf("the authority in %s: %w", dir, err)
 	}
@@ -112,7 +118,7 @@ func (a *Authority) Renew(dir string, hosts []string, expires time.Time) (renewe
 
 func (a *Authority) renew(dir string, role Role, hosts []string, expires time.Time) (Info, error) {
 	path := certPath(dir, role.String())
-	pair, err := tls.LoadX509KeyPair(path, keyPath(dir, role.String()))
+	pair, err := readPair(dir, role.String())
 	if err != nil {
 		return Info{}, fmt.Errorf("%s: %w", path, err)
 	}
@@ -124,7 +130,7 @@ func (a *Authority) renew(dir string, role Role, hosts []string, expires time.Ti
 	if role != Node || len(hosts) == 0 {
 		hosts = old.Hosts
 	}
-	template, err := Identity{Role: role, Name: old.Name, Hosts: hosts}.template()
+	template, err := Identity{Role: role, Name: old.Name, Hosts: hosts, Grants: old.Rights}.template()
 	if err != nil {
 		return Info{}, err
 	}
@@ -162,8 +168,17 @@ func (a *Authority) sign(template *x509.Certificate, key crypto.PublicKey, expir
 
 func (id Identity) template() (*x509.Certificate, error) {
 	cert := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: cmp.Or(id.Name, id.Role.String()), OrganizationalUnit: []string{id.Role.unit()}},
-		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: id.Role.usages(), BasicConstraintsValid: true,
+		Subject:  pkix.Name{CommonName: cmp.Or(id.Name, id.Role.String()), OrganizationalUnit: []string{unitOf(id.Role)}},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: usagesOf(id.Role), BasicConstraintsValid: true,
+	}
+	for _, grant := range id.Grants {
+		if id.Role != Client {
+			return nil, errors.New("only a client's certificate can list rights")
+		}
+		cert.Subject.OrganizationalUnit, cert.URIs = []string{restrictedUnit}, append(cert.URIs, uriOf(grant))
+	}
+	if size := len(fmt.Sprint(cert.URIs)); size > maxRightsBytes {
+		return nil, fmt.Errorf("the rights take %d bytes, and the limit is %d: use fewer and shorter prefixes", size, maxRightsBytes)
 	}
 	if id.Role != Node {
 		return cert, nil
@@ -185,9 +200,9 @@ func (id Identity) template() (*x509.Certificate, error) {
 	return cert, nil
 }
 
-// usages lets only a node be a server, which stops other roles from posing as
+// usagesOf lets only a node be a server, which stops other roles from posing as
 // one even to a client that knows nothing of roles.
-func (r Role) usages() []x509.ExtKeyUsage {
+func usagesOf(r Role) []x509.ExtKeyUsage {
 	if r == Node {
 		return []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	}

@@ -72,7 +72,7 @@ func TestHandshakes(t *testing.T) {
 	later.Time = func() time.Time { return in(2) }
 	// Another issuer's tooling may let every certificate serve.
 	loose := must(Identity{Role: Node, Hosts: []string{host}}.template())
-	loose.Subject.OrganizationalUnit = []string{Client.unit()}
+	loose.Subject.OrganizationalUnit = []string{unitOf(Client)}
 	impostor := client.Serving(Client)
 	impostor.Certificates[0].Certificate = [][]byte{must(ca.sign(loose, impostor.Certificates[0].Leaf.PublicKey, in(1)))}
 

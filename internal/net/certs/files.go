@@ -1,7 +1,7 @@
 package certs
 
 import (
-	"bytes"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -9,26 +9,102 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/textfile"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
 
 const certBlock = "CERTIFICATE"
 
-// parseCerts takes whole files only. The standard library skips a block that is
-// cut short, which would let a half-written ca.crt drop an authority.
-func parseCerts(path string, data []byte) ([]*x509.Certificate, error) {
+// plainPEM returns a file as the PEM decoder needs it, whatever editor has saved or indented it.
+func plainPEM(file []byte) (plain []byte, _ error) {
+	lines, err := textfile.Lines(file)
+	if err != nil {
+		return nil, err
+	}
+	for _, line := range lines {
+		// Joining a file that has no final newline to another puts two markers on one line.
+		line = strings.Replace(strings.TrimSpace(line), "----------BEGIN ", "-----\n-----BEGIN ", 1)
+		plain = append(append(plain, line...), '\n')
+	}
+	return plain, nil
+}
+
+// parseCerts returns a file's certificates, and passes over its keys and comments. It takes whole
+// files only. The standard library skips a block that is cut short, which would let a
+// half-written ca.crt drop an authority.
+func parseCerts(path string, file []byte) ([]*x509.Certificate, error) {
+	data, err := plainPEM(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	var certs []*x509.Certificate
+	whole := 0
 	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if whole++; block.Type != certBlock {
+			continue
+		}
 		cert, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
-		certs, data = append(certs, cert), rest
+		certs = append(certs, cert)
 	}
-	if len(certs) == 0 || len(bytes.TrimSpace(data)) > 0 {
+	if len(certs) == 0 || blocksBegun(string(data)) != whole {
 		return nil, fmt.Errorf("%s is cut short, or is not a PEM certificate", path)
 	}
 	return certs, nil
+}
+
+// blocksBegun counts the blocks that a file begins. That includes one whose first line it ends in the middle of.
+func blocksBegun(text string) int {
+	const begin = "\n-----BEGIN "
+	text = "\n" + strings.TrimSpace(text)
+	begun := strings.Count(text, begin)
+	if strings.HasPrefix(begin, text[strings.LastIndexByte(text, '\n'):]) {
+		begun++
+	}
+	return begun
+}
+
+func parsePair(certFile, keyFile []byte) (tls.Certificate, error) {
+	cert, certErr := plainPEM(certFile)
+	key, keyErr := plainPEM(keyFile)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
+}
+
+func readPair(dir, name string) (tls.Certificate, error) {
+	cert, err := os.ReadFile(certPath(dir, name))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := os.ReadFile(keyPath(dir, name))
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return parsePair(cert, key)
+}
+
+// ParseIdentity returns the one certificate in a file that is not an authority's.
+func ParseIdentity(path string, file []byte) (*x509.Certificate, error) {
+	all, err := parseCerts(path, file)
+	if err != nil {
+		return nil, err
+	}
+	all = slices.DeleteFunc(all, func(cert *x509.Certificate) bool { return cert.IsCA })
+	switch all = slices.CompactFunc(all, (*x509.Certificate).Equal); len(all) {
+	case 0:
+		return nil, fmt.Errorf("%s is an authority's certificate: to shut out all that it has signed, replace the authority", path)
+	case 1:
+		return all[0], nil
+	}
+	return nil, fmt.Errorf("%s has the certificates of %d holders: give a file with one", path, len(all))
 }
 
 func readCerts(path string) ([]*x509.Certificate, error) {
@@ -74,12 +150,17 @@ type Info struct {
 	Name    string    `json:"name"`
 	Hosts   []string  `json:"hosts,omitempty"`
 	Expires time.Time `json:"expires"`
+	// Rights, if there are any, are all that a client may do.
+	Rights []auth.Grant `json:"rights,omitempty"`
+	// Key is the name of its key in the audit log and among the revoked.
+	Key string `json:"key,omitempty"`
 	// Problem says why it cannot be used, if it cannot.
 	Problem string `json:"problem,omitempty"`
 }
 
 func describe(path string, cert *x509.Certificate) Info {
-	info := Info{File: path, Role: roleOf(cert).String(), Name: cert.Subject.CommonName, Hosts: cert.DNSNames, Expires: cert.NotAfter}
+	holder, _ := Holder(cert) // List reports why a certificate cannot be used.
+	info := Info{File: path, Role: holder.Role.String(), Name: holder.Name, Hosts: cert.DNSNames, Expires: cert.NotAfter, Rights: holder.Rights.Grants(), Key: holder.Key.String()}
 	if cert.IsCA {
 		info.Role = caName
 	}

@@ -7,10 +7,13 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
 
 // ReloadEvery is how often Watch reads the files.
@@ -24,6 +27,12 @@ type Keyring struct {
 	role      Role
 	current   atomic.Pointer[loaded]
 	stale     atomic.Bool
+	// revoked is nil until some key is.
+	revoked atomic.Pointer[map[auth.KeyID]bool]
+
+	// Refused, if set before the keyring serves, is told of each handshake that fails although a
+	// trusted authority signed the caller's certificate. It must not wait.
+	Refused func(from net.Addr, cert *x509.Certificate, why error)
 }
 
 // files are the contents of ca.crt, and of a certificate and its key.
@@ -119,13 +128,13 @@ func (k *Keyring) check(f files) (*loaded, error) {
 		return nil, err
 	}
 	l := &loaded{files: f, authorities: authorities, roots: poolOf(authorities)}
-	if l.pair, err = tls.X509KeyPair(f.cert, f.key); err != nil {
+	if l.pair, err = parsePair(f.cert, f.key); err != nil {
 		return nil, fmt.Errorf("%s: %w", keyPath(k.dir, k.role.String()), err)
 	}
 	if err := checkRole(path, chain[0], k.role); err != nil {
 		return nil, err
 	}
-	for _, usage := range k.role.usages() {
+	for _, usage := range usagesOf(k.role) {
 		verified, err := chain[0].Verify(x509.VerifyOptions{DNSName: k.host, Roots: l.roots, Intermediates: poolOf(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
@@ -138,8 +147,8 @@ func (k *Keyring) check(f files) (*loaded, error) {
 }
 
 func checkRole(path string, cert *x509.Certificate, want Role) error {
-	if has := roleOf(cert); has != want {
-		return fmt.Errorf("%s has the role %v, not %v (OU=%s)", path, has, want, want.unit())
+	if role, has := hasRole(cert); role != want {
+		return fmt.Errorf("%s %s, not %v (OU=%s)", path, has, want, unitOf(want))
 	}
 	return nil
 }
@@ -174,22 +183,39 @@ func (k *Keyring) Watch(ctx context.Context, log *slog.Logger) {
 }
 
 // Serving returns the settings for one incoming connection, whose caller must
-// have at least the given role.
+// have at least the given role. With Nobody, the caller need show no certificate.
 func (k *Keyring) Serving(least Role) *tls.Config {
 	l := k.current.Load()
-	return &tls.Config{
-		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{l.pair},
-		ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.roots, VerifyConnection: least.Admit,
+	config := &tls.Config{
+		MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{l.pair}, ClientAuth: tls.RequireAndVerifyClientCert, ClientCAs: l.roots,
 		// A resumed session would outlast a change of authorities.
 		SessionTicketsDisabled: true,
 	}
+	if least == Nobody {
+		config.ClientAuth = tls.VerifyClientCertIfGiven
+	}
+	config.VerifyConnection = func(conn tls.ConnectionState) error { return k.admit(least, conn) }
+	// No later hook of a handshake is given the caller's address, which Refused needs.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		reporting := config.Clone()
+		reporting.VerifyConnection = func(conn tls.ConnectionState) error {
+			err := config.VerifyConnection(conn)
+			if err != nil && k.Refused != nil && len(conn.VerifiedChains) > 0 {
+				k.Refused(hello.Conn.RemoteAddr(), conn.VerifiedChains[0][0], err)
+			}
+			return err
+		}
+		return reporting, nil
+	}
+	return config
 }
 
 // Dialing returns the settings for one connection to a node.
 func (k *Keyring) Dialing() *tls.Config {
 	l := k.current.Load()
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, RootCAs: l.roots, VerifyConnection: Node.Admit,
+		MinVersion: tls.VersionTLS13, RootCAs: l.roots,
+		VerifyConnection: func(conn tls.ConnectionState) error { return k.admit(Node, conn) },
 		// With Certificates, a node that trusts another authority would be shown
 		// none, and its refusal would name the wrong cause.
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &l.pair, nil },
@@ -199,6 +225,9 @@ func (k *Keyring) Dialing() *tls.Config {
 // Accepts reports whether a certificate that a handshake verified, with these chains, would
 // still be accepted. No signature needs checking again.
 func (k *Keyring) Accepts(chains [][]*x509.Certificate) bool {
+	if len(chains) > 0 && k.Revoked(KeyOf(chains[0][0])) {
+		return false
+	}
 	now, authorities := time.Now(), k.current.Load().authorities
 	expired := func(cert *x509.Certificate) bool { return now.After(cert.NotAfter) }
 	return slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool {
@@ -218,3 +247,15 @@ func (k *Keyring) Expires() (own, authority time.Time) {
 
 // Stale reports whether the last reload failed.
 func (k *Keyring) Stale() bool { return k.stale.Load() }
+
+// SetRevoked makes the keyring refuse the certificates of these keys. It keeps the map.
+func (k *Keyring) SetRevoked(keys map[auth.KeyID]bool) { k.revoked.Store(&keys) }
+
+// Revoked reports whether key is among them.
+func (k *Keyring) Revoked(key auth.KeyID) bool {
+	revoked := k.revoked.Load()
+	return revoked != nil && (*revoked)[key]
+}
+
+// Key names the key that is in use.
+func (k *Keyring) Key() auth.KeyID { return KeyOf(k.current.Load().pair.Leaf) }

@@ -84,7 +84,7 @@ func (e *Endpoint) reviewCertificates() {
 		case <-tick.C:
 		}
 		if closed := e.certified.review(e.opts.Accepts); closed > 0 {
-			e.opts.Logger.Warn("closed connections whose certificate has expired, or whose authority is no longer trusted", "connections", closed)
+			e.opts.Logger.Warn("closed connections whose certificate has expired or been revoked, or whose authority is no longer trusted", "connections", closed)
 		}
 		e.clients.prune()
 		e.strangers.prune()

@@ -77,8 +77,10 @@ type Options struct {
 	// Accepts, if set, reports whether a certificate with these verified chains is still good.
 	// A connection is closed once its other end's is not.
 	Accepts func(chains [][]*x509.Certificate) bool
-	// Authorize, if set, may refuse each of a client's calls. It must not block.
-	Authorize func(ctx context.Context, method string) error
+	// Authorize, if set, may refuse each of a client's calls, and otherwise returns its context. It must not block.
+	Authorize func(ctx context.Context, method string) (context.Context, error)
+	// ClientOptions apply to every server for clients.
+	ClientOptions []grpc.ServerOption
 }
 
 // Endpoint is a node's port. It outlives any one identity of the node.

@@ -62,9 +62,10 @@ func (e *Endpoint) newServers(peer peerpb.PeerServer, member memberCheck, client
 	if e.opts.Authorize != nil {
 		// An interceptor would run only once the request had been read and decoded.
 		clientOpts = append(clientOpts, grpc.InTapHandle(func(ctx context.Context, call *tap.Info) (context.Context, error) {
-			return ctx, e.opts.Authorize(ctx, call.FullMethodName)
+			return e.opts.Authorize(ctx, call.FullMethodName)
 		}))
 	}
+	clientOpts = append(clientOpts, e.opts.ClientOptions...)
 	vet := e.certified.proved
 	clientOpts = append(clientOpts, pace.Options(e.opts.ServeClients.Vetted(vet))...)
 	nodeOpts := Guard(func(ctx context.Context, method string) error { return member.guard(ctx, method, e.speaks()) })

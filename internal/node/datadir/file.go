@@ -23,6 +23,8 @@ const (
 	AdmissionFile File = "admission"
 	// ApplicantsFile lists the directories that have waited for a new ID, and whose files a recovery may need.
 	ApplicantsFile File = "applicants"
+	// RevokedFile has the keys of the certificates that the node knows to be revoked.
+	RevokedFile File = "revoked"
 
 	identityFile File = "identity"
 	// spareFile is a second copy of the identity. It is written first, so it is never the older.

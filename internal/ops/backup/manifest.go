@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -68,6 +69,22 @@ type Manifest struct {
 	// Pieces and Missing are each in key order, and together cover every key once.
 	Pieces  []Piece `json:"ranges"`
 	Missing []Gap   `json:"missing,omitempty"`
+	// Revoked has the certificates that were revoked when the backup began.
+	Revoked []Revoked `json:"revoked,omitempty"`
+}
+
+// Revoked is an api.RevokedKey.
+type Revoked struct {
+	Key       []byte `json:"key"`
+	Name      string `json:"name"`
+	UnixMilli int64  `json:"unix_milli"`
+}
+
+func (m *Manifest) revokedKeys() (keys []*api.RevokedKey) {
+	for _, k := range m.Revoked {
+		keys = append(keys, &api.RevokedKey{Key: k.Key, Name: k.Name, UnixMilli: k.UnixMilli})
+	}
+	return keys
 }
 
 // Piece is one range's export, and where it is kept.

@@ -86,7 +86,7 @@ func (r restorer) fill(ctx context.Context, m *Manifest, seals []seal) error {
 	if err := r.markLost(ctx, m); err != nil {
 		return err
 	}
-	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true}); err != nil {
+	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true, Revoked: m.revokedKeys()}); err != nil {
 		return fmt.Errorf("opening the cluster to clients: %w", err)
 	}
 	r.announce(ctx)

@@ -37,6 +37,11 @@ type Node struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
+	// Revoked is the cluster's revoked certificates, which a backup keeps too.
+	Revoked interface {
+		Known() []*api.RevokedKey
+		Restore(context.Context, []*api.RevokedKey) error
+	}
 }
 
 func (n Node) freeBytes() (uint64, error) {
@@ -85,6 +90,7 @@ func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.
 	return &api.DescribeResponse{
 		ClusterId: s.node.Cluster, Placement: bootstrap.Layout{Policies: rules.Table.Policies(), Nearness: rules.Nearness}.Proto(),
 		RestoredFrom: rules.Restore.Backup, Restoring: rules.Restore.Unfinished, Cached: err != nil, Members: s.members(),
+		Revoked: s.node.Revoked.Known(),
 	}, nil
 }
 
@@ -144,6 +150,9 @@ func (s *Service) FinishRestore(ctx context.Context, req *api.FinishRestoreReque
 	}
 	rules, err := s.rules(ctx)
 	if err == nil && rules.Restore.Unfinished {
+		if err := s.node.Revoked.Restore(ctx, req.Revoked); err != nil {
+			return nil, status.Errorf(status.Code(err), "the backup lists revoked certificates: %s", status.Convert(err).Message())
+		}
 		if err = coded(membership.FinishRestore(ctx, s.node.Do, rules.Restore)); err == nil {
 			_, err = s.rules(ctx)
 		}

@@ -50,6 +50,9 @@ func Take(ctx context.Context, dir string, opts Options, progress *Progress) (m 
 	c.learn(about.Members)
 	layout := bootstrap.LayoutFromProto(about.Placement)
 	m = &Manifest{ID: rand.Text(), Cluster: c.id, Began: began, Policies: layout.Policies, Nearness: layout.Nearness, PlacementCached: about.Cached}
+	for _, k := range about.Revoked {
+		m.Revoked = append(m.Revoked, Revoked{k.GetKey(), k.GetName(), k.GetUnixMilli()})
+	}
 
 	files, err := createFiles(dir, cmp.Or(opts.Parallel, defaultParallel(len(c.members))))
 	defer func() {

@@ -1,9 +1,10 @@
 package web
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -12,53 +13,71 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/guard"
 )
 
-// lesserRoles has the pages that show no key, no memory and no layout. All others need an
-// admin's certificate.
-var lesserRoles = map[string]certs.Role{"/metrics": certs.Monitor, "/livez": certs.Client, "/readyz": certs.Client}
-
-func roleFor(path string) certs.Role {
-	if strings.HasPrefix(path, LedgerPath) {
-		return certs.Client
-	}
-	return cmp.Or(lesserRoles[path], certs.Admin)
-}
-
-// StartTLS is Start with mutual TLS. It also exports the certificates' expiry.
-func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
-	s.registry.MustRegister(keyringCollector{keyring})
+// Guard puts g in front of every page. It must come before Start.
+func (s *Server) Guard(g *guard.Guard) {
 	pages := s.http.Handler
 	s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !keyring.Accepts(r.TLS.VerifiedChains) {
-			w.Header().Set("Connection", "close")
-			http.Error(w, "the certificate has expired, or its authority is no longer trusted", http.StatusForbidden)
-			return
-		}
-		if err := roleFor(r.URL.Path).Admit(*r.TLS); err != nil {
+		r, err := g.BeginPage(r)
+		if err != nil {
+			if errors.Is(err, guard.ErrOutdated) {
+				w.Header().Set("Connection", "close")
+			}
 			http.Error(w, err.Error(), http.StatusForbidden)
 			return
 		}
 		ctx, cancel := context.WithCancel(r.Context())
 		defer cancel()
-		go cancelWithCertificate(ctx, cancel, keyring, r.TLS)
+		defer time.AfterFunc(certs.ReloadEvery, func() { cancelWithCertificate(ctx, cancel, g, r) }).Stop()
 		pages.ServeHTTP(w, r.WithContext(ctx))
 	})
-	s.Start(tls.NewListener(listener, &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return keyring.Serving(certs.Monitor), nil },
-	}))
 }
 
-// cancelWithCertificate ends a page that streams, such as the console's, once its reader would be refused.
-func cancelWithCertificate(ctx context.Context, cancel func(), keyring *certs.Keyring, reader *tls.ConnectionState) {
+// StartTLS is Start with TLS. It also exports the certificates' expiry. The handshake lets in
+// callers with no certificate, for the probes, and leaves it to the guard to refuse them all else.
+func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
+	s.registry.MustRegister(keyringCollector{keyring})
+	s.Start(tls.NewListener(listener, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return keyring.Serving(certs.Nobody).GetConfigForClient(hello)
+	}}))
+}
+
+// cancelWithCertificate ends a page that streams, such as a profile, once its reader would be refused.
+func cancelWithCertificate(ctx context.Context, cancel func(), g *guard.Guard, r *http.Request) {
 	defer cancel()
-	for keyring.Accepts(reader.VerifiedChains) {
+	for g.CheckConnection(r) == nil {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(certs.ReloadEvery):
 		}
 	}
+}
+
+// handshakeEvery is how often a failed handshake is worth a warning. Anybody can cause one.
+const handshakeEvery = time.Minute
+
+// errorLog takes the lines that package http logs, one at a time.
+type errorLog struct {
+	logger *slog.Logger
+	warned time.Time
+}
+
+func (l *errorLog) Write(line []byte) (int, error) {
+	text, level := strings.TrimSpace(string(line)), slog.LevelWarn
+	switch {
+	case !strings.HasPrefix(text, "http: TLS handshake error"):
+	case strings.HasSuffix(text, ": EOF"), strings.HasSuffix(text, "connection reset by peer"):
+		level = slog.LevelDebug // A probe has checked that the port is open.
+	case time.Since(l.warned) < handshakeEvery:
+		level = slog.LevelDebug
+	default:
+		l.warned = time.Now()
+	}
+	l.logger.Log(context.Background(), level, text)
+	return len(line), nil
 }
 
 var (

@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -22,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -70,7 +72,7 @@ func New(logger *slog.Logger) *Server {
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	s.http = http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		ErrorLog: log.New(&errorLog{logger: logger}, "", 0),
 	}
 	return s
 }
@@ -111,12 +113,16 @@ func (s *Server) NotReady() string {
 	return stage.store.Status().NotReady
 }
 
-func (s *Server) ready(w http.ResponseWriter, _ *http.Request) {
-	if why := s.NotReady(); why != "" {
+// ready gives its reason only to a caller with a certificate, since that can name other nodes.
+func (s *Server) ready(w http.ResponseWriter, r *http.Request) {
+	switch why := s.NotReady(); {
+	case why == "":
+		fmt.Fprintln(w, "ok")
+	case r.TLS != nil && auth.CallerOf(r.Context()).Role == auth.Nobody:
+		http.Error(w, "not ready", http.StatusServiceUnavailable)
+	default:
 		http.Error(w, "not ready: "+why, http.StatusServiceUnavailable)
-		return
 	}
-	fmt.Fprintln(w, "ok")
 }
 
 // Lease is an element of /v1/leases.

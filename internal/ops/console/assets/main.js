@@ -4,6 +4,7 @@ import { Chart } from "./chart.js";
 import { showCluster } from "./cluster.js";
 import { Listing } from "./listing.js";
 import { followRange, rangeLink } from "./range.js";
+import { followTop } from "./top.js";
 
 const chart = new Chart();
 const listing = new Listing();
@@ -27,6 +28,11 @@ function setOffline(problem) {
   document.body.classList.toggle("stale", Boolean(problem));
 }
 
+function followOverview() {
+  const stops = [listing.follow(), followTop()];
+  return () => stops.forEach((stop) => stop());
+}
+
 let leave = () => {};
 
 function route() {
@@ -34,7 +40,7 @@ function route() {
   leave();
   byID("overview").hidden = find !== null;
   byID("range").hidden = find === null;
-  leave = find === null ? listing.follow() : followRange(find);
+  leave = find === null ? followOverview() : followRange(find);
 }
 
 byID("find").addEventListener("submit", (event) => {

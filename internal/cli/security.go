@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+// withSecurity calls use with a node's security service. The errors of its calls are ready to show.
+func (c *cluster) withSecurity(ctx context.Context, use func(api.SecurityClient) error) error {
+	security, err := certs.AdminDialing(c.certs)
+	if err != nil {
+		return err
+	}
+	pool := rpc.NewPool(security, grpc.WithChainUnaryInterceptor(c.intercept, explainOldNode))
+	defer pool.Close()
+	best := bestNode(ctx, pool, c.addrs.list, c.id)
+	if best.err != nil {
+		return best.err
+	}
+	return use(api.NewSecurityClient(best.conn))
+}
+
+func explainOldNode(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
+	err := invoke(ctx, method, req, reply, conn, opts...)
+	if status.Code(err) == codes.Unimplemented {
+		return status.Errorf(codes.Unimplemented, "that node runs an earlier release: name one in --addr that runs release %s", version.Release)
+	}
+	return err
+}
+
+// unreachedNode is one that a command could not ask.
+type unreachedNode struct {
+	ID    uint32 `json:"id"`
+	Addr  string `json:"addr"`
+	Error string `json:"error"`
+}
+
+// warnOfSilent says on standard error which nodes did not answer and what follows, and returns them for JSON.
+func warnOfSilent(cmd *cobra.Command, nodes []*api.UnreachedNode, consequence string) []unreachedNode {
+	silent := []unreachedNode{}
+	for _, n := range nodes {
+		silent = append(silent, unreachedNode{n.GetId(), n.GetAddr(), n.GetError()})
+		fmt.Fprintf(cmd.ErrOrStderr(), "Node %d at %s did not answer, so %s: %s\n", n.GetId(), blob(n.GetAddr()), consequence, safeLines(n.GetError()))
+	}
+	return silent
+}
+
+// cell returns a caller's text as one cell of a table, which it cannot break out of.
+func cell(text string) string {
+	if text == "" {
+		return "-"
+	}
+	return blob(text).String()
+}

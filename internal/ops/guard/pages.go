@@ -1,0 +1,49 @@
+package guard
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"strings"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ops/audit"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
+)
+
+// roleFor returns the role that a page of the HTTP port needs. Any that is not named here may
+// show keys, memory or the cluster's layout.
+func roleFor(path string) auth.Role {
+	switch {
+	case path == "/livez", path == "/readyz":
+		return auth.Nobody
+	case path == "/metrics":
+		return auth.Monitor
+	case strings.HasPrefix(path, "/"+api.Ledger_ServiceDesc.ServiceName+"/"):
+		return auth.Client // The call must then pass Intercept.
+	}
+	return auth.Admin
+}
+
+// ErrOutdated means that a connection's certificate would no longer pass a handshake.
+var ErrOutdated = errors.New("the certificate has expired or been revoked, or its authority is no longer trusted")
+
+// BeginPage refuses an HTTP request, or returns it with its caller in its context.
+func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
+	who, least, action := g.Identify(r.RemoteAddr, r.TLS), roleFor(r.URL.Path), r.Method+" "+r.URL.Path
+	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r), who.Has(least))); err != nil {
+		return nil, err
+	}
+	if least == auth.Admin {
+		g.log.Count(recordOf(audit.Query, who, action, "", nil))
+	}
+	return r.WithContext(auth.WithCaller(r.Context(), who)), nil
+}
+
+// CheckConnection returns ErrOutdated once the certificate that a request came with is no longer good.
+func (g *Guard) CheckConnection(r *http.Request) error {
+	if leafOf(r.TLS) != nil && !g.keyring.Accepts(r.TLS.VerifiedChains) {
+		return ErrOutdated
+	}
+	return nil
+}
