@@ -49,3 +49,42 @@ func TestAClientThatHasSeenARecoveryEpochTakesNoAnswerFromALowerOne(t *testing.T
 	wantError(t, err, nil)
 	want(t, "the epoch after another recovery", result.RecoveryEpoch, 300)
 }
+
+// superseded answers as a replica of epoch 0 does, and hands over the proof that stops it.
+func superseded(stopped chan<- *api.EpochSpan) intercept {
+	return func(req *api.Request, done func(*api.Response), _ func(func(*api.Response))) {
+		if req.ProvedEpoch != nil {
+			select {
+			case stopped <- req.ProvedEpoch:
+			default:
+			}
+		}
+		done(&api.Response{Error: &api.Error{Code: api.Code_CODE_OLDER_EPOCH}})
+	}
+}
+
+func TestAClientProvesItsEpochToAReplicaInAnOlderOne(t *testing.T) {
+	c, kv := start(t)
+	holder := c.nodes[1]
+	holder.set(false, inEpoch(200))
+	for range 2 {
+		_, err := kv.Do(t.Context(), increment)
+		wantError(t, err, nil)
+	}
+	for _, req := range holder.requests() {
+		want(t, "a proof where none was needed", req.ProvedEpoch != nil || req.WantEpochSpan, false)
+	}
+
+	stopped := make(chan *api.EpochSpan, 1)
+	holder.set(false, superseded(stopped))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err := kv.Get(ctx, "k")
+	wantError(t, err, client.ErrUnavailable)
+	select {
+	case proof := <-stopped:
+		want(t, "the proved epoch", proof.Epoch, 200)
+	default:
+		t.Error("the holder's node was sent no proof that it believed")
+	}
+}

@@ -90,10 +90,12 @@ func recoveredWithout(t *testing.T) (c *site, unknown, survivors []*node, rebuil
 }
 
 // askBalance sends a read as a client that has seen the given epoch.
-func (n *node) askBalance(epoch ranges.RecoveryEpoch) *api.Response {
+func (n *node) askBalance(epoch ranges.RecoveryEpoch) *api.Response { return n.askProving(epoch, nil) }
+
+func (n *node) askProving(epoch ranges.RecoveryEpoch, proof *api.EpochSpan) *api.Response {
 	var answer *api.Response
 	get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte("balance")}}}
-	n.Server.Submit(&api.Request{RecoveryEpoch: uint64(epoch), Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
+	n.Server.Submit(&api.Request{RecoveryEpoch: uint64(epoch), ProvedEpoch: proof, Batch: &api.Batch{ThenOps: []*api.Op{get}}}, func(resp *api.Response) { answer = resp })
 	n.cluster.await("an answer", func() bool { return answer != nil })
 	return answer
 }
@@ -101,7 +103,7 @@ func (n *node) askBalance(epoch ranges.RecoveryEpoch) *api.Response {
 func TestAMajorityThatARecoveryNeverKnewOfStopsForGoodAndKeepsItsWrite(t *testing.T) {
 	for name, meet := range map[string]func(c *site, holder *node, survivors []*node, rebuilt *ranges.Descriptor){
 		"a client tells it": func(c *site, holder *node, _ []*node, rebuilt *ranges.Descriptor) {
-			if answer := holder.askBalance(rebuilt.RecoveryEpoch()); answer.Result != nil {
+			if answer := holder.askProving(rebuilt.RecoveryEpoch(), rebuilt.EpochSpan().Proto()); answer.Result != nil {
 				c.t.Errorf("the client got %v", answer)
 			}
 		},
@@ -361,10 +363,11 @@ func TestAnEpochThatLosesNoWriteLeavesNoFile(t *testing.T) {
 	}
 }
 
-func TestAnEpochThatNoOverrideCanHaveStartedStopsNothing(t *testing.T) {
+func TestAnEpochThatIsNotProvedStopsNothing(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	c.result(holder.write("balance", "100"))
-	for _, epoch := range []ranges.RecoveryEpoch{1, 1 << 40, 1 << 62, 1<<64 - 1} {
+	recent := ranges.RecoveryEpoch(holder.Server.Now().Time().UnixMicro())
+	for _, epoch := range []ranges.RecoveryEpoch{1, 1 << 40, recent, 1 << 62, 1<<64 - 1} {
 		if answer := holder.askBalance(epoch); answer.Error == nil || !holder.serving() {
 			t.Errorf("epoch %d got %v, and the holder serves: %t", epoch, answer, holder.serving())
 		}

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
@@ -169,4 +170,43 @@ func TestNodesThatARecoveryNeverHeardOfKeepAndReportTheirWrite(t *testing.T) {
 	}
 	c.awaitKept(t, "1000")
 	c.discardKept(t)
+}
+
+// The survivors are down by the time that the three return, so only the client has seen both sides.
+func TestAClientThatHasSeenARecoveryStopsTheMajorityThatItOverlooked(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 5, 3)
+	_, newcomers := c.raiseOnNewcomers(t, c.Nodes[2])
+	c.recoverWithoutNewcomers(t)
+	addrs := c.Addrs()[3:]
+	for _, opts := range newcomers {
+		addrs = append(addrs, fmt.Sprint("127.0.0.1:", opts.Port))
+	}
+	kv := must(client.Dial(c.ctx, addrs, client.Options{}))(t)
+	defer kv.Close()
+	c.within(t, time.Minute, func(ctx context.Context) error { return kv.Put(ctx, raisedKey, []byte("150")) })
+	c.killAll(t, 4, 5)
+	var overlooked lab.Node
+	for _, opts := range newcomers {
+		overlooked = c.startOutsider(t, opts).Node
+	}
+	readOld := func(context.Context) error {
+		_, err := c.runCLI("get", "--addr", overlooked.Addr, "--timeout", "3s", raisedKey)
+		return err
+	}
+	c.within(t, time.Minute, readOld)
+	c.within(t, time.Minute, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+		defer cancel()
+		if got, err := kv.Get(ctx, raisedKey); err == nil {
+			t.Fatalf("the client read %v from the old history", got)
+		}
+		if !strings.Contains(string(must(os.ReadFile(overlooked.Log()))(t)), "a replica has stopped") {
+			return errors.New("the old history has not stopped")
+		}
+		return nil
+	})
+	if readOld(c.ctx) == nil {
+		t.Error("the old history still serves other clients")
+	}
 }

@@ -38,6 +38,8 @@ type call struct {
 	left []*attempt
 	// unknown means that an attempt which is in neither may have had its effect.
 	unknown bool
+	// provedEpoch goes with every attempt, once one has reached a replica in an older recovery epoch.
+	provedEpoch *api.EpochSpan
 
 	redirect  ranges.NodeID   // the holder named by the last answer
 	avoid     ranges.NodeID   // not to be taken for the holder next time

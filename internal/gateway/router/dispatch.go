@@ -173,8 +173,9 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 	a.req = api.Request{
 		Tag: r.lastTag, Batch: c.req.Batch, Id: c.id, Space: c.req.Space,
 		Forward: by != direct, Unrouted: by == unrouted, Background: c.req.Background, WantRevision: c.req.WantRevision,
-		Caller: c.req.Caller, RecoveryEpoch: r.epochToSend(c),
+		Caller: c.req.Caller,
 	}
+	r.addEpoch(c, &a.req)
 	a.call, a.dest, a.hint, a.at = c, dest, hint, now
 	c.current, c.wake, c.redirect, c.avoid, c.astray = a, now.Add(silence), 0, 0, false
 	r.enqueue(dest, a)

@@ -51,6 +51,7 @@ type Router struct {
 	overloaded       map[uint32]int // each caller's unfinished calls that have backed off
 	sweeper          sweeper
 	epochs           ranges.Epochs
+	seals            seals
 }
 
 // New returns a router, which the caller must Close.

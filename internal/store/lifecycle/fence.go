@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"slices"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
@@ -31,13 +30,6 @@ const epochsName = "epochs"
 
 // epochsFormat is the first byte of that file.
 const epochsFormat = 1
-
-// A client's word can stop a range, so it is taken only for an epoch that some override can have
-// started: a time in microseconds, which is neither decades ago nor more than clientsLead ahead.
-const (
-	earliestEpoch = 1 << 48
-	clientsLead   = time.Minute
-)
 
 // Fences keeps a node from taking part in any history that an operator has overridden.
 //
@@ -204,8 +196,9 @@ func (s *Service) logIsFenced(key raftlog.Key) bool {
 	})
 }
 
-// HeedCallersEpoch fences the replica for q's key if the caller knows of a higher epoch. It returns
-// the refusal of a request that must not run, or nil.
+// HeedCallersEpoch returns the refusal of a request whose caller knows of a higher epoch, or nil.
+// Anybody can name an epoch, so the replica is fenced only if the request also proves it. The
+// node that a client called has checked that proof, and removed it if it was false.
 func (s *Service) HeedCallersEpoch(q *serve.Request) *api.Response {
 	if q.RecoveryEpoch == 0 {
 		return nil
@@ -217,13 +210,11 @@ func (s *Service) HeedCallersEpoch(q *serve.Request) *api.Response {
 		return nil
 	case q.Shape.Before:
 		return serve.Refusal(api.Code_CODE_INVALID, nil, "a reverse scan has no first key, so it can name no recovery epoch")
-	case theirs < earliestEpoch:
-		return serve.Refusal(api.Code_CODE_INVALID, nil, fmt.Sprintf("%d is no recovery epoch: send only one that a response has given for the key", theirs))
-	case q.RecoveryEpoch <= uint64(s.loop.Now.Wall.Add(clientsLead).Time().UnixMicro()):
-		s.LearnEpoch(EpochOfKey(q.GetSpace(), q.Shape.Key, theirs))
+	case q.ProvedEpoch != nil:
+		s.LearnEpoch(ranges.EpochSpanFromProto(q.ProvedEpoch))
 		s.EnforceEpochs()
 	}
-	return serve.Refusal(api.Code_CODE_UNAVAILABLE, nil, fmt.Sprintf("node %d has key %q only in an older recovery epoch than the caller's, %d", s.loop.Node, q.Shape.Key, theirs))
+	return serve.Refusal(api.Code_CODE_OLDER_EPOCH, nil, fmt.Sprintf("node %d has key %q only in an older recovery epoch than the caller's, %d", s.loop.Node, q.Shape.Key, theirs))
 }
 
 // ShareEpochs takes in what another node knows, and returns all that this one then does.

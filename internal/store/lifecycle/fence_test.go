@@ -13,7 +13,7 @@ import (
 
 func FuzzEpochs(f *testing.F) {
 	f.Add(EncodeEpochs(nil))
-	f.Add(EncodeEpochs([]ranges.EpochSpan{{Epoch: 7}, {Space: api.Space_SPACE_SYSTEM, Span: keys.Span{Start: []byte("a"), End: []byte("b")}, Epoch: earliestEpoch}}))
+	f.Add(EncodeEpochs([]ranges.EpochSpan{{Epoch: 7}, {Space: api.Space_SPACE_SYSTEM, Span: keys.Span{Start: []byte("a"), End: []byte("b")}, Epoch: 1 << 48}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		all, err := decodeEpochs(data)
 		if err != nil {

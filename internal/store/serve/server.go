@@ -164,7 +164,7 @@ func (q *Request) ran(resp *api.Response, logged int) {
 }
 
 // tellEpoch has the answer to q name the keys of its range, if the caller does not know their
-// epoch. It reports false if the caller knows of a higher one. Any goroutine may call it.
+// epoch or asks for them. It reports false if the caller knows of a higher one. Any goroutine may call it.
 func (s *Server) tellEpoch(q *Request) bool {
 	if q.RecoveryEpoch == 0 && !s.SomeEpochs.Load() {
 		return true
@@ -174,7 +174,7 @@ func (s *Server) tellEpoch(q *Request) bool {
 		return q.RecoveryEpoch == 0
 	}
 	epoch, done := uint64(desc.RecoveryEpoch()), q.Done
-	if epoch > q.RecoveryEpoch {
+	if epoch > q.RecoveryEpoch || epoch == q.RecoveryEpoch && epoch != 0 && q.WantEpochSpan {
 		q.Done = func(resp *api.Response) {
 			resp.EpochSpan = desc.EpochSpan().Proto()
 			done(resp)
