@@ -27,6 +27,8 @@ type Config struct {
 	Memory int64
 	// Threads is how many goroutines can run at once, and defaults to GOMAXPROCS.
 	Threads int
+	// Scheduler is nil for goroutines and timers.
+	Scheduler Scheduler
 }
 
 // Controller is safe for concurrent use.
@@ -51,13 +53,16 @@ func New(cfg Config) *Controller {
 		cfg.Clock = clock.System{}
 	}
 	threads := cmp.Or(cfg.Threads, runtime.GOMAXPROCS(0))
+	if cfg.Scheduler != nil {
+		threads = 1 // A seed must give the same run on any machine.
+	}
 	c := &Controller{clock: cfg.Clock}
 	c.memory.half = cmp.Or(cfg.Memory, maxBudget) / 2
 	c.queues.longSlots = max(threads/4, 1)
 	// The threads that are left over are for the store's loop and for heartbeats, which
 	// would otherwise wait 10 ms behind each busy worker.
 	c.crew.usual = max(threads/2, 2)
-	c.crew.allowed, c.crew.wake.L = c.crew.usual, &c.mu
+	c.crew.allowed, c.crew.wake.L, c.crew.scheduler = c.crew.usual, &c.mu, cfg.Scheduler
 	return c
 }
 

@@ -20,9 +20,19 @@ const (
 	yieldAfter = 4 * time.Millisecond
 )
 
+// Scheduler stands in for goroutines and timers, so that a simulation can replay a controller from a seed.
+type Scheduler interface {
+	// StartWorker calls work later. It may wait on the disk.
+	StartWorker(work func())
+	// SetTimer calls tick after d, in place of any call that is still due. A nil tick only cancels that.
+	SetTimer(d time.Duration, tick func())
+}
+
 // crew is the workers that run a node's requests. One does everything while requests are
 // quick. A backlog gets the usual few, and more only to replace those that wait on the disk.
 type crew struct {
+	// scheduler is nil outside a simulation. With one, no worker is kept idle.
+	scheduler Scheduler
 	// active counts the workers that are looking for a request or running one that is not long.
 	active, idle   int
 	usual, allowed int
@@ -60,10 +70,13 @@ func (c *Controller) dispatch() {
 
 func (c *Controller) addWorker() {
 	w := &c.crew
-	if w.active++; w.idle > 0 {
+	switch w.active++; {
+	case w.idle > 0:
 		w.idle--
 		w.wake.Signal()
-	} else {
+	case w.scheduler != nil:
+		w.scheduler.StartWorker(c.work)
+	default:
 		go c.work()
 	}
 }
@@ -76,9 +89,12 @@ func (c *Controller) arm(soon bool) {
 	if soon {
 		after = helpAfter
 	}
-	if w.armed, w.soon = true, soon; w.timer == nil {
+	switch w.armed, w.soon = true, soon; {
+	case w.scheduler != nil:
+		w.scheduler.SetTimer(after, c.tick)
+	case w.timer == nil:
 		w.timer = time.AfterFunc(after, c.tick)
-	} else {
+	default:
 		w.timer.Reset(after)
 	}
 }
@@ -141,7 +157,7 @@ func (c *Controller) work() {
 		w.active--
 		c.rest()
 		// An idle worker keeps its grown stack for the next request.
-		if w.closed || w.idle >= w.usual {
+		if w.closed || w.idle >= w.usual || w.scheduler != nil {
 			return
 		}
 		w.idle++
@@ -156,6 +172,9 @@ func (c *Controller) rest() {
 	switch {
 	case c.queues.waiting > 0:
 		c.arm(false)
+	case w.armed && w.scheduler != nil:
+		w.scheduler.SetTimer(0, nil)
+		w.armed, w.soon = false, false
 	case w.armed:
 		w.timer.Stop()
 		w.armed, w.soon = false, false
@@ -213,6 +232,9 @@ func (c *Controller) hire() {
 
 // inKernel returns how many of the process's goroutines are in a system call, such as a read.
 func (w *crew) inKernel() int {
+	if w.scheduler != nil {
+		return 0
+	}
 	w.blocked[0].Name = "/sched/goroutines/not-in-go:goroutines"
 	metrics.Read(w.blocked[:])
 	return int(min(w.blocked[0].Value.Uint64(), maxWorkers))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -60,8 +61,9 @@ type Config struct {
 	Logger *slog.Logger
 	// Driver is what Run turns the loop with, and is nil for one of the store's own.
 	Driver *driver.Driver
-	// Workers is nil for goroutines.
-	Workers Workers
+	// Workers and Scheduler are nil for goroutines.
+	Workers   Workers
+	Scheduler admission.Scheduler
 	// RequestMemory is the budget for requests and responses, or zero for the largest.
 	RequestMemory int64
 	// Retention is zero for the defaults. Extended.Bytes may be given alone.

@@ -48,7 +48,7 @@ func New(cfg Config, log *raftlog.Log) *Loop {
 		cfg.Driver = new(driver.Driver)
 	}
 	l := &Loop{
-		Config: cfg, Admission: admission.New(admission.Config{Clock: cfg.Clock, Memory: cfg.RequestMemory}),
+		Config: cfg, Admission: admission.New(admission.Config{Clock: cfg.Clock, Memory: cfg.RequestMemory, Scheduler: cfg.Scheduler}),
 		Now: cfg.Clock.Now(), Random: rand.New(rand.NewPCG(uint64(cfg.Node), uint64(cfg.Process))),
 		Log: log, Host: consensus.NewHost(log), Pulse: Pulse{Round: MinRound},
 	}

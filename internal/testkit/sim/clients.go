@@ -7,7 +7,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 const (
@@ -116,10 +115,10 @@ func (c *call) retry(attempt int, node ranges.NodeID) {
 
 func (c *call) submit(p *process, attempt, content int, stamp *api.Stamp) {
 	answered := false
-	submit := func() {
+	p.do(func() {
 		req := c.op.request(content)
 		req.Stamp = stamp
-		p.store.Server.Submit(req, func(resp *api.Response) {
+		p.admit(c.region, req, func(resp *api.Response) {
 			if answered {
 				violated(0, "%v answered twice: %v", p, c.op)
 			}
@@ -128,12 +127,7 @@ func (c *call) submit(p *process, attempt, content int, stamp *api.Stamp) {
 				c.after(c.network.distance(c.region, p.region), func() { c.hear(attempt, content, resp) })
 			}
 		})
-	}
-	if !c.op.verb.writes() && (p.stalls[loop.ChoreLane] > 0 || p.slowness > 0) {
-		p.Go(loop.ChoreLane, submit) // A read runs on its caller's goroutine, which the disk holds up.
-	} else {
-		p.do(submit)
-	}
+	})
 }
 
 func (c *call) hear(attempt, content int, resp *api.Response) {

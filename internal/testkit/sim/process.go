@@ -42,6 +42,7 @@ type process struct {
 	freezing
 
 	workers
+	admitting
 	transfers []*transfer
 
 	held    []stats.Held
@@ -61,7 +62,7 @@ func (m *machine) start() {
 	var err error
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
-		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
+		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
 		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks,
 	})
 	if err != nil {
@@ -145,6 +146,7 @@ func (p *process) turn() {
 	p.tally.Turns++
 	switch {
 	case err == nil:
+		p.store.Monitor.EndRound(p.lag, idle)
 		p.leases.observe(p)
 		p.wakeIn(idle)
 		if p.store.Woken() {
