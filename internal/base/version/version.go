@@ -51,6 +51,8 @@ const (
 	StampsNameMachines
 	// Successions lets nodes tell each other their capacity, and holders name their heirs in the log.
 	Successions
+	// RelayedEntries lets followers pass on the last entries of a leader that seems to have failed.
+	RelayedEntries
 	// Transactions logs a timestamp with each write, and lets a write span key groups.
 	Transactions
 )
@@ -66,6 +68,7 @@ var features = [...]struct {
 	AuditCopies:           {"copies of audit records", V3},
 	StampsNameMachines:    {"stamps that name their machines", V3},
 	Successions:           {"naming the heirs of leases", V3},
+	RelayedEntries:        {"relaying a failed leader's entries", V3},
 	Transactions:          {"transactions", V3},
 }
 

@@ -44,9 +44,13 @@ const (
 	Answer
 	// Aside carries the owner's own data, which may be about the entry at some index.
 	Aside
+	// Relay passes a leader's entries from one follower to another.
+	Relay
 )
 
 func (k Kind) hasSubject() bool { return k == Vote || k == Question || k == Answer }
+
+func (k Kind) hasEntries() bool { return k == Append || k == Relay }
 
 // raftTypes lists all that a peer may make a group do. The library would also
 // take its own local messages from anyone.
@@ -179,7 +183,7 @@ func (m *Message) Encode(buf []byte) []byte {
 	if m.Kind == Aside {
 		return wire.AppendBytes(buf, m.aside)
 	}
-	if m.Kind != Append {
+	if !m.Kind.hasEntries() {
 		return buf
 	}
 	buf = wire.Append(buf, len(m.entries))
@@ -235,7 +239,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 	if m.Kind == Aside {
 		m.aside = r.Bytes()
 	}
-	if m.Kind == Append {
+	if m.Kind.hasEntries() {
 		m.entries = make([]pb.Entry, r.Count())
 	}
 	for i := range m.entries {
@@ -250,7 +254,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		}
 	}
 	// Raft skips its term checks for term 0.
-	if m.Kind < Append || m.Kind > Aside || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > vouch.MaxLength {
+	if m.Kind < Append || m.Kind > Relay || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > vouch.MaxLength {
 		r.Fail()
 	}
 	return r.Err()
