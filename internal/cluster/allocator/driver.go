@@ -26,6 +26,8 @@ const (
 	busySurveys    = time.Second
 	routineSurveys = 5 * time.Second
 	idleSurveys    = 20 * time.Second
+	// A range that has had no lease for longer than failoverTime is waiting for something other than CPU.
+	failoverTime = 3 * time.Second
 
 	// A learner is looked at after a quarter of the time that it has taken so far.
 	minWatch = 20 * time.Millisecond
@@ -106,10 +108,13 @@ func (d *driver) glance() {
 	acquired := status.Acquisitions != d.acquisitions
 	d.acquisitions, d.stirred = status.Acquisitions, d.stirred || acquired || view != d.view
 	requests, trouble := status.Reads+status.Writes, troubled(view, status.Peers)
+	gaps := status.Gaps[api.Space_SPACE_USER]
 	switch age := now.Sub(d.surveyedAt); {
 	case !status.Vetted:
 		return
 	case d.surveys == 0, age >= idleSurveys:
+	case trouble && gaps.Ranges > 0 && gaps.Oldest < failoverTime:
+		return // The loop has no time to spare while requests are waiting for its elections.
 	case age >= routineSurveys && (trouble || requests != d.requests):
 	case age >= busySurveys && d.stirred:
 	case acquired && d.leftJoint():
