@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/health"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
@@ -91,7 +92,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
 		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine, Driver: &m.driver,
-		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, Logger: p.log, Version: p.version,
+		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, CPU: cpu.Read, Logger: p.log, Version: p.version,
 		Retention: loop.Retention{Extended: loop.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})
 	if err == nil {

@@ -26,7 +26,9 @@ func TestARefusalAfterAFailedReadNamesNoProposedSplit(t *testing.T) {
 		c.must(holder.loop.Engine.NoteLost(applied.Space, applied.Span))
 		answer := holder.submit(&api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}, op)
 		c.await("an answer", func() bool { return *answer != nil })
-		if got := (*answer).Error; got.GetCode() != api.Code_CODE_UNAVAILABLE || got.Range != nil && !proto.Equal(got.Range, applied.Proto()) {
+		// The damaged holder resigns, and sends the write on to the replica that is first in line.
+		want := map[string]api.Code{"a read": api.Code_CODE_UNAVAILABLE, "a write": api.Code_CODE_NOT_HOLDER}[name]
+		if got := (*answer).Error; got.GetCode() != want || got.Range != nil && !proto.Equal(got.Range, applied.Proto()) {
 			t.Errorf("%s got %v, and the range is %v", name, got, applied.Proto())
 		}
 	}

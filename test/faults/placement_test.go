@@ -119,11 +119,19 @@ func TestFirstNodeOfAReturningRegionKeepsToItsShare(t *testing.T) {
 	}
 }
 
-// One key group takes up to 10,000 reads a second, and every other range of its region four.
-func TestHotGroupsHolderShedsItsOtherLeasesAndSettles(t *testing.T) {
+// One key group takes up to 10,000 reads a second, and every other range of its region four. Moving
+// those would hold up their callers, and relieve nobody.
+func TestHotGroupMovesNoLightLeases(t *testing.T) {
 	const perRegion = 60
 	c := newClusterOf(t, 5, 3*perRegion)
 	kv, east := c.connect(t), c.nodesIn("east")
+	c.within(t, 30*time.Second, func(context.Context) error {
+		if a, b := c.figure(t, "user_leases", east[0]), c.figure(t, "user_leases", east[1]); max(a, b)-min(a, b) > 3 || a+b != perRegion {
+			return fmt.Errorf("east's nodes have %d and %d leases", a, b)
+		}
+		return nil
+	})
+	before := c.figure(t, "lease_moves_total", east...)
 	reading, stop := context.WithCancel(c.ctx)
 	var readers errgroup.Group
 	read := func(key string, every time.Duration) {
@@ -145,16 +153,9 @@ func TestHotGroupsHolderShedsItsOtherLeasesAndSettles(t *testing.T) {
 	for range 100 {
 		read(leftHalf, 10*time.Millisecond)
 	}
-	c.within(t, 30*time.Second, func(context.Context) error {
-		if a, b := c.figure(t, "user_leases", east[0]), c.figure(t, "user_leases", east[1]); min(a, b) > 1 || a+b != perRegion {
-			return fmt.Errorf("east's nodes have %d and %d leases", a, b)
-		}
-		return nil
-	})
-	before := c.figure(t, "lease_moves_total", east...)
 	c.hold(t, 12*time.Second)
 	if moves := c.figure(t, "lease_moves_total", east...) - before; moves > 0 {
-		t.Errorf("%d more leases moved under the same load", moves)
+		t.Errorf("%d leases moved", moves)
 	}
 }
 

@@ -72,6 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("disk_slow", "1 if the disk is too slow to hold leases.", truth(s.DiskSlow))
 	gauge("clock_astray", "1 if the wall clock disagrees with most peers'.", truth(s.ClockAstray))
 	gauge("clock_offset_seconds", "The wall clock less the cluster's time.", s.ClockOffset.Seconds())
+	gauge("capacity_requests_per_second", "The load at which this node expects to run out of CPU.", float64(s.Capacity))
 	gauge("parked_requests", "Requests that wait for a range to have a holder.", float64(s.Parked))
 	gauge("snapshots_queued", "Snapshots that wait to be sent.", float64(s.SnapshotsQueued))
 	gauge("apply_backlog_bytes", "Committed entries that wait to be applied.", float64(s.ApplyBacklog))

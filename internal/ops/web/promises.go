@@ -13,6 +13,7 @@ var (
 	oldestGapDesc = describe("oldest_lease_gap_seconds", "How long the first of those has been without one.", "class")
 	recoveryDesc  = describe("lease_recovery_seconds", "Gaps after a failure that ended with this node serving.", "class")
 	handoverDesc  = describe("lease_handover_seconds", "Gaps in a planned move that ended with this node serving.", "class")
+	takeoverDesc  = describe("lease_takeover_step_seconds", "Parts of the gaps after a failure, for the ranges that this node took over.", "step")
 	refusedDesc   = describe("lease_refused_moves_total", "Times that a lease was due to move and stayed, for its target's sake.", "reason")
 	syncDesc      = describe("log_sync_seconds", "Writes and syncs of the Raft log.")
 	requestDesc   = describe("request_seconds", "Requests served as holder, estimated from a sample.", "kind")
@@ -35,6 +36,9 @@ func collectPromises(out chan<- prometheus.Metric, s *stats.Status, t *stats.Tim
 	}
 	out <- prometheus.MustNewConstMetric(refusedDesc, prometheus.CounterValue, float64(s.RefusedLagging), "lagging")
 	out <- prometheus.MustNewConstMetric(refusedDesc, prometheus.CounterValue, float64(s.RefusedUnfit), "unfit")
+	for step := range measure.Steps {
+		histogram(takeoverDesc, &t.TakeoverSteps[step], step.String())
+	}
 	histogram(syncDesc, &t.Syncs)
 	histogram(requestDesc, t.Requests.Histogram(measure.Read), "read")
 	histogram(requestDesc, &t.Writes, "write")

@@ -12,7 +12,8 @@ func TestDamagedLeaderNeverAcquires(t *testing.T) {
 func TestDamagedReplicaCampaignsLast(t *testing.T) {
 	damaged, leaving := newScene(2, 1), newScene(5, 1)
 	damaged.Damaged, leaving.nodes[5].Leaving = true, true
-	if got, other := rank(&damaged.Range, damaged.node), rank(&leaving.Range, leaving.node); got <= other {
+	got, _ := rank(&damaged.Range, damaged.node)
+	if other, _ := rank(&leaving.Range, leaving.node); got <= other {
 		t.Errorf("a damaged replica at home has rank %d, and a draining one far away %d", got, other)
 	}
 }

@@ -16,6 +16,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	// vacant is when the range was left without a working leader.
 	var vacant clock.Mono
 	var reason Reason
+	var spread time.Duration
 	switch leader := nodes(r.Leader.Node); {
 	case !r.Self.Votes():
 		return wait(Learning, clock.Never)
@@ -23,6 +24,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		vacant, reason = r.Since, NoLeader
 	case leader.Condition < health.Healthy:
 		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
+		spread = spreadOfElections(r, leader.Work)
 	default:
 		// This catches a single stuck range on a node whose heartbeats are fine.
 		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
@@ -37,7 +39,8 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	unproved := !quorum && r.Desc.Majority(func(member ranges.Replica) bool { return hears(r, nodes(member.Node), health.Silence) })
 	switch {
 	case r.Outdated:
-		return wait(CatchingUp, onBeat(now.Add(grace)))
+		_, first := rank(r, nodes)
+		return Decision{Reason: CatchingUp, Target: first, Next: onBeat(now.Add(grace))}
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case nodes(r.Self.Node).Stalled:
@@ -55,35 +58,77 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 		return wait(reason, clock.Never)
 	}
-	ahead := rank(r, nodes)
+	ahead, first := rank(r, nodes)
+	// Every follower works out the same share of the spread, so their turns stay in order. While nobody
+	// waits, those ahead are also given longer, since they are more likely to be busy than unable.
+	const shares = 1 << 10
+	vacant = vacant.Add(spread*time.Duration(shuffle(r.Desc.ID, 0)>>32%shares)/shares + time.Duration(min(ahead, 1))*spread/4)
 	if turn := max(vacant, r.restraint()).Add(time.Duration(ahead) * stagger); now < turn {
-		return wait(reason, turn)
+		return Decision{Reason: reason, Target: first, Next: turn}
 	}
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
 }
 
-// rank returns how many replicas should get to campaign before this one. Every
-// follower works out nearly the same order, so votes are seldom split.
-func rank(r *Range, nodes Nodes) (ahead int) {
+// spreadOfElections returns over how long the elections of ranges like this one are spread, given the
+// last report of their failed holder. A thousand elections at once would all end late, so the ranges
+// that nobody is waiting for leave the survivors' CPU to those that somebody is.
+func spreadOfElections(r *Range, holder health.Work) time.Duration {
+	if r.Awaited || r.Load >= AwaitedLoad || r.Desc.System() {
+		return 0
+	}
+	// A holder that had few requests leaves few ranges to make way for.
+	return min(time.Duration(min(holder.Leases, holder.Load))*electionSpacing, maxSpread)
+}
+
+// Suspected reports whether a leader that has been quiet for so long may be about to be replaced.
+func Suspected(quiet time.Duration) bool { return quiet >= deposeAfter }
+
+// FirstInLine reports whether the follower would be the first to campaign if its leader failed.
+func FirstInLine(r *Range, nodes Nodes) bool {
+	ahead, _ := rank(r, nodes)
+	return ahead == 0
+}
+
+// rank returns how many replicas should get to campaign before this one, and the first of them.
+// Every follower works out nearly the same order, so votes are seldom split.
+func rank(r *Range, nodes Nodes) (ahead int, first ranges.Replica) {
 	for _, other := range r.Desc.Replicas {
-		if other.Votes() && other.ID != r.Leader.ID && nodes(other.Node).Quiet < deposeAfter && compareCandidates(r, other, r.Self) < 0 {
+		if !other.Votes() || other.ID == r.Leader.ID || other.ID == r.Self.ID || Suspected(nodes(other.Node).Quiet) {
+			continue
+		}
+		if compareCandidates(r, other, r.Self) < 0 {
 			ahead++
 		}
+		if first.ID == 0 || compareCandidates(r, other, first) < 0 {
+			first = other
+		}
 	}
-	if r.Damaged {
+	if r.Damaged || r.Outdated {
 		ahead += 2 * len(r.Desc.Replicas)
 	} else if r.leaving(nodes(r.Self.Node)) {
 		ahead += len(r.Desc.Replicas) // It is the holder of last resort.
 	}
-	return ahead
+	if ahead == 0 {
+		return 0, ranges.Replica{}
+	}
+	return ahead, first
 }
 
 func compareCandidates(r *Range, a, b ranges.Replica) int {
+	for _, heir := range [...]ranges.ReplicaID{r.Heir, r.Heirs[0], r.Heirs[1]} {
+		if order := compareBool(a.ID != heir, b.ID != heir); order != 0 {
+			return order
+		}
+	}
+	return CompareByPolicy(r.Desc.ID, r.Preferred, a, b)
+}
+
+// CompareByPolicy gives the order in which a range's replicas campaign if its holder has named no heirs.
+func CompareByPolicy(id ranges.ID, preferred []string, a, b ranges.Replica) int {
 	return cmp.Or(
-		compareBool(a.ID != r.Heir, b.ID != r.Heir),
 		compareBool(a.Role == api.Role_ROLE_OUTGOING, b.Role == api.Role_ROLE_OUTGOING),
-		cmp.Compare(Preference(r.Preferred, a.Region), Preference(r.Preferred, b.Region)),
-		cmp.Compare(shuffle(r.Desc.ID, a.Node), shuffle(r.Desc.ID, b.Node)),
+		cmp.Compare(Preference(preferred, a.Region), Preference(preferred, b.Region)),
+		cmp.Compare(shuffle(id, a.Node), shuffle(id, b.Node)),
 	)
 }
 

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
@@ -46,6 +47,10 @@ type Range struct {
 	Outdated bool
 	// Heir campaigns first. It is usually the replica that a released lease names.
 	Heir ranges.ReplicaID
+	// Heirs campaign next. The holder chose them for their room.
+	Heirs lease.Heirs
+	// Awaited means that a request has come here since the leader was last heard.
+	Awaited bool
 	// Restraint is the earliest time for this replica's next campaign.
 	Restraint clock.Mono
 	// HeldBackAt is when it last learned of an election that is under way, or zero.
@@ -127,6 +132,8 @@ type Node struct {
 	Ailing bool
 	// Work counts the moves that this node has started as made.
 	Work health.Work
+	// FairShare is the mean number of leases on the nodes with which this one shares them, those that are away included.
+	FairShare float64
 }
 
 // Nodes looks a node up.
@@ -154,7 +161,7 @@ const (
 type Decision struct {
 	Action Action
 	Reason Reason
-	// Target is where to Move.
+	// Target is where to Move. For a follower that waits for its turn to campaign, it is the first in line, unless that is itself.
 	Target ranges.Replica
 	// Rank is how many replicas had their turn to Campaign before this one.
 	Rank int

@@ -9,10 +9,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
 // now is on a beat.
 const now = clock.Mono(time.Hour)
+
+// capacity is every node's.
+const capacity = 10_000
 
 // scene is one replica's view. Nodes 1 and 2 are at home in the east, 3 and 4 in the
 // second choice, and 5 in neither. Each has the replica of its own number.
@@ -27,7 +31,7 @@ func newScene(self, leader int) *scene {
 	s, desc := new(scene), &ranges.Descriptor{ID: 7}
 	for i, region := range []string{"east", "east", "central", "central", "west"} {
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Region: region})
-		s.nodes[i+1].Condition = health.Fit
+		s.nodes[i+1].Condition, s.nodes[i+1].FairShare, s.nodes[i+1].Work.Capacity = health.Fit, 1000, capacity
 	}
 	s.Range = Range{
 		Desc: desc, Self: desc.Replicas[self-1], Preferred: []string{"east", "central"}, Leader: desc.Replicas[leader-1], Since: now.Add(-time.Minute),
@@ -47,6 +51,17 @@ func (s *scene) quiet(length time.Duration, nodes ...int) {
 		if length >= health.Silence {
 			s.nodes[id].Condition = health.Silent
 		}
+	}
+}
+
+// load gives the range its load, and the nodes theirs in order. Each has a hundred leases.
+func (s *scene) load(ofRange int, ofNodes ...int) {
+	s.Load = ofRange
+	for id := range s.nodes {
+		s.nodes[id].Work.Leases = 100
+	}
+	for i, load := range ofNodes {
+		s.nodes[i+1].Work.Load = load
 	}
 }
 
@@ -130,8 +145,16 @@ func TestHolderAtHome(t *testing.T) {
 		{"not yet settled", func(s *scene) { s.nodes[1].Work.Leases, s.AcquiredAt = 99, s.AcquiredAt+1 }, Wait, AtHome, 0},
 		{"balance never leaves home", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 99, 99 }, Wait, AtHome, 0},
 		{"nor moves a system range", func(s *scene) { s.nodes[1].Work.Leases, s.Desc.Space = 99, api.Space_SPACE_SYSTEM }, Wait, AtHome, 0},
-		{"half of the gap in load", func(s *scene) { s.nodes[1].Work.Load, s.Load = 2000, 1000 }, Move, Balancing, 2},
-		{"more would overshoot", func(s *scene) { s.nodes[1].Work.Load, s.Load = 2000, 1001 }, Wait, AtHome, 0},
+		{"the other has its fair share", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 2000, 1000 }, Wait, AtHome, 0},
+		{"half of the gap in load", func(s *scene) { s.load(3000, 6000) }, Move, Balancing, 2},
+		{"more would overshoot", func(s *scene) { s.load(3001, 6000) }, Wait, AtHome, 0},
+		{"the node could serve twice its load", func(s *scene) { s.load(2500, 5000) }, Wait, AtHome, 0},
+		{"the other is nearly as busy", func(s *scene) { s.load(900, 9000, 7100) }, Wait, AtHome, 0},
+		{"the range is lighter than most", func(s *scene) { s.load(59, 6000) }, Wait, AtHome, 0},
+		{"draining passes over a node with no room", func(s *scene) {
+			s.load(2000, 2000, 6001, 6001, 6000)
+			s.nodes[1].Leaving = true
+		}, Move, Leaving, 4},
 	})
 }
 
@@ -143,6 +166,10 @@ func TestHolderAway(t *testing.T) {
 		{"both have only just returned", func(s *scene) { s.nodes[1].Condition, s.nodes[2].Condition = health.Healthy, health.Healthy }, Wait, NoFitTarget, 0},
 		{"neither may hold", func(s *scene) { s.recast(1, api.Role_ROLE_LEARNER); s.recast(2, api.Role_ROLE_OUTGOING) }, Wait, NoFitTarget, 0},
 		{"an incoming voter may", func(s *scene) { s.recast(1, api.Role_ROLE_OUTGOING); s.recast(2, api.Role_ROLE_INCOMING) }, Move, GoingHome, 2},
+		{"a hot range goes to the home node with more room", func(s *scene) { s.load(3000, 2000, 1000) }, Move, GoingHome, 2},
+		{"it goes home although neither has any", func(s *scene) { s.load(3000, 8000, 9000) }, Move, GoingHome, 1},
+		{"but not while one is away", func(s *scene) { s.load(3000, 2001); s.quiet(time.Hour, 2) }, Wait, NoRoom, 0},
+		{"unless the other has room to spare", func(s *scene) { s.load(3000, 2000); s.quiet(time.Hour, 2) }, Move, GoingHome, 1},
 		{"a split is in the log", func(s *scene) { s.Busy = true }, Wait, Committing, 0},
 		{"with no preference anywhere is home", func(s *scene) { s.Preferred = nil }, Wait, AtHome, 0},
 	})
@@ -173,6 +200,8 @@ func TestFollowersTakeTurns(t *testing.T) {
 	}{
 		{"by region", func(*scene) {}, []int{2, 3, 5}},
 		{"the heir first", func(s *scene) { s.Heir = 5 }, []int{5, 2, 3}},
+		{"those that the holder named", func(s *scene) { s.Heirs = lease.Heirs{2, 5} }, []int{2, 5, 3}},
+		{"but after the target of a move", func(s *scene) { s.Heir, s.Heirs = 3, lease.Heirs{5} }, []int{3, 5, 2}},
 		{"an outgoing voter last", func(s *scene) { s.recast(2, api.Role_ROLE_OUTGOING) }, []int{3, 5, 2}},
 		{"a draining node last", func(s *scene) { s.nodes[2].Leaving = true }, []int{3, 5, 2}},
 	} {
@@ -187,6 +216,54 @@ func TestFollowersTakeTurns(t *testing.T) {
 		if turns[1].Sub(turns[0]) < stagger || turns[2].Sub(turns[1]) < stagger {
 			t.Errorf("%s: replicas %v campaign at %v", c.name, c.want, turns)
 		}
+	}
+}
+
+func TestFollowersKnowWhoIsFirstInLine(t *testing.T) {
+	for self := 2; self <= 4; self++ {
+		s := newScene(self, 1)
+		s.Heirs = lease.Heirs{5}
+		s.quiet(health.Silence, 1)
+		if d := s.decide(now); d.Action != Wait || d.Target.Node != 5 {
+			t.Errorf("replica %d: got %+v", self, d)
+		}
+	}
+}
+
+func TestQuietRangesMakeWayForAwaitedOnes(t *testing.T) {
+	// turns returns when two followers campaign for a range of a busy node that has just been missed.
+	turns := func(id ranges.ID, change func(*scene)) (waits [2]time.Duration) {
+		for i, self := range []int{2, 5} {
+			s := newScene(self, 1)
+			s.Desc.ID, s.nodes[1].Work = id, health.Work{Leases: 5000, Load: 5000}
+			s.quiet(health.Silence, 1)
+			change(s)
+			if d := s.decide(now); d.Action != Campaign {
+				waits[i] = d.Next.Sub(now)
+			}
+		}
+		return waits
+	}
+	var tenths [10]int
+	for id := range ranges.ID(1000) {
+		waits := turns(id, func(*scene) {})
+		if waits[0] >= maxSpread || waits[1]-waits[0] != 3*stagger+maxSpread/4 {
+			t.Fatalf("range %d: the first and last followers wait %v", id, waits)
+		}
+		tenths[waits[0]*10/maxSpread]++
+		for name, change := range map[string]func(*scene){
+			"a request waits":     func(s *scene) { s.Awaited = true },
+			"the range is busy":   func(s *scene) { s.Load = AwaitedLoad },
+			"it is the system's":  func(s *scene) { s.Desc.Space = api.Space_SPACE_SYSTEM },
+			"the holder was idle": func(s *scene) { s.nodes[1].Work.Load = 0 },
+		} {
+			if wait := turns(id, change)[0]; wait != 0 {
+				t.Fatalf("%s, and range %d waits %v", name, id, wait)
+			}
+		}
+	}
+	if slices.Max(tenths[:]) > 150 {
+		t.Errorf("the elections in each tenth of the time are %v", tenths)
 	}
 }
 

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -14,15 +15,24 @@ const (
 	// placeEvery is how often a busy holder, which never needs a renewal of its
 	// own, reconsiders where its lease belongs.
 	placeEvery = 5 * time.Second
-	// minLoadGap is the least difference in requests a second that is worth a move.
-	minLoadGap = 500
-	// hotLoad is the least requests a second at which a node sheds even its lightest ranges.
-	hotLoad = 4000
 	// dwell lets the requests that waited for a new lease be served before it goes
 	// home or leaves. Otherwise they would wait for a split or a failover, and then for the move.
 	dwell = 200 * time.Millisecond
 	// settle is how long a lease stays put before it may move for balance alone.
 	settle = 5 * time.Second
+)
+
+// These are levels of utilization, which is a node's load divided by its capacity.
+const (
+	// Full is the most that a node is given while another has room. The rest of its capacity
+	// works off the requests that have waited for the lease.
+	Full = 0.8
+	// A node that is busy could not serve twice its load. Only such a node gives leases away for
+	// their load, and only to one that is less utilized by wideGap.
+	busy, wideGap = 0.5, 0.2
+	// Up to easy, a node takes leases to even out their numbers, whatever the giver's load. Above that it may
+	// pass the giver by narrowGap. The distance from busy and wideGap keeps the two kinds of move from undoing each other.
+	easy, narrowGap = 0.35, 0.05
 )
 
 // place decides whether a held lease should move.
@@ -56,9 +66,14 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 		switch there := Preference(r.Preferred, member.Region); {
 		case leaving:
 			reason = Leaving
+		case there < here && node.Work.Utilization(float64(r.Load)) > busy && shortHanded(r, nodes, there):
+			if stay.Reason == NoFitTarget {
+				stay.Reason = NoRoom
+			}
+			continue
 		case there < here:
 			reason = GoingHome
-		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && evensOut(self.Work, node.Work, r.Load):
+		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && (relieves(self.Work, node.Work, r.Load) || evensOut(self, node, r.Load)):
 			reason = Balancing
 		default:
 			continue
@@ -82,34 +97,48 @@ func MayHold(member ranges.Replica) bool {
 	return member.Role == api.Role_ROLE_VOTER || member.Role == api.Role_ROLE_INCOMING
 }
 
+// shortHanded reports whether a node is missing from the regions up to the given preference. The
+// others then have its load, and a lease that was sent past them for want of room must not come straight back.
+func shortHanded(r *Range, nodes Nodes, preference int) bool {
+	return slices.ContainsFunc(r.Desc.Replicas, func(member ranges.Replica) bool {
+		return MayHold(member) && Preference(r.Preferred, member.Region) <= preference && nodes(member.Node).Condition != health.Fit
+	})
+}
+
+// compareTargets puts first the nodes that have room, then the better regions, and then the
+// nodes that have least to do.
 func compareTargets(r *Range, nodes Nodes, a, b ranges.Replica) int {
+	workA, workB := nodes(a.Node).Work, nodes(b.Node).Work
+	usedA, usedB := workA.Utilization(float64(r.Load)), workB.Utilization(float64(r.Load))
 	return cmp.Or(
+		cmp.Compare(max(usedA, Full), max(usedB, Full)),
 		cmp.Compare(Preference(r.Preferred, a.Region), Preference(r.Preferred, b.Region)),
-		cmp.Compare(nodes(a.Node).Work.Leases, nodes(b.Node).Work.Leases),
+		cmp.Compare(max(usedA, easy), max(usedB, easy)),
+		cmp.Compare(workA.Leases, workB.Leases),
 	)
 }
 
-// evensOut reports whether moving a range with the given load makes two nodes
-// more alike. A move never overshoots, and never makes the case for its own
-// reversal, so leases do not bounce.
-func evensOut(from, to health.Work, load int) bool {
-	loadGap := from.Load - to.Load
-	tolerated := max(minLoadGap, (from.Load+to.Load)/4)
-	if loadGap > tolerated && load >= loadGap/50 && load <= loadGap/2 {
-		return true
-	}
-	// A hot node with twice the load of the other, as a hot key group's holder has, sheds
-	// its light ranges too. Together they are all the load that it can be rid of.
-	if from.Load >= hotLoad && from.Load > 2*to.Load && load > 0 && load <= loadGap/2 {
-		return true
-	}
-	if from.Leases-to.Leases <= max(3, from.Leases/20) {
+// relieves reports whether a range is worth moving for its load. Every move holds up its range's
+// callers, so a node gives away only ranges that are busier than its average one.
+func relieves(from, to health.Work, load int) bool {
+	return from.Utilization(0) > busy && from.Utilization(0)-to.Utilization(0) > wideGap &&
+		load*from.Leases >= from.Load && !overshoots(from, to, load)
+}
+
+// overshoots reports whether the move would leave the receiver the more utilized of the two.
+func overshoots(from, to health.Work, load int) bool {
+	return to.Utilization(float64(load)) > from.Utilization(-float64(load))
+}
+
+// evensOut reports whether a range is worth moving to even out the nodes' numbers of leases,
+// which decide how many elections a failure takes.
+//
+// The receiver must be below its fair share. A failed node's heirs would otherwise pass its leases
+// on around their region, and fetch them all back when it returned.
+func evensOut(from, to Node, load int) bool {
+	if from.Work.Leases-to.Work.Leases <= max(3, from.Work.Leases/20) || float64(to.Work.Leases) >= to.FairShare {
 		return false
 	}
-	// For count, a range may move if that evens the load too, or if it is too quiet ever to be
-	// moved back for load. Only an idle one is that quiet on a hot node, and it may not stay idle.
-	if to.Load+load >= hotLoad {
-		return load <= loadGap/2 || load == 0 && -loadGap <= tolerated
-	}
-	return load <= loadGap/2 || load <= tolerated/100
+	after := to.Work.Utilization(float64(load))
+	return after <= easy || after <= from.Work.Utilization(-float64(load))+narrowGap
 }

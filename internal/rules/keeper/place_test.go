@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"math"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -13,16 +14,25 @@ func move(from, to *health.Work, load int) {
 	to.Leases, to.Load = to.Leases+1, to.Load+load
 }
 
+// worthMoving leaves out the limit of a fair share, which only forbids moves.
+func worthMoving(from, to health.Work, load int) bool {
+	return relieves(from, to, load) || evensOut(Node{Work: from}, Node{Work: to, FairShare: math.Inf(1)}, load)
+}
+
+func workOf(leases, load, capacity int) health.Work {
+	return health.Work{Leases: leases, Load: load, Forecast: health.Forecast{Capacity: capacity}}
+}
+
 func TestMoveNeverMakesTheCaseForItsReversal(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		work := func(label string) health.Work {
-			return health.Work{Leases: rapid.IntRange(1, 2000).Draw(t, label+" leases"), Load: rapid.IntRange(0, 50_000).Draw(t, label+" load")}
+			return workOf(rapid.IntRange(1, 2000).Draw(t, label+" leases"), rapid.IntRange(0, 50_000).Draw(t, label+" load"), rapid.IntRange(2500, 100_000).Draw(t, label+" capacity"))
 		}
 		a, b := work("a"), work("b")
 		for load := range a.Load + 1 {
-			if from, to := a, b; evensOut(from, to, load) {
+			if from, to := a, b; worthMoving(from, to, load) {
 				move(&from, &to, load)
-				if evensOut(to, from, load) {
+				if worthMoving(to, from, load) {
 					t.Fatalf("a range with load %d moves, and then back from %+v to %+v", load, to, from)
 				}
 			}
@@ -30,12 +40,15 @@ func TestMoveNeverMakesTheCaseForItsReversal(t *testing.T) {
 	})
 }
 
-func TestHotHolderShedsItsLightRangesAndTakesNoneBack(t *testing.T) {
-	hot, other := health.Work{Leases: 1000, Load: 28_000}, health.Work{Leases: 1000, Load: 3000}
-	for hot.Leases > 1 && evensOut(hot, other, 3) {
-		move(&hot, &other, 3)
+func TestHotHolderShedsItsBusierRangesAndTakesNoneBack(t *testing.T) {
+	hot, other := workOf(1000, 28_000, 30_000), workOf(1000, 3000, 30_000)
+	for range 100 {
+		if !worthMoving(hot, other, 28) {
+			t.Fatalf("a range stays on %+v", hot)
+		}
+		move(&hot, &other, 28)
 	}
-	if hot.Leases != 1 || evensOut(hot, other, 25_000) || evensOut(other, hot, 3) || evensOut(other, hot, 0) {
+	if worthMoving(hot, other, 25_000) || worthMoving(hot, other, 1) || worthMoving(other, hot, 28) || worthMoving(other, hot, 0) {
 		t.Errorf("the nodes have not settled at %+v and %+v", hot, other)
 	}
 }
@@ -46,6 +59,9 @@ func TestBalancingComesToRest(t *testing.T) {
 		type held struct{ node, load int }
 		var leases []held
 		nodes := make([]health.Work, rapid.IntRange(2, 4).Draw(t, "nodes"))
+		for i := range nodes {
+			nodes[i].Capacity = rapid.IntRange(2500, 1_000_000).Draw(t, "capacity")
+		}
 		for range rapid.IntRange(1, 8).Draw(t, "kinds of range") {
 			h := held{rapid.IntRange(0, len(nodes)-1).Draw(t, "node"), rapid.IntRange(0, 5000).Draw(t, "load")}
 			for range rapid.IntRange(1, 200).Draw(t, "ranges") {
@@ -58,7 +74,7 @@ func TestBalancingComesToRest(t *testing.T) {
 			before = moves
 			for i := range leases {
 				for to := range nodes {
-					if h := &leases[i]; evensOut(nodes[h.node], nodes[to], h.load) {
+					if h := &leases[i]; worthMoving(nodes[h.node], nodes[to], h.load) {
 						move(&nodes[h.node], &nodes[to], h.load)
 						h.node, moves = to, moves+1
 						break

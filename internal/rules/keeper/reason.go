@@ -8,6 +8,7 @@ const (
 	AtHome        Reason = "holding the lease where it belongs"
 	Renewing      Reason = "renewing the lease"
 	NoFitTarget   Reason = "no replica in a better region is on a fit node"
+	NoRoom        Reason = "a node in a better region is away, and the others there have no room"
 	TargetLagging Reason = "the replica that should hold the lease is still catching up"
 	LastResort    Reason = "no other replica can take the lease"
 	GoingHome     Reason = "sending the lease to a preferred region"

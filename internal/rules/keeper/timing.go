@@ -48,10 +48,18 @@ const (
 	// VoteTime is how long a replica holds back after refusing a candidate with a shorter log. If the
 	// others elect it all the same, they have heard from it by then, and will back no rival.
 	VoteTime = 100 * time.Millisecond
+	// SplitVoteTime is how long a candidate waits after learning of a rival: the rival's votes and its first append.
+	SplitVoteTime = 2 * VoteTime
 	// ElectionTime is how long a replica holds back after backing a candidate: a
 	// pre-vote, a vote and a first append, at the longest round trip.
 	ElectionTime = 400 * time.Millisecond
 	maxBackoff   = 3200 * time.Millisecond
+
+	// A range with AwaitedLoad requests a second probably has a caller by the time that its holder is
+	// missed. The others' elections are spread out, electionSpacing apart, over at most maxSpread.
+	AwaitedLoad     = 4
+	electionSpacing = 750 * time.Microsecond
+	maxSpread       = time.Second
 
 	askEvery   = 250 * time.Millisecond
 	retryEvery = 500 * time.Millisecond

@@ -8,6 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
@@ -57,6 +58,8 @@ type Config struct {
 	Version *version.Gate
 	// Packets, if set, reads the counts of the connection that Network.Send uses. It must not block.
 	Packets func(to ranges.NodeID) health.Packets
+	// CPU, if set, reads the process's use of it. Without it the node is taken to have room for any load.
+	CPU func() cpu.Reading
 	// Logger must not wait on the disk.
 	Logger *slog.Logger
 	// Driver is what Run turns the loop with, and is nil for one of the store's own.

@@ -20,7 +20,7 @@ func (s *Service) PublishStatus() {
 		WriteFailure: s.loop.Engine.WriteFailure(),
 		Draining:     me.Draining, DiskFull: me.DiskFull, DiskSlow: me.Disk.Ailing(), Degraded: me.Degradation.Degraded(now),
 		Clogged: me.Clogging.Degraded(now), ClockAstray: me.Time.Astray, ClockOffset: s.loop.Now.Wall.Sub(cluster),
-		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Parked: s.replicas.Parking.Parked,
+		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Capacity: s.peers.Planner.Capacity(), Parked: s.replicas.Parking.Parked,
 		ApplyBacklog: s.applier.Bytes,
 		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Driver: s.loop.Driver.Counts(), Gaps: s.replicas.SumGaps(),
 	}

@@ -107,7 +107,7 @@ func (s *Set) sendFrame(l *Link) {
 	h := health.Header{
 		Process: s.loop.Process, Sent: s.loop.Now, Progress: s.Self.Disk.Progress(), Pace: s.Self.Disk.Latest(),
 		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), Witness: s.loop.Log.Witness(l.Node),
-		Strain: s.Hooks.Strain(), Work: health.Work{Leases: s.Self.Leases, Load: s.Self.Load.Rate},
+		Strain: s.Hooks.Strain(), Work: s.workToReport(l),
 	}
 	l.Echo(&h)
 	if l.Shared > 0 {

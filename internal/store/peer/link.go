@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
@@ -20,10 +21,6 @@ const (
 	FollowerCheck = 500 * time.Millisecond
 	// linkLinger is how long a node answers one with which it shares no range.
 	linkLinger = 2 * time.Second
-	// A lease that was sent to a peer shows in its count after giftCounted, and in
-	// its load after giftMeasured.
-	giftCounted  = 400 * time.Millisecond
-	giftMeasured = 2 * time.Second
 )
 
 // Link is this node's dealings with one peer.
@@ -55,37 +52,10 @@ type Link struct {
 	bestTrip time.Duration
 	// QuickSnapshots means that the last one of a user range soon got there.
 	QuickSnapshots bool
-	// gifts are leases sent there too recently for its frames to show.
-	gifts []gift
-	given health.Work
+	// Balance is the planner's record of the peer.
+	Balance balance.Peer
 	// rolledBack is a process of the peer's that is known to have an old disk.
 	rolledBack ranges.ProcessID
-}
-
-type gift struct {
-	at   clock.Mono
-	load int
-}
-
-// Give notes that a lease with the given load is on its way to node.
-func (s *Set) Give(node ranges.NodeID, load int) {
-	l := s.Links.Find(node)
-	l.gifts = append(l.gifts, gift{s.loop.Now.Mono, load})
-	l.given.Leases++
-	l.given.Load += load
-	s.givenLoad += load
-}
-
-// ageGifts drops the gifts that both nodes' own figures now show, and sums the rest.
-func (l *Link) ageGifts(now clock.Mono) {
-	l.gifts = slices.DeleteFunc(l.gifts, func(g gift) bool { return now.Sub(g.at) >= giftMeasured })
-	l.given = health.Work{}
-	for _, g := range l.gifts {
-		l.given.Load += g.load
-		if now.Sub(g.at) < giftCounted {
-			l.given.Leases++
-		}
-	}
 }
 
 // Behind reports whether the peer has lately lagged in a range that this node leads.
@@ -156,11 +126,8 @@ func (s *Set) PruneLinks() {
 	s.Links = slices.DeleteFunc(s.Links, func(l *Link) bool {
 		return !l.wanted(now) && s.Heartbeats.Remove(l.Heartbeats, now)
 	})
-	s.givenLoad = 0
 	for _, l := range s.Links {
-		l.ageGifts(now)
 		l.gathering.expire(now)
-		s.givenLoad += l.given.Load
 	}
 }
 

@@ -151,17 +151,16 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	if id == s.loop.Node {
 		return keeper.Node{
 			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.Patience(), Stalled: s.SyncOverdue(now) >= StalledSync,
-			Leaving: me.leaving, Ailing: me.ailing, Work: health.Work{Leases: me.Leases, Load: me.Load.Rate - s.givenLoad},
+			Leaving: me.leaving, Ailing: me.ailing, Work: s.Planner.Own(me.Leases),
 		}
 	}
 	l := s.Links.Find(id)
 	if l == nil {
 		return keeper.Node{Condition: health.Silent, Quiet: time.Duration(clock.Never)}
 	}
-	work := l.Latest.Work
 	return keeper.Node{
 		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Excused(now),
-		Work: health.Work{Leases: work.Leases + l.given.Leases, Load: work.Load + l.given.Load},
+		Work: s.Planner.WorkOf(&l.Balance), FairShare: l.Balance.FairShare,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/vouch"
@@ -27,8 +28,8 @@ type Set struct {
 	Claims     Claims
 	// Epoch counts the streaks of promises that peers have begun for this process.
 	Epoch vouch.Epoch
-	// givenLoad has left this node too recently for its own load to show.
-	givenLoad int
+	// Planner has the node's load and capacity.
+	Planner balance.Planner
 
 	Frames    loop.Queue[Arrival]
 	Published Published

@@ -4,9 +4,11 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
@@ -102,6 +104,9 @@ func (r *Replica) campaign(rank int) {
 	s, k := r.Set, &r.Keeping
 	k.Restraint = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + s.Peers.Self.Lag.Patience())
 	k.Campaigns++
+	r.watchGap()
+	r.gap.Campaigns++
+	r.gap.Finish(measure.Turn, s.Loop.Now.Mono)
 	r.Takeover.standsIn = r.Group.Standing().Term + 1
 	r.considerOverride()
 	r.Cursor.Unshelve() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
@@ -115,6 +120,16 @@ func (r *Replica) campaign(rank int) {
 		s.elections.left--
 	}
 	s.Loop.Counters.Campaigns++
+}
+
+// noteRival shortens the wait after a first campaign, if m shows that another replica has stood in the same
+// term. They may have split the vote. If the rival has won all the same, it will have been heard by then.
+func (r *Replica) noteRival(m *consensus.Message) {
+	s, k := r.Set, &r.Keeping
+	if m.Kind == consensus.Vote && k.Campaigns == 1 && m.Term == r.Takeover.standsIn && r.Takeover.Inquiry.Term == m.Term {
+		k.Restraint = min(k.Restraint, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.Patience()))
+		r.Poke()
+	}
 }
 
 // HoldBack gives an election that is under way time to finish.

@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/peer"
@@ -16,8 +17,8 @@ const lastingGap = 3 * time.Second
 
 // gap is one replica's record of a time without a lease. No decision depends on it.
 type gap struct {
-	// since is zero while the range has a lease.
-	since clock.Mono
+	// Takeover is zero while the range has a lease.
+	measure.Takeover
 	// timed means that the replica has seen a lease, and so sees each gap's start.
 	timed bool
 	// listed means that it is in Set.gaps.
@@ -40,14 +41,15 @@ func (r *Replica) watchGap() {
 	switch leased := r.leased(); {
 	case leased:
 		r.closeGap()
-	case g.since == 0:
-		g.since = s.Loop.Now.Mono
+	case g.Began == 0:
+		g.Began = s.Loop.Now.Mono
 		// Clients have been waiting since the holder fell quiet, not since we noticed.
 		if held := r.State.Lease; g.timed && held.Held() && held.Holder.Replica != r.Self {
-			if quiet := s.Peers.Node(r.Member(held.Holder.Replica).Node).Quiet; quiet >= peer.RedirectQuiet {
-				g.since = g.since.Add(-min(quiet, 2*health.Silence))
+			if l := s.Peers.Links.Find(r.Member(held.Holder.Replica).Node); l != nil && l.Quiet(g.Began) >= peer.RedirectQuiet {
+				g.Began = max(l.Heard(), g.Began.Add(-2*health.Silence), s.Peers.Self.StartedAt)
 			}
 		}
+		g.Finish(measure.Detection, s.Loop.Now.Mono)
 		if !g.listed {
 			g.listed, s.gaps.next = true, append(s.gaps.next, r)
 		}
@@ -57,14 +59,18 @@ func (r *Replica) watchGap() {
 // closeGap notes that the range has a lease. Only its holder times the gap.
 func (r *Replica) closeGap() {
 	s, g := r.Set, &r.gap
-	if g.since != 0 && g.timed && r.Tenure != nil {
+	if g.Began != 0 && g.timed && r.Tenure != nil {
 		histograms := &s.Loop.Timings.Recoveries
-		if r.handedOver(g.since) {
+		if r.handedOver(g.Began) {
 			histograms = &s.Loop.Timings.Handovers
+		} else if g.Campaigns > 0 {
+			g.Finish(measure.CatchUp, s.Loop.Now.Mono)
+			g.AddTo(&s.Loop.Timings.TakeoverSteps)
+			s.gaps.takeovers.Add(g.Takeover, r.State.Desc.ID, r.load())
 		}
-		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.since), 1)
+		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.Began), 1)
 	}
-	g.since, g.timed = 0, true
+	g.Takeover, g.timed = measure.Takeover{}, true
 }
 
 // handedOver reports whether the lease was acquired after the given time, from a
@@ -84,11 +90,14 @@ type gapCount struct {
 	left, next []*Replica
 	// sums is of this round so far, and whole of the last that ended.
 	sums, whole [2]stats.Gaps
+	// takeovers have yet to be logged.
+	takeovers measure.Takeovers
 }
 
 // SumGaps also closes those that ended without a word to the keeper.
 func (s *Set) SumGaps() [2]stats.Gaps {
 	c := &s.gaps
+	c.takeovers.Log(s.Loop.Logger, s.Loop.Now.Mono)
 	if len(c.left) == 0 {
 		c.left, c.next, c.sums = c.next, nil, [2]stats.Gaps{}
 	}
@@ -98,9 +107,9 @@ func (s *Set) SumGaps() [2]stats.Gaps {
 		if !r.Closed {
 			r.watchGap()
 		}
-		if g.listed = !r.Closed && g.since != 0; g.listed {
+		if g.listed = !r.Closed && g.Began != 0; g.listed {
 			sum := &c.sums[r.State.Desc.Space]
-			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.Loop.Now.Mono.Sub(g.since))
+			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.Loop.Now.Mono.Sub(g.Began))
 			c.next = append(c.next, r)
 		}
 	}

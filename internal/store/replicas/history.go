@@ -32,8 +32,8 @@ func (r *Replica) record() {
 }
 
 // acquisitionCause says why the leader may replace the applied lease.
-func (r *Replica) acquisitionCause() string {
-	switch old := r.State.Lease; {
+func (r *Replica) acquisitionCause(old lease.Lease) string {
+	switch {
 	case len(r.history) == 0 && r.Cause == CauseSplit:
 		return CauseSplit
 	case old.Holder.Replica == 0:

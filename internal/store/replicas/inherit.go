@@ -18,7 +18,7 @@ type inheritance struct {
 	effects []state.Effects
 }
 
-// inherit reports false unless the unapplied entries are all plain writes and renewals. Any other
+// inherit reports false unless the unapplied entries are all plain writes, renewals and releases. Any other
 // could change the holder that the voters were asked about, the voters themselves, or the keys.
 func (r *Replica) inherit() (in inheritance, plain bool) {
 	in.state, plain = r.State, !r.State.Format1
@@ -28,7 +28,7 @@ func (r *Replica) inherit() (in inheritance, plain bool) {
 			return false
 		}
 		c, err := replica.DecodeCommand(e.Data)
-		if plain = plain && err == nil && c.Epoch == 0 && (c.Kind == replica.Nothing || c.Kind == replica.Renew || c.Kind == replica.Prove || c.Kind == replica.Write); plain {
+		if plain = plain && err == nil && c.Epoch == 0 && (c.Kind == replica.Nothing || c.Kind == replica.Renew || c.Kind == replica.Prove || c.Kind == replica.Release || c.Kind == replica.Write); plain {
 			if in.state.Apply(e.Position, &c).Refused == nil && c.Kind == replica.Write {
 				in.effects = append(in.effects, c.Data)
 			}

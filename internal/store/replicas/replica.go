@@ -2,9 +2,11 @@ package replicas
 
 import (
 	"fmt"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -98,6 +100,9 @@ func (r *Replica) Send(m *consensus.Message) bool {
 	}
 	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.Tenure != nil {
 		m.Haste = r.Tenure.Followers.quorum.haste(m.To, link.Trip())
+		if m.Haste == consensus.Lazy && slices.Contains(r.Tenure.heirs[:], m.To) {
+			m.Haste = consensus.Soon // The other followers can relay to it only the entries that they have not applied.
+		}
 	}
 	return link.Enqueue(m, r.State.Desc.System())
 }
@@ -140,6 +145,9 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term &&
 		keeper.Shuns(r.Keeping.Restraint, from.Quiet(s.Loop.Now.Mono), s.Loop.Now.Mono):
+	case r.holdsVote(m):
+	case m.Kind == consensus.Relay:
+		r.takeRelay(m)
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
 	case m.Kind == consensus.TakeOver && (!r.HearsQuorum() || r.Damaged()):
@@ -151,27 +159,34 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 			r.Group.Ping(m.From) // The candidate has only lost track of its leader.
 		}
 	default:
-		led := r.leadsOn()
-		unopposed := led && !r.Group.CanWin(m)
-		outrun, restraint, heldBackAt := r.Group.Outruns(m), r.Keeping.Restraint, r.Keeping.heldBackAt
-		if err := r.Group.Receive(m); err != nil {
-			s.Loop.Fail(fmt.Errorf("%w: %w", loop.ErrOldDisk, err))
-		}
-		if unopposed && r.Group.Standing().Leader == 0 {
-			r.Reclaim()
-		} else if outrun {
-			// That candidate may well lose, so this replica need not hold back for a whole election.
-			r.Keeping.Restraint = max(restraint, s.Loop.Now.Mono.Add(keeper.VoteTime))
-			r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
-			// If it does, no log is longer than that of the leader that it deposed.
-			r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.Tenure == nil
-		}
-		if r.Group.WillBack(m) {
-			r.HoldBack() // Or its own turn could come before its answer has left, and split the vote.
-		}
-		if r.Tenure != nil && r.State.Applied.Term < r.Group.Standing().Term {
-			r.hastenSnapshot(m.From)
-		}
+		r.step(m)
+	}
+}
+
+// step gives m to Raft.
+func (r *Replica) step(m *consensus.Message) {
+	s := r.Set
+	led := r.leadsOn()
+	unopposed := led && !r.Group.CanWin(m)
+	outrun, restraint, heldBackAt := r.Group.Outruns(m), r.Keeping.Restraint, r.Keeping.heldBackAt
+	if err := r.Group.Receive(m); err != nil {
+		s.Loop.Fail(fmt.Errorf("%w: %w", loop.ErrOldDisk, err))
+	}
+	if unopposed && r.Group.Standing().Leader == 0 {
+		r.Reclaim()
+	} else if outrun {
+		// That candidate may well lose, so this replica need not hold back for a whole election.
+		r.Keeping.Restraint = max(restraint, s.Loop.Now.Mono.Add(keeper.VoteTime))
+		r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
+		// If it does, no log is longer than that of the leader that it deposed.
+		r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.Tenure == nil
+	}
+	r.noteRival(m)
+	if r.Group.WillBack(m) {
+		r.HoldBack() // Or its own turn could come before its answer has left, and split the vote.
+	}
+	if r.Tenure != nil && r.State.Applied.Term < r.Group.Standing().Term {
+		r.hastenSnapshot(m.From)
 	}
 }
 
@@ -183,7 +198,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 		r.releaseWaiters()
 	}
 	r.endTenure()
-	r.Since = r.Set.Loop.Now.Mono
+	r.Since, r.Keeping.firstInLine = r.Set.Loop.Now.Mono, 0
 	r.Door.Leader.Store(uint32(r.Leader().Node))
 	switch standing := r.Group.Standing(); {
 	case standing.Leader != 0:
@@ -194,6 +209,8 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 	if r.Group.Leading() {
 		r.Cursor.Unshelve()
 		r.Tenure = new(Tenure)
+		r.inheritLoad()
+		r.gap.Finish(measure.Election, r.Since)
 		r.WatchFollowers()
 	}
 	r.restartProving()
@@ -216,7 +233,7 @@ func (r *Replica) Apply(e consensus.Entry) {
 		r.Set.Lifecycle.CheckSuccession(r, command.Seen, before.Lease)
 	}
 	if outcome.Prolonged {
-		r.leaseSeen = max(r.leaseSeen, e.Appended)
+		r.leaseSeen, r.Keeping.succession = max(r.leaseSeen, e.Appended), command.Succession
 	}
 	if before.Format1 && !r.State.Format1 {
 		r.Enqueue(apply.Task{}) // Reads report the saved revision, which must not be older than any that was reported.
@@ -264,6 +281,7 @@ func (r *Replica) applyWrite(effects state.Effects, mine *Proposal, before *repl
 	r.Written += uint64(len(effects))
 	if mine.write == nil {
 		r.Door.Requests.Add(1) // So that a follower knows which ranges are busy.
+		r.Set.balancing.followed++
 	}
 	if mine.stopwatch != nil {
 		mine.stopwatch.Committed = r.Set.Loop.Now.Mono

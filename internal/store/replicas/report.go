@@ -67,12 +67,11 @@ func (s *Set) Report(id ranges.ID, done func(stats.Report, bool)) {
 // Report describes the replica.
 func (r *Replica) Report() stats.Report {
 	s, desc := r.Set, r.State.Desc
-	r.Keeping.load.Read(r.Door.Requests.Load(), s.Loop.Now.Mono)
 	report := stats.Report{
 		Desc: desc, Lease: r.State.Lease, Leader: r.Leader().Node, LeaderFor: s.Loop.Now.Mono.Sub(r.Since),
 		Term: r.Group.Standing().Term, Applied: r.State.Applied.Index,
 		Serving: r.Serving(), Preferred: s.preferred(desc),
-		Reason: r.Keeping.Reason, Load: r.Keeping.load.Rate, Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
+		Reason: r.Keeping.Reason, Load: r.load(), Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
 		Unproved: !r.proved(r.Member(r.Self)), TrustsAny: r.State.Roll.TrustsAny(desc),
 		Lost: r.State.Lost,
 	}

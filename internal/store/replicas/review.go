@@ -5,12 +5,12 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
-	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // reviewPasses bounds how often one turn goes back for what it has just caused.
@@ -37,6 +37,10 @@ type decided struct {
 type Keeping struct {
 	slot   keeper.Slot
 	Reason keeper.Reason
+	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
+	firstInLine ranges.ReplicaID
+	// awaited means that a request has come since the leader fell silent.
+	awaited bool
 	// Campaigns counts those since a leader was last known, and Restraint is the
 	// earliest time for the next.
 	Campaigns int
@@ -49,9 +53,13 @@ type Keeping struct {
 	// lease. It outlives the tenure, since a target that stands and loses ends that.
 	sentTo        ranges.ReplicaID
 	movesResumeAt clock.Mono
+	heldVote      *heldVote
 	// queued means that it is in elections.queue.
 	queued bool
-	load   stats.Meter
+	// load counts a holder's requests, and a follower's writes.
+	load balance.Meter
+	// succession is from the latest extension that has applied.
+	succession lease.Succession
 	// pieceAt is when a piece of a large message last left this leader, or came from it.
 	pieceAt clock.Mono
 }
@@ -87,6 +95,7 @@ func (s *Set) SetPlacement(table *placement.Table) {
 // Review carries out the keeper's decisions for every replica that is due.
 func (s *Set) Review() {
 	plan, now := &s.schedule, s.Loop.Now.Mono
+	s.watchLeaders()
 	plan.budget.Elections = s.elections.release()
 	for pass := 0; ; pass++ {
 		s.Loop.Host.Process()
@@ -95,6 +104,7 @@ func (s *Set) Review() {
 		}
 		for plan.agenda.Next() <= now {
 			r := plan.agenda.Take()
+			r.releaseVote()
 			facts := r.facts()
 			d := keeper.Decide(facts, plan.nodes, now)
 			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Load: facts.Load}
@@ -126,7 +136,14 @@ func (r *Replica) carryOut(d keeper.Decision) {
 		}
 		d.Action = keeper.Wait
 	}
-	r.Keeping.Reason = d.Reason
+	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
+	r.Keeping.awaited = d.Reason == keeper.LeaderSilent && (r.Keeping.awaited || len(r.parked) > 0)
+	if r.Tenure == nil && r.Keeping.Campaigns == 0 {
+		r.Keeping.firstInLine = d.Target.ID
+	}
+	if held := r.Keeping.heldVote; held != nil {
+		r.Keeping.firstInLine, d.Next = held.request.From, min(d.Next, held.until)
+	}
 	s.schedule.agenda.Set(r, min(d.Next, r.expireProposals(d.Reason)))
 
 	switch d.Action {
@@ -173,30 +190,35 @@ func (r *Replica) expireProposals(reason keeper.Reason) clock.Mono {
 
 // facts returns what the keeper needs. It is good until the next call for any replica.
 func (r *Replica) facts() *keeper.Range {
-	s, held := r.Set, r.State.Lease
-	r.Keeping.load.Read(r.Door.Requests.Load(), s.Loop.Now.Mono)
+	s := r.Set
 	facts := &s.schedule.facts
 	*facts = keeper.Range{
-		Desc: r.State.Desc, Self: r.Member(r.Self), Preferred: s.placement.Preferred(r.State.Desc), Load: r.Keeping.load.Rate,
-		Leader: r.Leader(), Since: r.Since, Heir: held.Target, Restraint: r.Keeping.Restraint, Damaged: r.Damaged(),
+		Desc: r.State.Desc, Self: r.Member(r.Self), Preferred: s.placement.Preferred(r.State.Desc), Load: r.load(),
+		Leader: r.Leader(), Since: r.Since, Restraint: r.Keeping.Restraint, Damaged: r.Damaged(),
 		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt,
-	}
-	if r.Keeping.reclaiming {
-		facts.Heir = r.Self
 	}
 	t := r.Tenure
 	if t == nil {
-		facts.Promised, facts.Outdated = max(r.promised(), r.carriedUntil()), r.Group.Outdated()
+		logged := r.loggedLease()
+		facts.Promised, facts.Outdated = max(logged.until, r.carriedUntil()), r.Group.Outdated()
+		facts.Heir, facts.Heirs = logged.target, logged.Heirs
+		facts.Load, facts.Awaited = max(facts.Load, int(logged.Load), len(r.parked)), r.Keeping.awaited || len(r.parked) > 0
+		if r.Keeping.reclaiming {
+			facts.Heir = r.Self
+		}
 		return facts
 	}
 	facts.Tenure, facts.RenewAt, facts.DoubtedAt = t.Phase, t.renewAt, r.Takeover.doubtedAt
 	facts.Waited = s.Loop.Now.Mono.Sub(max(r.Since, t.phaseSetAt))
+	released := false
 	if t.Phase == keeper.Elected {
-		if _, plain := r.inherit(); plain {
-			facts.Tenure = keeper.Vacant
+		if inherited, plain := r.inherit(); plain {
+			facts.Tenure, released = keeper.Vacant, inherited.state.Lease.Released
 		}
 	}
 	switch {
+	case released:
+		// The holder stopped before it logged the release, and the acquisition applies only if that does.
 	case facts.Tenure == keeper.Vacant:
 		facts.Free = r.Free()
 	case t.Phase == keeper.Holding && t.extendedAt < s.Peers.Self.SteppedAt:
@@ -209,18 +231,30 @@ func (r *Replica) facts() *keeper.Range {
 	return facts
 }
 
-// promised returns when the lease that a follower's log shows runs out. A follower
-// hears of a renewal's commit only with the next entry, so it has to count one
-// that it has not applied. Counting more would let a leader that cannot commit
-// hold it off for ever.
-func (r *Replica) promised() clock.Mono {
-	until := r.State.Lease.Lapses(r.leaseSeen)
+// loggedLease is what a follower's log shows of the lease. A follower hears of a renewal's
+// commit only with the next entry, so it has to count entries that it has not applied.
+type loggedLease struct {
+	// until is when the lease runs out. It counts only the first extension that has not applied,
+	// or a leader that cannot commit would hold the follower off for ever.
+	until clock.Mono
+	// target is the replica for which the lease was released, or zero.
+	target ranges.ReplicaID
+	lease.Succession
+}
+
+func (r *Replica) loggedLease() loggedLease {
+	logged, extended := loggedLease{r.State.Lease.Lapses(r.leaseSeen), r.State.Lease.Target, r.Keeping.succession}, false
 	r.Group.Unapplied(func(e consensus.Entry) bool {
-		c, _ := replica.DecodeCommand(e.Data) // Apply panics on a bad one.
-		if c.Period.Length != 0 {
-			until = max(until, e.Appended.Add(c.Period.Length))
+		switch c, _ := replica.DecodeCommand(e.Data); { // Apply panics on a bad one.
+		case c.Kind == replica.Release:
+			logged.target = c.Target
+		case c.Period.Length != 0:
+			if !extended {
+				logged.until = max(logged.until, e.Appended.Add(c.Period.Length))
+			}
+			logged.target, logged.Succession, extended = 0, c.Succession, true
 		}
-		return c.Period.Length == 0
+		return true
 	})
-	return until
+	return logged
 }

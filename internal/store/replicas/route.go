@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
@@ -36,6 +37,10 @@ func (s *Set) Route(q serve.Request) {
 		return
 	}
 
+	if k := &r.Keeping; k.Reason == keeper.LeaderSilent && !k.awaited {
+		k.awaited = true
+		r.Poke() // Its election no longer makes way for others.
+	}
 	// The leader is the holder or soon will be, so a request waits best there.
 	if leader, ok := r.LeaderElsewhere(); ok {
 		resp := serve.Refusal(api.Code_CODE_NOT_HOLDER, e.Desc, fmt.Sprintf("range %d is served by node %d: retry there", e.Desc.ID, leader.Node))
@@ -46,8 +51,13 @@ func (s *Set) Route(q serve.Request) {
 	r.park(q)
 }
 
-// LeaderElsewhere returns the leader, if it is another replica and is heard.
+// LeaderElsewhere returns the leader if it is heard, or else the replica that is expected to lead
+// next. It reports false if that is this one, or is not known.
 func (r *Replica) LeaderElsewhere() (ranges.Replica, bool) {
-	leader := r.Leader()
-	return leader, leader.ID != 0 && leader.ID != r.Self && r.Set.Peers.Node(leader.Node).Quiet < peer.RedirectQuiet
+	for _, id := range [...]ranges.ReplicaID{r.Group.Standing().Leader, r.Keeping.firstInLine} {
+		if leader := r.Member(id); leader.ID != 0 && id != r.Self && r.Set.Peers.Node(leader.Node).Quiet < peer.RedirectQuiet {
+			return leader, true
+		}
+	}
+	return ranges.Replica{}, false
 }

@@ -39,7 +39,10 @@ type Set struct {
 
 	schedule  schedule
 	elections elections
-	catchUps  catchUps
+	balancing balancing
+	// suspects lists the peers that were close to timing out in the last turn.
+	suspects []ranges.NodeID
+	catchUps catchUps
 	// watched is in order of time. Only a range with entries that some healthy follower may lack is ever there.
 	watched []watch
 	scratch []consensus.Follower
@@ -56,12 +59,14 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 	return &Set{
 		Loop: l, Peers: peers, server: server, applier: applier,
 		byID: map[ranges.ID]*Replica{}, changed: make(chan struct{}, 1),
-		schedule: schedule{nodes: peers.Node}, elections: elections{allowance: firstElections, left: firstElections},
+		balancing: newBalancing(l),
+		schedule:  schedule{nodes: peers.Node}, elections: elections{allowance: firstElections, left: firstElections},
 	}
 }
 
 // StartBeat renews the allowances of a node that takes part.
 func (s *Set) StartBeat() {
+	s.balance()
 	s.schedule.budget.Refill(s.Peers.Self.Leases)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	s.Peers.RefillCatchUps()

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
@@ -50,6 +52,9 @@ type Tenure struct {
 	kept *ranges.Descriptor
 	// opening means that the pipeline waits for the engine.
 	opening bool
+	// heirs are those that the next extension will name, and counted is the range's part in the node's load.
+	heirs   lease.Heirs
+	counted float64
 
 	Followers Followers
 }
@@ -65,13 +70,14 @@ func (r *Replica) leadsOn() bool { return r.Tenure != nil && r.Tenure.Phase != k
 
 // SetPhase is the only way into or out of Holding.
 func (r *Replica) SetPhase(phase keeper.Tenure) {
-	count := &r.Set.Peers.Self.Leases
+	count, load := &r.Set.Peers.Self.Leases, &r.Set.Peers.Planner.Load
 	if r.Holding() {
-		*count--
+		*count, *load = *count-1, *load-r.Tenure.counted
 	}
 	r.Tenure.Phase, r.Tenure.phaseSetAt = phase, r.Set.Loop.Now.Mono
 	if r.Holding() {
-		*count++
+		r.Tenure.counted = r.Keeping.load.Rate()
+		*count, *load = *count+1, *load+r.Tenure.counted
 	}
 	if !r.Holding() && !r.Acquiring() {
 		r.closePipeline()
@@ -120,6 +126,9 @@ func (r *Replica) ask() {
 func (r *Replica) stamp(c *replica.Command) {
 	s, timing := r.Set, keeper.TimingOf(r.State.Desc)
 	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(timing.Lease), Length: timing.Lease}
+	if s.Loop.Version.Allows(version.Successions) {
+		c.Succession = lease.Succession{Heirs: r.Tenure.heirs, Load: uint32(r.load())}
+	}
 	r.Tenure.extendedAt, r.Tenure.renewAt = s.Loop.Now.Mono, s.Loop.Now.Mono.Add(timing.Renew)
 }
 
@@ -134,7 +143,8 @@ func (r *Replica) acquire() {
 	// Leases taken in one storm would otherwise be renewed in one, for ever.
 	renew := keeper.TimingOf(r.State.Desc).Renew
 	r.Tenure.renewAt = r.Tenure.renewAt.Add(-time.Duration(r.Set.Loop.Random.Int64N(int64(renew) * 4 / 5)))
-	r.Cause = r.acquisitionCause()
+	r.Cause = r.acquisitionCause(c.Seen)
+	r.gap.Finish(measure.Promises, r.Set.Loop.Now.Mono)
 	r.SetPhase(keeper.Acquiring)
 	r.addProposal(Proposal{position: r.append(&c, consensus.Announced)})
 	if names := r.missingNames(); len(names) > 0 {
@@ -189,7 +199,7 @@ func (r *Replica) move(target ranges.Replica, reason keeper.Reason) {
 	r.Tenure.moveDeadline = s.Loop.Now.Mono.Add(keeper.MoveTime(slowest))
 	r.Keeping.sentTo, r.Keeping.movesResumeAt = target.ID, r.Tenure.moveDeadline.Add(failedMovePause)
 	r.Cause = string(reason)
-	s.Peers.Give(target.Node, r.Keeping.load.Rate)
+	s.Peers.Links.Find(target.Node).Balance.Give(r.load(), s.Loop.Now.Mono)
 	s.Loop.Counters.Moves++
 	if reason == keeper.Balancing {
 		s.Loop.Counters.BalancingMoves++
@@ -233,11 +243,13 @@ func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *
 	case c.Kind == replica.Acquire && outcome.Prolonged:
 		t.acquired, t.data, t.acquiredAt = r.State.Applied.Index, r.Cursor.Ticket, s.Loop.Now.Mono
 		t.ChangingRange, t.kept = false, nil
+		r.gap.Finish(measure.Commit, s.Loop.Now.Mono)
 		r.SetPhase(keeper.Holding)
 		if !s.applier.Reached(t.data) {
 			s.applier.After(t.data, func() {
 				if r.Tenure == t {
 					r.PublishGrant()
+					r.watchGap()
 				}
 			})
 		}

@@ -51,8 +51,8 @@ type Status struct {
 	Forked int
 	// Leftovers counts the spans and logs that it keeps for ranges of which it has no replica.
 	Leftovers int
-	// Load is in requests a second.
-	Load int
+	// Load is in requests a second, and so is Capacity, the load at which the node expects to run out of CPU.
+	Load, Capacity int
 	// Parked counts the requests that wait for a range to have a holder.
 	Parked          int
 	SnapshotsQueued int

@@ -19,6 +19,8 @@ type Timings struct {
 	// Recoveries and Handovers have, for each key space, the gaps that ended with
 	// this node serving. A handover is one that the last holder began on purpose.
 	Recoveries, Handovers [2]measure.Histogram
+	// TakeoverSteps has the parts of each recovery for which this node campaigned.
+	TakeoverSteps [measure.Steps]measure.Histogram
 }
 
 // Meter turns a count into a rate.

@@ -76,6 +76,13 @@ var commands = map[string]func(s *script, args []string){
 	// read-all makes one attempt at each group's holder.
 	"read-all": (*script).readAll,
 
+	// crowd NODES leaves their machines no idle CPU. hammer GROUP[,GROUP] N TIME sends each group N reads a second, for so long.
+	"crowd":  (*script).crowd,
+	"hammer": (*script).hammer,
+	// probe GROUP REGION sends reads and writes from there, until probed within=LIMIT judges their longest wait.
+	"probe":  (*script).probe,
+	"probed": (*script).probed,
+
 	// queue-requests NODES NODE TIME has their routers report for so long that requests take 1 s to reach it.
 	"queue-requests": (*script).queueRequests,
 

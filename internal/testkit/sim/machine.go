@@ -36,8 +36,10 @@ type machine struct {
 	stalls   [loop.EvaluateLane + 1]int
 	slowness time.Duration
 	// syncDelay is added to each of the log's jobs, in full.
-	syncDelay       time.Duration
-	draining        bool
+	syncDelay time.Duration
+	draining  bool
+	// crowded means that other programs leave it no idle CPU.
+	crowded         bool
 	losingSnapshots groupSet
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -52,6 +53,14 @@ type process struct {
 	reportedAt time.Duration
 }
 
+// readCPU has the process keep one core busy, with seven more to spare unless its machine is crowded.
+func (p *process) readCPU() cpu.Reading {
+	if p.crowded {
+		return cpu.Reading{Used: time.Duration(p.Now().Mono), Threads: 1}
+	}
+	return cpu.Reading{Used: time.Duration(p.Now().Mono), Threads: 8}
+}
+
 // start does nothing if the machine is up.
 func (m *machine) start() {
 	if m.process != nil {
@@ -63,7 +72,7 @@ func (m *machine) start() {
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
 		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
-		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks,
+		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks, CPU: p.readCPU,
 	})
 	if err != nil {
 		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))

@@ -64,9 +64,11 @@ func seedsFor(text string) (seeds []uint64) {
 // script is one playing of a file.
 type script struct {
 	*world
-	line  int
-	said  []string
-	names map[string]*machine
+	// prober is set from probe until probed.
+	prober *prober
+	line   int
+	said   []string
+	names  map[string]*machine
 
 	// These are left by one command for another.
 	backup    drive

@@ -1,0 +1,67 @@
+package balance
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// overhead is how many cores a node spends on waking up, syncing and sending frames, once it has a few
+	// requests in every round. More requests share those rounds, and add nothing to it.
+	overhead = 0.3
+	// leastWork is the least work, in tasks a second, that a node's CPU time is divided by. An idle node
+	// spends its time on heartbeats and renewals, which say nothing of what a request costs.
+	leastWork = 1000
+	// leastCapacity is what a node can serve even if other processes leave no core idle, since the
+	// system would take time from them. It keeps a quiet cluster on a busy machine to its policies.
+	leastCapacity = 2500
+
+	// While a node's work stays within the share steady of its average, a change in its use of CPU is
+	// probably a compaction or a garbage collection. It is then averaged over longMemory, so that it moves no lease.
+	steady     = 0.1
+	longMemory = 15 * time.Second
+)
+
+// Usage is what a node did in some interval, and what that cost.
+type Usage struct {
+	// Served counts the requests that it answered as holder, and Followed the other holders' writes
+	// that it stored. Both are for each second.
+	Served, Followed float64
+	// Used is how many cores it kept busy, and Spare how many more it could have had.
+	Used, Spare float64
+}
+
+// Gauge estimates a node's capacity from its Usage. The zero value knows of none.
+type Gauge struct {
+	// These are averages. busy is the share that its work took of the cores that it could have had for that.
+	served, followed, busy float64
+}
+
+// Add takes the usage in the time that has elapsed since the last.
+func (g *Gauge) Add(u Usage, elapsed time.Duration) {
+	if u.Used <= 0 {
+		return
+	}
+	working := max(u.Used-overhead, u.Used/2)
+	busy := working / (working + u.Spare)
+	if g.busy == 0 {
+		*g = Gauge{u.Served, u.Followed, busy}
+		return
+	}
+	memory := shortMemory
+	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
+		memory = longMemory
+	}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory)}
+}
+
+// Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.
+//
+// It takes a followed write to cost as much as a request, and more requests to cost what the present ones do.
+func (g *Gauge) Capacity() int {
+	if g.busy == 0 {
+		return 0
+	}
+	room := max(g.served+g.followed, leastWork) * (1 - g.busy) / g.busy
+	return max(int(g.served+room), leastCapacity)
+}

@@ -1,0 +1,29 @@
+package peer
+
+import (
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/balance"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+)
+
+// SurveyWork runs on each beat. It gives the planner the reports of the nodes that share ranges with this one.
+func (s *Set) SurveyWork() {
+	peers := make([]*balance.Peer, 0, len(s.Links))
+	for _, l := range s.Links {
+		if p := &l.Balance; l.Shared > 0 {
+			p.Node, p.Region, p.Away, p.Reported = l.Node, l.region, l.Condition() < health.Healthy, l.Latest.Work
+			peers = append(peers, p)
+		}
+	}
+	s.Planner.Region = s.Hooks.Replicas.Region()
+	s.Planner.Survey(peers, s.Self.Leases, s.loop.Now.Mono)
+}
+
+// workToReport returns what a frame on the link says of this node's work.
+func (s *Set) workToReport(l *Link) health.Work {
+	work := s.Planner.ReportTo(&l.Balance, s.Self.Leases)
+	if !s.loop.Version.Allows(version.Successions) {
+		work.Forecast = health.Forecast{}
+	}
+	return work
+}

@@ -1,0 +1,95 @@
+package replicas
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/cpu"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/balance"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+)
+
+// balancing has what the node's planner is given to go by.
+type balancing struct {
+	random *rand.Rand
+	// followed counts the other holders' writes that the node has applied.
+	followed uint64
+	// measured is where the last measurement ended.
+	measured totals
+}
+
+// totals is what a node had done by some time.
+type totals struct {
+	at               clock.Mono
+	cpu              cpu.Reading
+	served, followed uint64
+}
+
+func newBalancing(l *loop.Loop) balancing {
+	return balancing{random: rand.New(rand.NewPCG(uint64(l.Process), uint64(l.Node)))}
+}
+
+// balance runs on each beat.
+func (s *Set) balance() {
+	s.Peers.SurveyWork()
+	if s.Peers.Planner.Due(s.Loop.Now.Mono, s.balancing.random.Float64) {
+		s.gaugeCapacity()
+		s.chooseHeirs()
+	}
+}
+
+func (s *Set) gaugeCapacity() {
+	if s.Loop.CPU == nil {
+		return
+	}
+	b := &s.balancing
+	last, now := b.measured, totals{s.Loop.Now.Mono, s.Loop.CPU(), s.server.Counts.ReadsFinished.Load() + s.Loop.Counters.Writes, b.followed}
+	if b.measured = now; last.at == 0 {
+		return
+	}
+	elapsed := now.at.Sub(last.at)
+	u := balance.Usage{Served: float64(now.served-last.served) / elapsed.Seconds(), Followed: float64(now.followed-last.followed) / elapsed.Seconds()}
+	u.Used, u.Spare = now.cpu.Since(last.cpu, elapsed)
+	s.Peers.Planner.Add(u, elapsed)
+}
+
+// chooseHeirs has the planner revise the heirs of the node's leases, and renews those that get new ones.
+func (s *Set) chooseHeirs() {
+	var leases []balance.Lease
+	for _, e := range s.Index.Current {
+		if r := e.Replica; r.Holding() {
+			if t := r.Tenure; r.rate() > 0 || t.counted > 0 {
+				t.counted = r.rate()
+				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
+			}
+		}
+	}
+	s.Peers.Planner.Plan(leases)
+	if !s.Loop.Version.Allows(version.Successions) {
+		return
+	}
+	for _, l := range leases {
+		if r := s.byID[l.Desc.ID]; r.Tenure.heirs != l.Heirs {
+			r.Tenure.heirs, r.Tenure.renewAt = l.Heirs, min(r.Tenure.renewAt, s.Loop.Now.Mono)
+			r.Poke()
+		}
+	}
+}
+
+// rate returns the range's requests a second, as far as this replica has counted them.
+func (r *Replica) rate() float64 {
+	r.Keeping.load.Read(r.Door.Requests.Load(), r.Set.Loop.Now.Mono)
+	return r.Keeping.load.Rate()
+}
+
+// load is rate, rounded.
+func (r *Replica) load() int { return int(math.Round(r.rate())) }
+
+// inheritLoad has a new leader start from what the last holder measured, so that its node's load shows the range at once.
+func (r *Replica) inheritLoad() {
+	if load := float64(r.loggedLease().Load); load > r.rate() {
+		r.Keeping.load.Restart(load, r.Door.Requests.Load(), r.Set.Loop.Now.Mono)
+	}
+}

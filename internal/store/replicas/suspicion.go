@@ -1,0 +1,58 @@
+package replicas
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// unevenFor is how long before a leader's last frame its entries may have reached only some followers.
+// Those that no write waits for are sent theirs once a beat.
+const unevenFor = health.Beat + health.Beat/2
+
+// watchLeaders uses the time between suspecting a peer and timing it out, to get ready for taking over its ranges.
+func (s *Set) watchLeaders() {
+	var suspects []ranges.NodeID
+	for _, l := range s.Peers.Links {
+		if l.Condition() >= health.Healthy && keeper.Suspected(l.Quiet(s.Loop.Now.Mono)) {
+			if suspects = append(suspects, l.Node); !slices.Contains(s.suspects, l.Node) {
+				s.prepareToReplace(l)
+			}
+		}
+	}
+	s.suspects = suspects
+}
+
+func (s *Set) prepareToReplace(leader *peer.Link) {
+	relays := s.Loop.Version.Allows(version.RelayedEntries)
+	for _, e := range s.Index.Current {
+		r := e.Replica
+		if ranges.NodeID(r.Door.Leader.Load()) != leader.Node {
+			continue
+		}
+		if relays {
+			r.Group.Relay(leader.LatestAt.Add(-unevenFor))
+		}
+		// A new holder serves nothing until its engine has the writes on its shelf.
+		if r.Keeping.succession.Load >= keeper.AwaitedLoad && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
+			r.Cursor.Unshelve()
+		}
+	}
+}
+
+// takeRelay takes only entries that the lease's holder has signed. Where a disk has gone back in
+// time, the sender may have followed another leader of the same term.
+func (r *Replica) takeRelay(m *consensus.Message) {
+	if held := r.State.Lease; held.Term == m.Term {
+		r.Group.TakeRelay(m, held.Holder.Replica, func(command []byte) bool {
+			c, err := replica.DecodeCommand(command)
+			return err == nil && c.Signature == replica.SignatureOf(held.Holder)
+		})
+	}
+}
