@@ -1,6 +1,7 @@
 package measure
 
 import (
+	"cmp"
 	"log/slog"
 	"time"
 
@@ -72,23 +73,26 @@ type Takeovers struct {
 
 type takenRange struct {
 	Takeover
-	id   ranges.ID
-	load int
+	id     ranges.ID
+	load   int
+	waited time.Duration
 }
 
-// Add takes one that has ended, of a range with the given requests a second.
-func (all *Takeovers) Add(t Takeover, id ranges.ID, load int) {
+// Add takes one that has ended, of a range with the given requests a second. waited is how long its
+// oldest request had been parked. The slowest is chosen by that first, since quiet ranges are put off on purpose.
+func (all *Takeovers) Add(t Takeover, id ranges.ID, load int, waited time.Duration) {
+	taken := takenRange{t, id, load, waited}
 	if all.count == 0 {
 		all.since = t.Began.Add(t.total())
 	}
 	if all.count++; t.Campaigns > 1 {
 		all.contested++
 	}
-	if t.total() >= all.slowest.total() {
-		all.slowest = takenRange{t, id, load}
+	if cmp.Or(cmp.Compare(waited, all.slowest.waited), cmp.Compare(t.total(), all.slowest.total())) >= 0 {
+		all.slowest = taken
 	}
 	if load >= all.busiest.load {
-		all.busiest = takenRange{t, id, load}
+		all.busiest = taken
 	}
 }
 
@@ -102,7 +106,7 @@ func (all *Takeovers) Log(log *slog.Logger, now clock.Mono) {
 }
 
 func (r *takenRange) group(name string) slog.Attr {
-	attrs := []slog.Attr{slog.Uint64("range", uint64(r.id)), slog.Int("load", r.load)}
+	attrs := []slog.Attr{slog.Uint64("range", uint64(r.id)), slog.Int("load", r.load), slog.Duration("parked", r.waited.Round(time.Millisecond))}
 	for step := range Steps {
 		attrs = append(attrs, slog.Duration(step.String(), r.took[step].Round(time.Millisecond)))
 	}

@@ -29,14 +29,16 @@ func TestTakeoversShareALine(t *testing.T) {
 	slow, busy := Takeover{Began: began, Campaigns: 2}, Takeover{Began: began, Campaigns: 1}
 	busy.Finish(Election, began.Add(40*ms))
 	slow.Finish(Election, began.Add(500*ms))
-	all.Add(busy, 7, 900)
-	all.Add(slow, 8, 3)
+	all.Add(busy, 7, 900, 40*ms)
+	all.Add(slow, 8, 3, 300*ms)
+	slow.Finish(Commit, began.Add(900*ms))
+	all.Add(slow, 9, 0, 0) // Nobody waited for this one.
 
 	var out bytes.Buffer
 	for now := began; now < began.Add(5*time.Second); now = now.Add(100 * ms) {
 		all.Log(slog.New(slog.NewTextHandler(&out, nil)), now)
 	}
-	for _, want := range []string{"ranges=2 campaigned_again=1", "slowest.range=8", "slowest.election=500ms", "busiest.range=7 busiest.load=900", "\n"} {
+	for _, want := range []string{"ranges=3 campaigned_again=2", "slowest.range=8", "slowest.election=500ms", "busiest.range=7 busiest.load=900", "\n"} {
 		if strings.Count(out.String(), want) != 1 {
 			t.Errorf("%q should be in the log once: %s", want, &out)
 		}

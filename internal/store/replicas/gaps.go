@@ -66,7 +66,7 @@ func (r *Replica) closeGap() {
 		} else if g.Campaigns > 0 {
 			g.Finish(measure.CatchUp, s.Loop.Now.Mono)
 			g.AddTo(&s.Loop.Timings.TakeoverSteps)
-			s.gaps.takeovers.Add(g.Takeover, r.State.Desc.ID, r.load())
+			s.gaps.takeovers.Add(g.Takeover, r.State.Desc.ID, r.load(), r.longestParked())
 		}
 		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.Began), 1)
 	}

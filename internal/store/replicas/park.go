@@ -3,6 +3,7 @@ package replicas
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/measure"
@@ -41,6 +42,14 @@ func (r *Replica) park(q serve.Request) {
 		r.parked = append(r.parked, q)
 		a.Parked++
 	}
+}
+
+// longestParked returns how long the oldest parked request has waited, or zero.
+func (r *Replica) longestParked() time.Duration {
+	if len(r.parked) == 0 {
+		return 0
+	}
+	return r.Set.Loop.Now.Mono.Sub(r.parked[0].Deadline.Add(-serve.MaxPark))
 }
 
 // HearsQuorum reports whether the voters that the node hears would make a quorum.
