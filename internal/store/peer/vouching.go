@@ -1,8 +1,6 @@
 package peer
 
 import (
-	"slices"
-
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -48,7 +46,13 @@ func (v *Vouchers) Majority(desc *ranges.Descriptor, now clock.Time) bool {
 // StampedMajority reports whether they also vouch at the instant of the stamp.
 func (v *Vouchers) StampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
 	return v.Doubts.Quorum(desc, func(member ranges.Replica) bool {
-		return member.ID == v.Self || slices.ContainsFunc(v.streaks, func(s voucher) bool { return s.replica == member.ID && s.counts(now, by) })
+		// Each read comes here several times, and a closure for slices.ContainsFunc would be allocated each time.
+		for _, s := range v.streaks {
+			if s.replica == member.ID && s.counts(now, by) {
+				return true
+			}
+		}
+		return member.ID == v.Self
 	})
 }
 
