@@ -50,8 +50,9 @@ type Conn struct {
 	// partial is the start of a frame of partialSize bytes, if Receive has run dry in the middle of one.
 	partial     []byte
 	partialSize int
-	// lendAt is the earliest that the connection is lent to a driver again.
-	lendAt clock.Mono
+	// lendAt is the earliest that the connection is lent to a driver again, which is absence after its last loan.
+	lendAt  clock.Mono
+	absence time.Duration
 }
 
 // Client takes over the dialling end of conn, and closes it on failure. A nil config means

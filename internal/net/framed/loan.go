@@ -14,8 +14,9 @@ const (
 	shareBytes = 32 << 10
 	// longestLoan ends a loan, so that the connection's own goroutine notices if it has gone idle.
 	longestLoan = time.Minute
-	// stayAway is how long a connection keeps off a driver that was too busy for it.
-	stayAway = time.Second
+	// A connection keeps off a driver that was too busy for it for shortestAbsence. That doubles
+	// each time that the driver soon gives it up again, since each such try slows its other clients.
+	shortestAbsence, longestAbsence = time.Second, 16 * time.Second
 	// longestPeerFrame is the longest that a driver reads for Each, in about a millisecond.
 	longestPeerFrame = 512 << 10
 )
@@ -83,6 +84,7 @@ func (l *Loan) Wake() { l.source.Wake() }
 // error is that of the last Take, or nil if something else ended the loan.
 func (l *Loan) Serve(b Borrower) error {
 	l.borrower = b
+	began := clock.Monotonic()
 	failed := l.lender.Lend(l.source) != nil
 	if !failed {
 		select {
@@ -91,7 +93,12 @@ func (l *Loan) Serve(b Borrower) error {
 		}
 	}
 	if shed := l.source.Finish(); shed || failed {
-		l.conn.lendAt = clock.Monotonic().Add(stayAway)
+		c, now := l.conn, clock.Monotonic()
+		if now.Sub(began) > shortestAbsence {
+			c.absence = 0
+		}
+		c.absence = min(max(2*c.absence, shortestAbsence), longestAbsence)
+		c.lendAt = now.Add(c.absence)
 	}
 	l.lender.Reclaim()
 	return l.err
