@@ -20,7 +20,6 @@ func TestLoopThatIsNeverIdleLengthensItsRounds(t *testing.T) {
 			cancel()
 		}
 		holder.loop.Post(overrun, nil)
-		holder.loop.Driver.Prompt()
 	}
 	holder.loop.Post(overrun, nil)
 	c.must(holder.Run(ctx))

@@ -23,7 +23,7 @@ func (s *Store) Run(ctx context.Context) error {
 	defer s.Server.AwaitReads()
 	defer s.loop.Driver.Close()
 	if s.loop.Workers == nil {
-		workers := loop.StartGoroutines(s.loop.Driver, func() int { return s.applier.Bytes })
+		workers := &loop.Goroutines{Driver: s.loop.Driver, Unapplied: func() int { return s.applier.Bytes }}
 		s.loop.Workers = workers
 		defer workers.Stop()
 	}

@@ -1,16 +1,17 @@
-// Package driver does a node's ordinary work on one goroutine, since waking a thread costs more
-// than serving a request. In each pass the driver reads the sockets that it has been lent, runs
-// the requests that they brought, turns the store's loop, stores what that committed, and answers.
+// Package driver does a node's ordinary work with as few wake-ups as it can, since waking a thread
+// costs more than serving a request. The driver is one goroutine. In each pass it reads the sockets
+// that it has been lent, stores what the loop has committed, runs the requests that have come,
+// starts a turn of the store's loop if one is due, and answers.
 //
-// Three rules keep that from costing anything but a millisecond's wait:
+// Three rules keep that from costing anything but half a millisecond's wait:
 //
-//   - No step holds up the others for long. Requests and commits can wait on the disk, and a turn
-//     of the loop can have a whole failover to do. A watchdog then starts a new driver, which goes
-//     on with the pass. The old one finishes its step as any worker would, and ends.
+//   - No step holds up the others for long. Requests and commits can wait on the disk. A watchdog
+//     then starts a new driver, which goes on with the pass. The old one finishes its step as any
+//     worker would, and ends.
 //   - Each step has a budget, and what is left waits for the next pass or goes to workers.
 //   - A driver that needs most of a core hands its busiest clients back to their own goroutines.
 //
-// Sockets can be lent only on Linux. Elsewhere the driver just turns the loop.
+// Sockets can be lent only on Linux. Elsewhere the driver only keeps the loop's time and runs its commits.
 package driver
 
 import (
@@ -25,7 +26,7 @@ import (
 
 const (
 	// tick is the time from one pass to the next while the driver lets work gather.
-	tick = time.Millisecond
+	tick = 500 * time.Microsecond
 	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.
 	stepBudget = time.Millisecond
 )
@@ -47,28 +48,28 @@ type Driver struct {
 	// ended gets the reason why the loop will not be turned again.
 	ended chan error
 
-	// running has the watchdog, the driver, and the former drivers that are finishing a step.
+	// running has the watchdog, the turners, the driver, and the former drivers that are finishing a step.
 	running sync.WaitGroup
 	stopped atomic.Bool
-	// resting is a restState.
-	resting  atomic.Uint32
-	watchdog watchdog
-	sources  sources
-	counts   struct{ passes, reliefs, handedBack atomic.Uint64 }
+	// restsUntil is zero unless the driver is waiting for an event. Nothing hurries one that sleeps until its next tick.
+	restsUntil instant
+	rounds     rounds
+	watchdog   watchdog
+	sources    sources
+	counts     struct{ passes, reliefs, handedBack atomic.Uint64 }
 
-	// inRequests and inLoop mean that some driver, present or former, is in that step.
-	// rounds belongs to that one while inLoop is set, and otherwise to the present driver.
-	inRequests, inLoop atomic.Bool
-	rounds             rounds
+	// inRequests means that some driver, present or former, is running requests.
+	inRequests atomic.Bool
 
 	// The rest belongs to the present driver, and passes to the one that relieves it.
 
 	// step is the next step of the pass that began at began.
 	step  step
 	began clock.Mono
-	// queued counts the requests that this pass has read, and commit is what its turn has left to store.
+	// overslept is how much later than it meant to the driver woke for this pass.
+	overslept time.Duration
+	// queued counts the requests that this pass has read.
 	queued int
-	commit func()
 	// peers and clients have the sources that are to be read, and answers those that are to be flushed.
 	peers, clients, answers agenda
 	load                    load
@@ -85,11 +86,19 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	}
 	d.poller, d.requests, d.ended = poller, requests, make(chan error, 1)
 	d.rounds.ctx, d.rounds.loop = ctx, loop
+	d.rounds.turns, d.rounds.commits = make(chan struct{}, 1), make(chan func(), 1)
 	d.sources.open(poller)
-	defer context.AfterFunc(ctx, d.Prompt)()
+	defer context.AfterFunc(ctx, d.prompt)()
+	for range turners {
+		d.running.Go(d.turner)
+	}
 	d.running.Go(d.watch)
 	d.running.Go(d.drive)
 	err = <-d.ended
+	close(d.rounds.turns)
+	if commit := d.takeCommit(); commit != nil {
+		d.running.Go(commit)
+	}
 	d.sources.close()
 	d.stopped.Store(true)
 	d.rouse()
@@ -97,7 +106,7 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	return err
 }
 
-// Close waits for the requests and the commit that Run has left on their way, which a stalled
+// Close waits for the requests, the commit and the sync that Run has left on their way, which a stalled
 // disk can put off for ever.
 func (d *Driver) Close() {
 	if d.running.Wait(); d.poller != nil {
@@ -124,9 +133,9 @@ type step uint8
 
 const (
 	readStep step = iota
+	commitStep
 	requestsStep
 	turnStep
-	commitStep
 	answerStep
 	restStep
 	steps
@@ -141,12 +150,12 @@ func (d *Driver) drive() {
 		switch present {
 		case readStep:
 			d.read()
+		case commitStep:
+			drives = d.runCommit()
 		case requestsStep:
 			drives = d.runRequests()
 		case turnStep:
-			drives = d.turn()
-		case commitStep:
-			drives = d.runCommit()
+			d.startTurn()
 		case answerStep:
 			d.answer()
 		case restStep:
@@ -198,8 +207,7 @@ func (d *Driver) runRequests() (drives bool) {
 }
 
 func (d *Driver) runCommit() (drives bool) {
-	commit := d.commit
-	switch d.commit = nil; {
+	switch commit := d.takeCommit(); {
 	case commit == nil:
 	case d.sources.refusesClients.Load():
 		d.running.Go(commit)
@@ -207,6 +215,16 @@ func (d *Driver) runCommit() (drives bool) {
 		return d.risk(commit)
 	}
 	return true
+}
+
+// takeCommit returns nil if none is waiting.
+func (d *Driver) takeCommit() func() {
+	select {
+	case commit := <-d.rounds.commits:
+		return commit
+	default:
+		return nil
+	}
 }
 
 func (d *Driver) answer() {

@@ -14,7 +14,8 @@ const eventually = 30 * time.Second
 // node is a loop and a queue of requests, each of which runs the functions that a test sends it.
 type node struct {
 	Driver
-	mail, queue chan func()
+	// unannounced is mail that does not wake the loop.
+	mail, unannounced, queue chan func()
 	// started counts the requests that were left to workers.
 	started atomic.Int64
 	failure error
@@ -22,7 +23,7 @@ type node struct {
 }
 
 func startNode(t *testing.T) *node {
-	n := &node{mail: make(chan func(), 1024), queue: make(chan func(), 1024), ended: make(chan error, 1)}
+	n := &node{mail: make(chan func(), 1024), unannounced: make(chan func(), 1), queue: make(chan func(), 1024), ended: make(chan error, 1)}
 	ctx, cancel := context.WithCancel(t.Context())
 	closed := make(chan struct{})
 	go func() {
@@ -50,8 +51,10 @@ func (n *node) post(f func()) <-chan struct{} {
 }
 
 func (n *node) Turn() (time.Duration, error) {
-	for range len(n.mail) {
-		(<-n.mail)()
+	for _, mail := range []chan func(){n.mail, n.unannounced} {
+		for range len(mail) {
+			(<-mail)()
+		}
 	}
 	return time.Hour, n.failure
 }
@@ -100,35 +103,55 @@ func TestNoWakeIsLost(t *testing.T) {
 	}
 }
 
-func TestTheLoopGoesOnWhileACommitWaitsOnTheDisk(t *testing.T) {
-	n, disk, committing := startNode(t), make(chan struct{}), make(chan struct{})
+// diskJobs are the ways in which a turn can start work on the disk.
+var diskJobs = map[string]func(*Driver, func()){"a commit": (*Driver).Commit, "a sync": (*Driver).Sync}
+
+func TestTheLoopGoesOnWhileItsJobsWaitOnTheDisk(t *testing.T) {
+	n, disk, waiting := startNode(t), make(chan struct{}), make(chan struct{})
 	defer close(disk)
-	n.post(func() {
-		n.AfterTurn(func() {
-			close(committing)
-			<-disk
+	for name, start := range diskJobs {
+		n.post(func() {
+			start(&n.Driver, func() {
+				waiting <- struct{}{}
+				<-disk
+			})
 		})
-	})
-	receive(t, committing, "the commit")
-	receive(t, n.post(func() {}), "a turn during the commit")
-	if n.Counts().Reliefs == 0 {
-		t.Error("no relief was counted")
+		receive(t, waiting, name)
+		for range 3 {
+			time.Sleep(tick)
+			receive(t, n.post(func() {}), "a turn during "+name)
+		}
 	}
 }
 
-func TestTheLastTurnsCommitStillRuns(t *testing.T) {
-	for name, length := range map[string]time.Duration{"a short turn": 0, "a turn whose driver is relieved": 10 * patience} {
-		t.Run(name, func(t *testing.T) {
-			n, committed, broken := startNode(t), make(chan struct{}), errors.New("the disk has failed")
-			n.post(func() {
-				time.Sleep(length)
-				n.AfterTurn(func() { close(committed) })
-				n.failure = broken
-			})
-			if err := receive(t, n.ended, "the end of Run"); !errors.Is(err, broken) {
-				t.Errorf("Run returned %v", err)
-			}
-			receive(t, committed, "the commit")
+func TestEachSyncIsFollowedByATurn(t *testing.T) {
+	n, finished := startNode(t), make(chan struct{})
+	left := 2000
+	var sync func()
+	sync = func() {
+		if left--; left == 0 {
+			close(finished)
+			return
+		}
+		n.Sync(func() { n.unannounced <- sync })
+	}
+	n.post(sync)
+	for range 500 {
+		receive(t, n.post(func() {}), "another turn") // So the loop is often taken when a sync ends.
+	}
+	receive(t, finished, "the turn after a sync")
+}
+
+func TestTheLastTurnsJobsStillRun(t *testing.T) {
+	for name, start := range diskJobs {
+		n, ran, broken := startNode(t), make(chan struct{}), errors.New("the disk has failed")
+		n.post(func() {
+			start(&n.Driver, func() { close(ran) })
+			n.failure = broken
 		})
+		if err := receive(t, n.ended, "the end of Run"); !errors.Is(err, broken) {
+			t.Errorf("Run returned %v", err)
+		}
+		receive(t, ran, name)
 	}
 }

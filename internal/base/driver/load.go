@@ -46,8 +46,8 @@ func (d *Driver) review(now clock.Mono) {
 	if length < reviewEvery {
 		return
 	}
-	ticks, busy := float64(length)/float64(tick), float64(l.worked)/float64(length)
-	d.rhythm.review(now, float64(l.frames)/ticks, float64(l.requests)/ticks)
+	seconds, busy := length.Seconds(), float64(l.worked)/float64(length)
+	d.rhythm.review(now, rates{float64(l.frames) / seconds, float64(l.requests) / seconds})
 	d.sources.refusesClients.Store(busy > hasRoom)
 	if busy > tooBusy {
 		for _, s := range busiest(l.clients, 1-hasRoom/busy) {
@@ -78,32 +78,37 @@ func busiest(clients []*Source, share float64) []*Source {
 }
 
 const (
-	// Work gathers for a tick from startGathering frames a tick, and until there are fewer than
-	// stopGathering. Below that, ticks would wake the driver more often than the frames do.
-	startGathering, stopGathering = 1.5, 1.0
+	// Work gathers for a tick from startGathering frames a second, and until there are fewer than
+	// stopGathering. Below that, ticks would cost more than waking for each frame does.
+	startGathering, stopGathering = 1500, 1000
 	// promptFor is how long the driver answers at once after it has found that gathering slows its callers.
 	promptFor = 2 * time.Second
 )
 
+// rates are for each second.
+type rates struct{ frames, requests float64 }
+
 // rhythm chooses between a pass for each event, which answers soonest, and a pass each tick, which costs least.
 type rhythm struct {
 	gathers bool
-	// before is the requests a tick just before gathering began, until the next review.
-	before float64
+	// before is from just before gathering began, until the next review.
+	before rates
 	// promptUntil is the earliest that gathering may begin again.
 	promptUntil clock.Mono
 }
 
-// review takes the frames and the requests a tick since the last one.
-func (r *rhythm) review(now clock.Mono, frames, requests float64) {
+// review takes the rates since the last one.
+func (r *rhythm) review(now clock.Mono, lately rates) {
+	halved := func(before, after float64) bool { return before >= startGathering && after < before/2 }
 	switch {
 	case !r.gathers:
-		r.gathers, r.before = frames >= startGathering && now >= r.promptUntil, requests
-	case r.before >= startGathering && requests < r.before/2:
-		// The callers send each request only once the last is answered, so a tick's wait is not
-		// a small delay to them but a limit on their rate.
+		r.gathers, r.before = lately.frames >= startGathering && now >= r.promptUntil, lately
+	case halved(r.before.requests, lately.requests), r.before.requests < startGathering && halved(r.before.frames, lately.frames):
+		// The callers send each request only once the last is answered, so a tick's wait is not a
+		// small delay to them but a limit on their rate. Those that call through gRPC show only in
+		// the frames with which their reads ask a peer for the time.
 		r.gathers, r.promptUntil = false, now.Add(promptFor)
 	default:
-		r.gathers, r.before = frames >= stopGathering, 0
+		r.gathers, r.before = lately.frames >= stopGathering, rates{}
 	}
 }

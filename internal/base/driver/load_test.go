@@ -11,9 +11,10 @@ import (
 func TestWhenWorkGathers(t *testing.T) {
 	for _, c := range []struct {
 		name string
-		// These are the requests a tick while the driver answers at once, and while it gathers. Each has a frame.
+		// These are the requests a millisecond while the driver answers at once, and while it gathers. Each has a frame.
 		prompt, gathered float64
-		peers            float64
+		// peers is the other frames, and unseen the share of the requests that came through gRPC.
+		peers, unseen float64
 		// want is how many of 100 reviews end with the driver gathering.
 		want int
 	}{
@@ -21,7 +22,8 @@ func TestWhenWorkGathers(t *testing.T) {
 		{name: "a light load", prompt: 1, gathered: 1, peers: 0.4},
 		{name: "the peak", prompt: 4.4, gathered: 4.4, peers: 1, want: 100},
 		{name: "a node that only follows", peers: 2, want: 100},
-		{name: "one caller that waits for each answer", prompt: 10, gathered: 1, want: 3},
+		{name: "one caller that waits for each answer", prompt: 10, gathered: 2, want: 3},
+		{name: "one of those on gRPC", prompt: 5, gathered: 1, unseen: 1, want: 3},
 		{name: "so many of those that they keep the node busy", prompt: 60, gathered: 50, want: 100},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -32,7 +34,7 @@ func TestWhenWorkGathers(t *testing.T) {
 				if r.gathers {
 					requests = c.gathered
 				}
-				if r.review(clock.Mono(1).Add(time.Duration(review)*reviewEvery), requests+c.peers, requests); r.gathers {
+				if r.review(clock.Mono(1).Add(time.Duration(review)*reviewEvery), rates{1000 * (requests + c.peers), 1000 * requests * (1 - c.unseen)}); r.gathers {
 					got++
 				}
 			}

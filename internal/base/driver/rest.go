@@ -7,20 +7,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// restState says what must rouse the driver.
-type restState uint32
-
-const (
-	// awake includes a driver that sleeps until its next tick, which nothing hurries.
-	awake restState = iota
-	// inRound means that it waits for an event, and that the loop's mail can wait for the round to end.
-	inRound
-	betweenRounds
-)
-
 // rouse ends the driver's wait for an event.
 func (d *Driver) rouse() {
-	if restState(d.resting.Load()) != awake && restState(d.resting.Swap(uint32(awake))) != awake {
+	if d.restsUntil.load() != 0 && d.restsUntil.nanos.Swap(0) != 0 {
 		d.poller.interrupt()
 	}
 }
@@ -29,14 +18,19 @@ func (d *Driver) rouse() {
 func (d *Driver) rest() {
 	now := clock.Monotonic()
 	d.review(now)
+	next := now
 	switch {
 	case d.peers.behind() || d.clients.behind() || d.answers.behind():
 	case d.rhythm.gathers:
 		d.setAlarm()
-		d.sleep(d.began.Add(tick).Sub(now))
+		next = max(now, d.began.Add(tick))
+		d.sleep(next.Sub(now))
 	default:
-		d.awaitEvent(now)
+		if next = max(now, d.due(now)); next > now {
+			d.awaitEvent(now, next)
+		}
 	}
+	d.overslept = max(clock.Monotonic().Sub(next), 0)
 }
 
 // sleep lets no socket wake a thread meanwhile.
@@ -50,35 +44,29 @@ func (d *Driver) sleep(length time.Duration) {
 	}
 }
 
-// awaitEvent returns once a socket has something, another goroutine rouses the driver, or anything is due.
-func (d *Driver) awaitEvent(now clock.Mono) {
-	until, state := d.due()
-	if until <= now {
-		return
-	}
+// awaitEvent returns by until, or sooner if a socket has something or another goroutine rouses the driver.
+func (d *Driver) awaitEvent(now, until clock.Mono) {
 	d.cancelAlarm()
 	d.poller.listen(true)
 	d.poller.setDeadline(min(until.Sub(now), time.Hour))
-	d.resting.Store(uint32(state))
+	d.restsUntil.store(until)
 	// Whoever brought news before that found the driver awake, and did not rouse it.
-	if still, same := d.due(); still >= until && same == state {
+	if d.due(now) >= until {
 		d.poller.wait()
 	}
-	d.resting.Store(uint32(awake))
+	d.restsUntil.store(0)
 }
 
 // due returns when the next pass must begin, if no socket has anything before.
-func (d *Driver) due() (clock.Mono, restState) {
-	if d.stopped.Load() || d.sources.anyWoken.Load() {
-		return 0, awake
+func (d *Driver) due(now clock.Mono) clock.Mono {
+	if d.stopped.Load() || d.sources.anyWoken.Load() || len(d.rounds.commits) > 0 {
+		return 0
 	}
-	due, state := min(d.peers.due(), d.clients.due(), d.answers.due()), inRound
-	if !d.inLoop.Load() {
-		if due = min(due, d.rounds.due()); d.rounds.ends == 0 {
-			state = betweenRounds
-		}
+	loop := d.rounds.due()
+	if loop <= now && d.rounds.taken.Load() {
+		loop = clock.Never // Its turner calls Wake when it lets go.
 	}
-	return due, state
+	return min(loop, d.peers.due(), d.clients.due(), d.answers.due())
 }
 
 // countThreadsEvery spaces the questions to Go's scheduler, each of which takes its lock.

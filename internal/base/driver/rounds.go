@@ -8,121 +8,163 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// Loop is the store's loop. Its methods are called by one goroutine at a time, though not always the same one.
+// Loop is the store's loop. Turn and EndRound are called by one goroutine at a time, though not always the same one.
 type Loop interface {
 	// Turn does all that is due, and returns how long the loop may then be idle.
 	Turn() (idle time.Duration, err error)
-	// Woken reports whether it should be turned before that. Whoever makes it so must call Driver.Wake.
+	// Woken reports whether it should be turned before that. It must be safe from any goroutine,
+	// and whoever makes it true must call Driver.Wake.
 	Woken() bool
 	// EndRound follows a round that ended late by so much, after which the next will begin
-	// within idle. It returns the length of that next round.
+	// within idle. It returns the length of that next round, and must be quick.
 	EndRound(late, idle time.Duration) time.Duration
 }
 
-// rounds decides when the loop is turned. A round begins with a turn, and the next does not begin
-// until it has ended, so that a busy loop lets work gather. Only Prompt adds a turn within a round.
-type rounds struct {
-	// prompted may be set by any goroutine.
-	prompted atomic.Bool
+// turners is how many goroutines take turns at the loop. One can be waiting for the log's sync.
+const turners = 2
 
+// rounds decides when the loop is turned. A round begins with a turn, and the next does not begin
+// until it has ended, so that a busy loop lets work gather. Only a sync's end adds a turn within a round.
+//
+// The driver keeps the time, and wakes a turner for each turn. A busy node must wake a thread in
+// every round anyway, to sync the log. So the turner runs that sync too, and then the turn that
+// follows it, and the loop costs no wake-up of its own. It gives the loop up while it syncs.
+type rounds struct {
 	ctx  context.Context
 	loop Loop
-	// length is that of the next round. ends is zero between two rounds.
+	// turns passes the loop to a turner, with taken set.
+	turns chan struct{}
+	// commits passes a turn's commit to the driver.
+	commits chan func()
+
+	// taken means that some goroutine has the loop. Only that one may change the fields below.
+	taken atomic.Bool
+	// prompted asks for a turn at once, and is the exception: anybody may set it.
+	prompted atomic.Bool
+	// ends is when this round does, and is zero between two rounds. wanted is when the last turn
+	// asked for the next. Anybody may read them.
+	ends, wanted instant
+	// length is that of the next round, and turned is when the last turn ended.
 	length time.Duration
-	ends   clock.Mono
-	// turned is when the last turn ended, and wanted when it asked for the next.
-	turned, wanted clock.Mono
-	// commit is what the last turn has passed to AfterTurn.
-	commit func()
+	turned clock.Mono
+	// sync is what the present turn has passed to Sync.
+	sync func()
 }
 
-// Wake says that the loop's Woken has become true. It costs one load unless the driver is idle.
+// instant is a clock.Mono that goroutines share.
+type instant struct{ nanos atomic.Int64 }
+
+func (i *instant) load() clock.Mono    { return clock.Mono(i.nanos.Load()) }
+func (i *instant) store(at clock.Mono) { i.nanos.Store(int64(at)) }
+
+// Wake says that the loop's Woken has become true. It costs one load unless the driver is waiting for an event.
 func (d *Driver) Wake() {
-	if restState(d.resting.Load()) == betweenRounds {
+	// Whoever has the loop comes here when it lets go.
+	if until := d.restsUntil.load(); until != 0 && !d.rounds.taken.Load() && d.rounds.due() < until {
 		d.rouse()
 	}
 }
 
-// Prompt has the loop turned in the next pass, without waiting for its round to end.
-func (d *Driver) Prompt() {
-	d.rounds.prompted.Store(true)
+// Sync has job run once the present turn has ended, and the loop turned again as soon as it has
+// finished. Only the loop may call it, and not while its last job is unfinished. The job may wait on the disk.
+func (d *Driver) Sync(job func()) { d.rounds.sync = job }
+
+// Commit has job run in the driver's next pass, before that sends its answers. Only the loop may call it,
+// and not while its last job is unfinished. The job should be brief, though it may wait on the disk.
+func (d *Driver) Commit(job func()) {
+	d.rounds.commits <- job
 	d.rouse()
 }
 
-// AfterTurn has job run once the present turn has ended, on the driver's goroutine if that has time
-// for it. The job may wait on the disk. Only the loop may call it, and only once in a turn.
-func (d *Driver) AfterTurn(job func()) { d.rounds.commit = job }
+// prompt has the loop turned without waiting for its round to end.
+func (d *Driver) prompt() {
+	d.rounds.prompted.Store(true)
+	d.Wake()
+}
 
-// due returns when advance next has something to do.
+// due returns when the loop next needs advance.
 func (r *rounds) due() clock.Mono {
-	switch {
+	switch ends := r.ends.load(); {
 	case r.prompted.Load():
 		return 0
-	case r.ends != 0:
-		return r.ends
+	case ends != 0:
+		return ends
 	case r.loop.Woken():
 		return 0
 	default:
-		return r.wanted
+		return r.wanted.load()
 	}
 }
 
-// advance ends the round if it is over, or will be within slack, and turns the loop if that is due.
-// now is when the caller woke, so that its own work does not pass for a wait for a core.
-func (r *rounds) advance(now clock.Mono, slack time.Duration) (goesOn bool, err error) {
-	now = max(now, r.turned)
-	if r.ends != 0 && now.Add(slack) >= r.ends {
-		idle := max(r.wanted.Sub(now), 0)
-		if r.loop.Woken() {
-			idle = 0
-		}
-		r.length, r.ends = r.loop.EndRound(max(now.Sub(r.ends), 0), idle), 0
+// advance ends the round if it is over, or will be within slack, and reports whether a turn is due.
+//
+// The loop takes a late round to mean that the node is short of CPU. So a round is late only by the
+// loop's own overrun, or by how long the caller overslept, and not because the caller was busy.
+func (r *rounds) advance(now clock.Mono, slack, overslept time.Duration) (turnIsDue bool) {
+	now, ends, wanted := max(now, r.turned), r.ends.load(), r.wanted.load()
+	if r.loop.Woken() {
+		wanted = now
 	}
-	begins := r.ends == 0 && (now >= r.wanted || r.loop.Woken())
+	if ends != 0 && now.Add(slack) >= ends {
+		late := max(r.turned.Sub(ends), min(now.Sub(ends), overslept), 0)
+		r.length, ends = r.loop.EndRound(late, max(wanted.Sub(now), 0)), 0
+	}
+	begins := ends == 0 && now >= wanted
 	if begins {
-		r.ends = now.Add(r.length)
+		ends = now.Add(r.length)
 	}
-	if prompted := r.prompted.Swap(false); !begins && !prompted {
-		return true, nil
-	}
-	idle, err := r.loop.Turn()
-	r.turned = clock.Monotonic()
-	r.wanted = r.turned.Add(idle)
-	return err == nil && r.ctx.Err() == nil, err
+	r.ends.store(ends)
+	return r.prompted.Swap(false) || begins
 }
 
-// turn is the step of a pass that turns the loop.
-func (d *Driver) turn() (drives bool) {
-	r, now, slack := &d.rounds, d.began, time.Duration(0)
+// startTurn is the step of a pass that keeps the loop's time.
+func (d *Driver) startTurn() {
+	r, slack := &d.rounds, time.Duration(0)
 	if d.rhythm.gathers {
 		slack = tick / 2 // A round ends in the pass that is nearest to its end.
 	}
-	if d.inLoop.Load() || r.due() > now.Add(slack) {
-		return true
+	switch {
+	case r.due() > d.began.Add(slack) || r.taken.Swap(true):
+	case r.advance(d.began, slack, d.overslept):
+		r.turns <- struct{}{}
+	default:
+		r.taken.Store(false)
 	}
-	d.inLoop.Store(true)
-	var goesOn bool
-	var err error
-	drives = d.risk(func() { goesOn, err = r.advance(now, slack) })
-	if drives {
-		d.commit, r.commit = r.commit, nil
-	}
-	// A loop with this much to do keeps the goroutine until it has caught up.
-	for behind := !drives; behind; {
-		if r.commit != nil {
-			d.running.Go(r.commit)
-			r.commit = nil
+}
+
+// turner runs until the loop has ended.
+func (d *Driver) turner() {
+	r := &d.rounds
+	for range r.turns {
+		for sync := d.turnUntilSync(); sync != nil; sync = d.turnUntilSync() {
+			sync()
+			// If another goroutine has the loop, it sees this when it lets go.
+			if r.prompted.Store(true); r.taken.Swap(true) {
+				break
+			}
+			r.advance(clock.Monotonic(), 0, 0)
 		}
-		now = clock.Monotonic()
-		if behind = goesOn && r.due() <= now; behind {
-			goesOn, err = r.advance(now, 0)
+	}
+}
+
+// turnUntilSync turns the loop, which the caller has taken, for as long as turns are due and none has
+// asked for a sync. It then gives the loop up, and returns that sync or nil.
+func (d *Driver) turnUntilSync() (sync func()) {
+	for r := &d.rounds; ; {
+		idle, err := r.loop.Turn()
+		r.turned = clock.Monotonic()
+		r.wanted.store(r.turned.Add(idle))
+		switch sync, r.sync = r.sync, nil; {
+		case err != nil || r.ctx.Err() != nil:
+			d.ended <- err // The loop stays taken, so nobody turns it again.
+		case !r.advance(r.turned, 0, 0):
+			r.taken.Store(false)
+			d.Wake()
+		case sync != nil:
+			r.turns <- struct{}{}
+		default:
+			continue
 		}
+		return sync
 	}
-	if !goesOn {
-		d.ended <- err // inLoop stays set, so nobody turns the loop again.
-		return drives
-	}
-	d.inLoop.Store(false)
-	d.rouse()
-	return drives
 }

@@ -28,50 +28,30 @@ type Workers interface {
 // smallCommit is the most bytes that the driver stores itself, which takes well under a millisecond.
 const smallCommit = 64 << 10
 
-// Goroutines keeps one goroutine for each busy lane, whose stack stays grown. It leaves small
-// commits to the driver, which then answers their writes in the same pass.
+// Goroutines leaves the log's syncs and small commits to the driver, where they need no wake-up of
+// their own. It starts a goroutine for every other job.
 type Goroutines struct {
-	driver    *driver.Driver
-	unapplied func() (bytes int)
-	lanes     [ChoreLane]chan func()
-	running   sync.WaitGroup
-}
+	Driver *driver.Driver
+	// Unapplied returns the size of the applier's queue, and is called on the loop.
+	Unapplied func() (bytes int)
 
-// StartGoroutines returns the workers of a store that runs in real time. The caller stops them.
-// unapplied returns the size of the applier's queue, and is called on the loop.
-func StartGoroutines(d *driver.Driver, unapplied func() (bytes int)) *Goroutines {
-	g := &Goroutines{driver: d, unapplied: unapplied}
-	for i := range g.lanes {
-		jobs := make(chan func(), 1)
-		g.lanes[i] = jobs
-		g.running.Go(func() {
-			for job := range jobs {
-				job()
-			}
-		})
-	}
-	return g
+	running sync.WaitGroup
 }
 
 // Go implements Workers.
 func (g *Goroutines) Go(lane Lane, job func()) {
 	switch {
-	case lane >= ChoreLane:
-		g.running.Go(job)
-	case lane == ApplyLane && g.unapplied() <= smallCommit:
-		g.driver.AfterTurn(job)
+	case lane == LogLane:
+		g.Driver.Sync(job)
+	case lane == ApplyLane && g.Unapplied() <= smallCommit:
+		g.Driver.Commit(job)
 	default:
-		g.lanes[lane] <- job
+		g.running.Go(job)
 	}
 }
 
-// Stop waits for the jobs that have begun. No more may be given.
-func (g *Goroutines) Stop() {
-	for _, jobs := range g.lanes {
-		close(jobs)
-	}
-	g.running.Wait()
-}
+// Stop waits for the goroutines that it has started. No more jobs may be given.
+func (g *Goroutines) Stop() { g.running.Wait() }
 
 // Work runs job on a worker, and then finish on the loop. An error from the disk
 // stops the store instead.
@@ -81,8 +61,5 @@ func (l *Loop) Work(lane Lane, job func() error, finish func()) {
 			finish = func() { l.Fail(err) }
 		}
 		l.Post(finish, nil)
-		if lane == LogLane {
-			l.Driver.Prompt()
-		}
 	})
 }
