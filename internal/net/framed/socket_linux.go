@@ -11,6 +11,8 @@ import (
 	"time"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/driver"
 )
@@ -28,8 +30,9 @@ func Direct(conn net.Conn) net.Conn {
 		return conn
 	}
 	s := &socket{local: tcp.LocalAddr(), remote: tcp.RemoteAddr(), descriptor: descriptor{file: tcp, raw: raw}}
-	s.reading.prepare("read", syscall.SYS_READ)
-	s.writing.prepare("write", syscall.SYS_WRITE)
+	// These calls go straight to the socket, whereas read and write first pass the checks for a file.
+	s.reading.prepare("read", unix.SYS_RECVFROM)
+	s.writing.prepare("write", unix.SYS_SENDTO)
 	return s
 }
 
@@ -67,7 +70,7 @@ func (c *call) prepare(name string, trap uintptr) {
 // run reports whether the socket was ready.
 func (c *call) run(fd uintptr) bool {
 	for {
-		n, _, errno := syscall.RawSyscall(c.trap, fd, uintptr(unsafe.Pointer(&c.buf[0])), uintptr(len(c.buf)))
+		n, _, errno := syscall.RawSyscall6(c.trap, fd, uintptr(unsafe.Pointer(&c.buf[0])), uintptr(len(c.buf)), 0, 0, 0)
 		if errno != syscall.EINTR {
 			c.n, c.errno = int(n), errno
 			return errno != syscall.EAGAIN
@@ -87,7 +90,7 @@ func (c *call) do(on *descriptor, p []byte, waits bool) (int, error) {
 	switch {
 	case !waits:
 		err = on.Control(c.once)
-	case c.trap == syscall.SYS_READ:
+	case c.trap == unix.SYS_RECVFROM:
 		err = on.Read(c.step)
 	default:
 		err = on.Write(c.step)
