@@ -107,16 +107,16 @@ func (g *Guard) operate(ctx context.Context, method, detail string, run func() e
 	if err := g.checkCall(who, method); err != nil {
 		return status.Error(codes.PermissionDenied, err.Error())
 	}
-	switch record := recordOf(audit.Command, who, action, detail, nil); {
-	case class == auth.Query:
+	switch record := recordOf(audit.Command, who, action, detail, nil); class {
+	case auth.Query:
 		record.Kind = audit.Query
 		g.log.Count(record)
 		return run()
-	case class == auth.Command:
+	case auth.Command:
 		g.log.Add(record)
 		g.log.Flush()
-	case g.log.Count(record):
-		g.log.Flush()
+	default:
+		g.log.Count(record) // A step waits for no sync, since a backup holds clients' writes between two of them.
 	}
 	err := run()
 	if err != nil {

@@ -2,6 +2,7 @@ package security
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,8 @@ type Local struct {
 
 	// keyring is nil without TLS.
 	keyring *certs.Keyring
+	// informed means that the node has heard what is revoked since its store was last opened.
+	informed atomic.Bool
 	// reading is held by the one call that may be reading the log's files.
 	reading chan struct{}
 }
@@ -39,8 +42,9 @@ func NewLocal(keyring *certs.Keyring, log *audit.Log) *Local {
 
 // ShareRevoked learns the keys, and returns all that the node then knows.
 func (l *Local) ShareRevoked(_ context.Context, news *api.RevokedKeys) (*api.ShareRevokedResponse, error) {
+	informed := l.informed.Load()
 	l.Revocations.Learn(news.Keys)
-	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: l.Revocations.Known()}}
+	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: l.Revocations.Known()}, Informed: informed}
 	if l.keyring != nil {
 		own := l.keyring.Key()
 		resp.OwnKey = own[:]

@@ -114,7 +114,7 @@ func (s *Service) checkUnused(ctx context.Context, keys list) error {
 
 // Informed reports whether the node may serve clients. One that has been away must first hear what was revoked meanwhile.
 func (s *Service) Informed() bool {
-	return s.informed.Load() || s.cfg.Local.keyring == nil || !s.cfg.Version.Allows(version.CertificateRevocation)
+	return s.cfg.Local.informed.Load() || s.cfg.Local.keyring == nil || !s.cfg.Version.Allows(version.CertificateRevocation)
 }
 
 // Follow keeps the node's list current until ctx ends. It calls asked after each attempt to, and when it ends.
@@ -123,39 +123,50 @@ func (s *Service) Follow(ctx context.Context, asked func()) {
 	if s.cfg.Local.keyring == nil {
 		return
 	}
+	informed := &s.cfg.Local.informed
+	defer informed.Store(false)
 	inform := func() {
-		s.informed.Store(true)
+		informed.Store(true)
 		asked()
 	}
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		switch {
 		case !s.cfg.Version.Allows(version.CertificateRevocation):
 			inform()
-		case !s.informed.Load():
+		case !informed.Load():
 			s.catchUp(ctx, inform)
 		case !s.readRange(ctx):
-			s.askPeers(ctx, func() {})
+			s.askPeers(ctx, inform)
 		}
 		asked()
-		if pause = followEvery; !s.informed.Load() {
+		if pause = followEvery; !informed.Load() {
 			pause = hurryEvery
 		}
 	}
 }
 
-// catchUp asks the placement range and other nodes together, since clients are waiting.
+// catchUp asks the placement range and other nodes together, since clients are waiting. A node
+// that has just started too may have missed the same revocation. So its list will do only once
+// the range has had its time to answer, as it cannot when a cluster starts without that range.
 func (s *Service) catchUp(ctx context.Context, inform func()) {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
+	waiting := func() bool { return !s.cfg.Local.informed.Load() && system.Pause(ctx, hurryEvery) }
 	var reading sync.WaitGroup
-	defer reading.Wait()
 	reading.Go(func() {
-		if s.readRange(ctx) {
-			inform()
+		for !s.readRange(ctx) {
+			if !waiting() {
+				return
+			}
 		}
+		inform()
 	})
-	for s.askPeers(ctx, inform); !s.informed.Load() && system.Pause(ctx, hurryEvery); {
-		s.askPeers(ctx, inform)
+	answered := s.askPeers(ctx, inform)
+	for waiting() {
+		answered = s.askPeers(ctx, inform) || answered
+	}
+	if reading.Wait(); answered {
+		inform()
 	}
 }
 
@@ -165,12 +176,16 @@ func (s *Service) readRange(ctx context.Context) bool {
 	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do) == nil
 }
 
-// askPeers exchanges lists with a few other nodes, and calls answered after each that answers.
-func (s *Service) askPeers(ctx context.Context, answered func()) {
+// askPeers exchanges lists with a few other nodes, and reports whether any answered. It calls
+// inform as soon as one has that is itself informed.
+func (s *Service) askPeers(ctx context.Context, inform func()) (answered bool) {
 	peers := neighbours(s.members(), s.cfg.Node)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	shareRevoked.askAll(ctx, s, peers[:min(len(peers), peersAsked)], &api.RevokedKeys{Keys: s.Known()}, func(_ membership.Node, resp *api.ShareRevokedResponse) {
 		s.cfg.Local.Revocations.Learn(resp.GetRevoked().GetKeys())
-		answered()
+		if answered = true; resp.Informed {
+			inform()
+		}
 	})
+	return answered
 }

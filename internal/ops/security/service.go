@@ -7,7 +7,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -47,8 +46,6 @@ type Config struct {
 type Service struct {
 	api.UnimplementedSecurityServer
 	cfg Config
-	// informed means that the node has heard what is revoked since it started.
-	informed atomic.Bool
 }
 
 // New returns a node's service. The node must run its Follow and CopyRecords.

@@ -91,7 +91,7 @@ func (c *Caller) MayCall(class Class) error {
 	case Unlisted:
 		return ErrUnlisted
 	case UsesKeys:
-		if c.Rights != nil && c.Rights.read == nil && !c.InLedger {
+		if c.Rights != nil && c.Rights.read == nil {
 			return fmt.Errorf("%w: it may use only the ledger's service and commands", c.lacks(Read, "any key"))
 		}
 		return c.Has(Client)
