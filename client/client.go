@@ -153,8 +153,9 @@ func (c *Client) enter(ctx context.Context, region string) error {
 	if err == nil {
 		_, err = c.router.Learn(api.Space_SPACE_USER, answer)
 	}
-	if status.Code(err) == codes.PermissionDenied {
-		return &Error{Code: api.Code_CODE_DENIED, text: status.Convert(err).Message()}
+	var refusal interface{ GRPCStatus() *status.Status }
+	if errors.As(err, &refusal) && refusal.GRPCStatus().Code() == codes.PermissionDenied {
+		return &Error{Code: api.Code_CODE_DENIED, text: refusal.GRPCStatus().Message()}
 	}
 	if err != nil {
 		return fmt.Errorf("%w: no node answered: %w", ErrUnavailable, err)

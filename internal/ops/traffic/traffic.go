@@ -1,13 +1,14 @@
 // Package traffic estimates which callers send a node the most requests, and for which key groups.
 //
-// It counts every request of a quiet node, and an ever smaller random share of a busy one's. So
-// its memory and its work grow only with the logarithm of the load.
+// It counts every request of a quiet node, and a random share of a busy one's that comes to a few
+// dozen a second. So neither its memory nor its work grows with the load.
 package traffic
 
 import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -25,9 +26,9 @@ import (
 const (
 	// Window is how often Turn should be called. An estimate covers between one and two of them.
 	Window = 5 * time.Second
-	// halveAfter is how many samples are taken before the share is halved. At 100,000 requests
-	// a second, a window then has about 5,000 samples.
-	halveAfter = 512
+	// A window starts with the share that would have given the one before from wanted samples to
+	// twice as many. In case the load has leapt, it halves the share after each halveAfter samples.
+	wanted, halveAfter = 100, 256
 	// maxGroupBytes cuts short the name of a group, which can be a whole key.
 	maxGroupBytes = 200
 )
@@ -42,9 +43,11 @@ type Meter struct {
 }
 
 type window struct {
-	began           time.Time
-	samples         int
-	callers, groups Tally
+	began time.Time
+	// Its first samples each stand for 1<<firstShift requests, and all of them together for requests.
+	firstShift, samples int
+	requests            uint64
+	callers, groups     Tally
 }
 
 // NewMeter returns a meter whose first window begins now.
@@ -59,9 +62,12 @@ func NewMeter(now time.Time) *Meter {
 func (m *Meter) Turn(now time.Time) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.previous, m.current = m.current, window{began: now, callers: Tally{}, groups: Tally{}}
-	m.skipped.Store(0)
+	shift := bits.Len64(m.current.requests / (2 * wanted))
+	m.previous, m.current = m.current, window{began: now, firstShift: shift, callers: Tally{}, groups: Tally{}}
+	m.skipped.Store(m.current.skipped())
 }
+
+func (w *window) skipped() uint32 { return 1<<min(w.firstShift+w.samples/halveAfter, 30) - 1 }
 
 // Observe counts a request. It keeps none of the request's memory.
 func (m *Meter) Observe(who *auth.Caller, req *api.Request) {
@@ -84,8 +90,8 @@ func (m *Meter) Observe(who *auth.Caller, req *api.Request) {
 	if invalid == nil {
 		w.groups.add(subject{group: string(group[:min(len(group), maxGroupBytes)])}, sample)
 	}
-	w.samples++
-	m.skipped.Store(1<<min(w.samples/halveAfter, 30) - 1)
+	w.samples, w.requests = w.samples+1, w.requests+uint64(skipped)+1
+	m.skipped.Store(w.skipped())
 }
 
 // Top returns the busiest callers and groups.

@@ -22,16 +22,23 @@ func TestTheHottestCallerAndGroupStandOutOfASmallSampleAndAreThenForgotten(t *te
 	}
 	top := m.Top(began.Add(2*time.Second), 3)
 	caller, group := top.Callers[0], top.Groups[0]
-	// The estimate's standard deviation is under 3%.
-	if caller.Caller != "hot" || caller.Host != "10.0.0.2" || string(group.Group) != "east/{7}" || group.Reads != 0 || math.Abs(group.Writes/(each/2)-1) > 0.25 {
+	// The estimate's standard deviation is under 6%.
+	if caller.Caller != "hot" || caller.Host != "10.0.0.2" || string(group.Group) != "east/{7}" || group.Reads != 0 || math.Abs(group.Writes/(each/2)-1) > 0.4 {
 		t.Errorf("the hottest are %v and %v", caller, group)
 	}
-	if m.current.samples > 6000 {
+	if m.current.samples > 3000 {
 		t.Errorf("it took %d samples", m.current.samples)
 	}
 	m.Turn(began.Add(Window))
+	for range 2 * each {
+		m.Observe(auth.Unknown, hot)
+	}
+	if m.current.samples < wanted/3 || m.current.samples > 4*wanted {
+		t.Errorf("at a steady load it took %d samples", m.current.samples)
+	}
 	m.Turn(began.Add(2 * Window))
-	if top := m.Top(began.Add(2*Window), 3); len(top.Callers)+len(top.Groups) > 0 {
+	m.Turn(began.Add(3 * Window))
+	if top := m.Top(began.Add(3*Window), 3); len(top.Callers)+len(top.Groups) > 0 {
 		t.Errorf("two windows later it has %v", top)
 	}
 }
