@@ -138,3 +138,15 @@ func TestACallerThatIsNotKnownMayDoNothing(t *testing.T) {
 		t.Error("a call that is not listed is allowed")
 	}
 }
+
+func TestCheckingAnOrdinaryRequestAllocatesNothing(t *testing.T) {
+	app := clientWith(Grant{Write, "east/"})
+	b := &api.Batch{ThenOps: []*api.Op{put("east/{1}/id/a"), put("east/{1}/e/", 11), scan("east/{1}/e/", "east/{1}/e0")}}
+	if n := testing.AllocsPerRun(100, func() {
+		if _, err := app.MaySend(b); err != nil {
+			t.Fatal(err)
+		}
+	}); n > 0 {
+		t.Errorf("it allocates %v times", n)
+	}
+}
