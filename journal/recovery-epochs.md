@@ -33,7 +33,7 @@ Each node has one table from keys to the highest epoch known, in a file beside i
 - **A replica whose log already has the epoch's entry commits it instead.** Otherwise the majority that committed an epoch could be fenced by the news of it.
 - **A replica that is merely behind is fenced too**, and costs a snapshot. Letting it catch up would need proof that its side has no majority of its own.
 - **Nodes poll.** In the second run neither side had any reason to call the other. A node now asks its `--join` addresses and the listed nodes, decommissioned ones too. It skips working peers while it knows of no epoch, so a small cluster that has never been overridden makes no such call.
-- **A client's word is enough**, since it may be the only link between the sides. That lets a client stop a range. Checking its claim with a peer would fail in exactly that case, so the node only refuses numbers that cannot be a recent time.
+- **A client's word is enough**, since it may be the only link between the sides. That lets a client stop a range. Checking its claim with a peer would fail in exactly that case, so the node only refuses numbers that cannot be a recent time. [Seals](bugs/invented-epoch.md) have since replaced this.
 
 The table is enforced only once a starting node has been vetted. A copy learns from its replicas which peers could prove it old, and with all of them fenced it would have waited for nobody.
 
