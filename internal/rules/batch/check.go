@@ -217,6 +217,8 @@ func (c *checker) put(put *api.Put, earlier []*api.Op) error {
 	return c.key(put.Key, put.KeySplices, earlier)
 }
 
+var errTwoGroups = errors.New("a batch must stay in one key group")
+
 func (c *checker) key(key []byte, splices []*api.Splice, earlier []*api.Op) error {
 	if len(key) == 0 {
 		return errors.New("the key is empty")
@@ -231,7 +233,7 @@ func (c *checker) key(key []byte, splices []*api.Splice, earlier []*api.Op) erro
 	if c.group == nil {
 		c.group, c.shape.Key = group, key
 	} else if !bytes.Equal(group, c.group) {
-		return fmt.Errorf("a batch must stay in one key group, and this one has both %q and %q", c.group, group)
+		return fmt.Errorf("%w, and this one has both %q and %q", errTwoGroups, c.group, group)
 	}
 	return nil
 }

@@ -49,3 +49,12 @@ func (c *checker) clock(put *api.Put) error {
 	}
 	return nil
 }
+
+// Raises returns the least and the most that add may raise its sum to, whatever the clock reads.
+func Raises(add *api.Add) (least, most int64) {
+	constant := Current.raiseTo(add)
+	if add.ClockUnit == 0 {
+		return constant, constant
+	}
+	return min(constant, 0), max(constant, maxClock/int64(add.ClockUnit))
+}

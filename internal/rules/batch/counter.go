@@ -44,6 +44,12 @@ func readCounters(key []byte, r Record, count int) (counters, error) {
 	return c, nil
 }
 
+// Integer returns one of the count integers in r, or false if r does not hold just so many.
+func Integer(r Record, position, count int) (int64, bool) {
+	c, err := readCounters(nil, r, count)
+	return c.values[position], err == nil
+}
+
 func notInteger(key []byte, count int) error {
 	if count == 1 {
 		return undo(api.Code_CODE_NOT_INTEGER, fmt.Sprintf("key %q does not hold a 64-bit decimal integer", key))

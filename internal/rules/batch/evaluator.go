@@ -131,6 +131,8 @@ func (e *Evaluator) run(b *api.Batch, result *api.BatchResult) error {
 			err = e.deleteRange(op.DeleteRange, out)
 		case *api.Op_Batch:
 			err = e.nested(op.Batch, out)
+		case *api.Op_Transaction, *api.Op_Step:
+			err = undo(api.Code_CODE_INVALID, "a transaction cannot run as an ordinary batch")
 		}
 		if err != nil {
 			return err

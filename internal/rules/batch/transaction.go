@@ -108,6 +108,8 @@ func checkPart(p *api.Part) (group []byte, err error) {
 		return nil, errors.New("it writes when its conditions make the transaction fail, and may then only read")
 	case p.Commuting:
 		return c.group, checkCommuting(p)
+	case usesClock(p.Batch):
+		return nil, errors.New("only a commuting part may use the store's clock")
 	case !p.Batch.ConditionsFirst && testsOwnRevision(committing, false):
 		return nil, errors.New("it tests a revision after it has written, and its own revision is not known until it commits: set conditions_first")
 	}
@@ -119,6 +121,14 @@ func writes(op *api.Op) bool {
 		return slices.ContainsFunc(b.ThenOps, writes) || slices.ContainsFunc(b.ElseOps, writes)
 	}
 	return op.GetGet() == nil && op.GetScan() == nil
+}
+
+func usesClock(b *api.Batch) bool {
+	inOp := func(op *api.Op) bool {
+		return op.GetAdd().GetClockUnit() != 0 || op.GetPut().GetClockEnd() != 0 || usesClock(op.GetBatch())
+	}
+	return slices.ContainsFunc(b.GetConditions(), func(c *api.Condition) bool { return c.ClockUnit != 0 }) ||
+		slices.ContainsFunc(b.GetThenOps(), inOp) || slices.ContainsFunc(b.GetElseOps(), inOp)
 }
 
 // testsOwnRevision reports whether a condition nested in ops may see the revision of an earlier write of theirs.
@@ -137,8 +147,8 @@ func testsOwnRevision(ops []*api.Op, written bool) bool {
 }
 
 func checkCommuting(p *api.Part) error {
-	if p.Otherwise || slices.ContainsFunc(p.Batch.Conditions, func(c *api.Condition) bool { return len(c.End) > 0 }) {
-		return errors.New("a commuting part tests only single keys, and needs all its conditions to hold")
+	if p.Otherwise || slices.ContainsFunc(p.Batch.Conditions, func(c *api.Condition) bool { return len(c.End) > 0 || c.ClockUnit != 0 }) {
+		return errors.New("a commuting part tests only single keys against constants, and needs all its conditions to hold")
 	}
 	for i, op := range p.Batch.ThenOps {
 		put := op.GetPut()
@@ -161,4 +171,30 @@ func MayWrite(put *api.Put, key []byte) bool {
 	}
 	rest, shared := bytes.CutPrefix(key, put.Key[:put.KeySplices[0].Offset])
 	return shared && len(rest) > 0 && (rest[0] == '-' || '0' <= rest[0] && rest[0] <= '9')
+}
+
+// Crossing returns the keys of a batch that is a lone Scan, DeleteRange or PutMany and has
+// passed Check. It reports whether they may be in more than one key group.
+func Crossing(b *api.Batch) (span keys.Span, crosses bool) {
+	switch op := onlyOp(b); {
+	case op.GetScan() != nil:
+		span = keys.Span{Start: op.GetScan().Start, End: op.GetScan().End}
+	case op.GetDeleteRange() != nil:
+		span = keys.Span{Start: op.GetDeleteRange().Start, End: op.GetDeleteRange().End}
+	case op.GetPutMany() != nil:
+		pairs := op.GetPutMany().Pairs
+		span = keys.Span{Start: pairs[0].Key, End: keys.Next(pairs[len(pairs)-1].Key)}
+	default:
+		return span, false
+	}
+	return span, len(span.Start) == 0 || !staysInGroup(span.Start, span.End)
+}
+
+// Whole returns b in a form that runs whole or not at all. A lone Scan or DeleteRange
+// would stop part of the way, so it gets an else branch that can never run.
+func Whole(b *api.Batch) *api.Batch {
+	if lone(b) {
+		return &api.Batch{ThenOps: b.ThenOps, ElseOps: b.ThenOps}
+	}
+	return b
 }

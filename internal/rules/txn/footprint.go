@@ -1,0 +1,160 @@
+package txn
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// footprint is what a commuting part relies on, and what it will change.
+type footprint struct {
+	tests []*api.Condition
+	puts  []*api.Put
+	// sums has one entry for each field that the part adds to.
+	sums []*sum
+}
+
+// footprintOf returns nil for a part that does not commute.
+func footprintOf(p *api.Part) *footprint {
+	if !p.Commuting {
+		return nil
+	}
+	f := &footprint{tests: p.Batch.Conditions}
+	ops := p.Batch.ThenOps
+	padded := make([]bool, len(ops))
+	for _, op := range ops {
+		if put := op.GetPut(); put != nil {
+			f.puts = append(f.puts, put)
+			for _, s := range put.KeySplices {
+				padded[s.Op] = padded[s.Op] || s.Width > 0
+			}
+		}
+	}
+	for i, op := range ops {
+		add := op.GetAdd()
+		if add == nil {
+			continue
+		}
+		at := field{string(add.Key), int(add.Field), max(int(add.Fields), 1)}
+		s := f.sumAt(at)
+		if s == nil {
+			s = newSum(at)
+			f.sums = append(f.sums, s)
+		}
+		s.append(add, padded[i])
+	}
+	return f
+}
+
+func (f *footprint) sumAt(at field) *sum {
+	for _, s := range f.sums {
+		if s.field == at {
+			return s
+		}
+	}
+	return nil
+}
+
+// disturbs reports whether running f could change what other tests or puts, or leave a value
+// that other cannot add to. Bounds are left to escrow.
+func (f *footprint) disturbs(other *footprint, exists func(key []byte) bool) bool {
+	for _, put := range f.puts {
+		if other.uses(put) {
+			return true
+		}
+	}
+	for _, s := range f.sums {
+		for _, test := range other.tests {
+			if s.key == string(test.Key) && s.alters(test, exists) {
+				return true
+			}
+		}
+		for _, theirs := range other.sums {
+			if s.count != theirs.count && s.key == theirs.key {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// uses reports whether put may write a key that f tests, adds to, or puts under a fixed name.
+func (f *footprint) uses(put *api.Put) bool {
+	return slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return batch.MayWrite(put, test.Key) }) ||
+		slices.ContainsFunc(f.sums, func(s *sum) bool { return batch.MayWrite(put, s.adds[0].Key) }) ||
+		slices.ContainsFunc(f.puts, func(own *api.Put) bool { return len(own.KeySplices) == 0 && batch.MayWrite(put, own.Key) })
+}
+
+// alters reports whether s may change what a condition on the same key sees.
+func (s *sum) alters(test *api.Condition, exists func(key []byte) bool) bool {
+	switch {
+	case test.Target == api.Target_TARGET_INTEGER:
+		return max(int(test.Fields), 1) != s.count || int(test.Field) == s.position && s.changes()
+	case testsExistence(test):
+		return !exists(test.Key)
+	}
+	return true
+}
+
+// testsExistence reports whether test is the same for every record of a key that exists.
+func testsExistence(test *api.Condition) bool {
+	return test.Number == 0 && test.Target != api.Target_TARGET_INTEGER && test.Target != api.Target_TARGET_VALUE
+}
+
+// seesChange reports whether what test looks at differs between two records of its key.
+func seesChange(test *api.Condition, was, now batch.Record) bool {
+	switch {
+	case test.Target == api.Target_TARGET_INTEGER:
+		at := field{position: int(test.Field), count: max(int(test.Fields), 1)}
+		before, _ := at.in(was)
+		after, readable := at.in(now)
+		return !readable || before != after
+	case test.Target == api.Target_TARGET_VALUE:
+		return was.Exists() != now.Exists() || !bytes.Equal(was.Value, now.Value)
+	case testsExistence(test):
+		return was.Exists() != now.Exists()
+	}
+	return true
+}
+
+// MayOvertake reports whether a batch may make the given writes over data while the commuting
+// parts in open have yet to be resolved. It may unless one of those could then fail, or relies
+// on something that it changes.
+func MayOvertake(open []*Record, data batch.View, writes iter.Seq2[[]byte, batch.Record]) (bool, error) {
+	for key, now := range writes {
+		write := &api.Put{Key: key}
+		if !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(write) }) {
+			continue
+		}
+		was, err := data.Get(key)
+		if err != nil || !mayChange(open, key, was, now) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func mayChange(open []*Record, key []byte, was, now batch.Record) bool {
+	var checked []field
+	for _, r := range open {
+		f := r.footprint
+		if slices.ContainsFunc(f.puts, func(put *api.Put) bool { return len(put.KeySplices) == 0 && bytes.Equal(put.Key, key) }) ||
+			slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return bytes.Equal(test.Key, key) && seesChange(test, was, now) }) {
+			return false
+		}
+		for _, s := range f.sums {
+			if s.key != string(key) || slices.Contains(checked, s.field) {
+				continue
+			}
+			checked = append(checked, s.field)
+			before, _ := s.in(was)
+			if after, readable := s.in(now); !readable || after != before && !escrowAt(open, s.field).holdsFrom(after) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -1,0 +1,125 @@
+package txn
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// maxOpen bounds the open parts of one group, since each prepare is compared with them all.
+// It is enough for 8,000 transactions a second that each last a quarter of a second.
+const maxOpen = 2048
+
+// prepare votes on a new part, given those that are open in its group.
+func (s *stepper) prepare(open []*Record) (Decision, error) {
+	// The record outlasts the request's memory.
+	var kept api.Step
+	if data, err := s.MarshalVT(); err != nil || kept.UnmarshalVT(data) != nil {
+		panic(fmt.Sprintf("transaction %v: a step cannot be copied", s.id))
+	}
+	r := &Record{
+		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
+		Time: s.Time, Epoch: s.Epoch, Part: kept.Part, footprint: footprintOf(kept.Part),
+	}
+	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
+		return Decision{Rivals: rivals}, err
+	}
+	trial, err := s.data.Try(s.Part.Batch)
+	// One response carries every part's result.
+	share := batch.MaxResultBytes / len(s.Groups)
+	switch {
+	case err != nil:
+		return Decision{}, err
+	case trial.Result.SizeVT() > share:
+		return s.refuse(&api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf(
+			"each of %d parts may return %d bytes, and the one in key group %q would return more: ask for less", len(s.Groups), share, s.Group)}), nil
+	case trial.Error != nil:
+		return s.undone(r, open, trial.Error)
+	case !succeeded(s.Part, trial):
+		d := s.refuse(nil)
+		d.Vote.Result, d.Vote.Revision = trial.Result, trial.Revision
+		return d, nil
+	case r.locked():
+		return s.accept(r), nil
+	}
+	return s.reserve(r, open)
+}
+
+func (s *stepper) accept(r *Record) Decision {
+	return Decision{Vote: s.vote(Prepared, r.Time), Save: r}
+}
+
+// conflicts returns the open parts beside which r cannot even be tried.
+func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err error) {
+	found := map[string]bool{}
+	exists := func(key []byte) bool {
+		if _, known := found[string(key)]; !known {
+			record, failure := s.data.Get(key)
+			found[string(key)], err = record.Exists(), cmp.Or(err, failure)
+		}
+		return found[string(key)]
+	}
+	for _, other := range open {
+		if r.locked() || other.locked() || r.footprint.disturbs(other.footprint, exists) || other.footprint.disturbs(r.footprint, exists) {
+			rivals = append(rivals, other)
+		}
+	}
+	return rivals, err
+}
+
+// reserve follows a commuting part's successful trial. The part votes yes only if its bounds,
+// and those of the open parts, hold for every outcome of the others.
+func (s *stepper) reserve(r *Record, open []*Record) (Decision, error) {
+	for _, mine := range r.footprint.sums {
+		value, err := s.present(mine)
+		if err != nil {
+			return Decision{}, err
+		}
+		if escrowAt(open, mine.field).admits(mine, value) {
+			continue
+		}
+		if rivals := addingTo(open, mine.field); len(rivals) > 0 {
+			return Decision{Rivals: rivals}, nil
+		}
+		return s.refuse(&api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf(
+			"whether the part can add to key %q depends on the time at which it commits", mine.key)}), nil
+	}
+	return s.accept(r), nil
+}
+
+// undone follows a trial that an operation has undone. If the open parts could yet make room
+// for a commuting part's add, the part waits to see whether they do.
+func (s *stepper) undone(r *Record, open []*Record, why *api.Error) (Decision, error) {
+	if r.locked() || why.Code != api.Code_CODE_OUT_OF_BOUNDS && why.Code != api.Code_CODE_OVERFLOW {
+		return s.refuse(why), nil
+	}
+	var rivals []*Record
+	for _, mine := range r.footprint.sums {
+		value, err := s.present(mine)
+		if err != nil {
+			return Decision{}, err
+		}
+		failed := mine.fails(widen(value), low) != neither
+		if failed && !escrowAt(open, mine.field).dooms(mine, value) {
+			rivals = append(rivals, addingTo(open, mine.field)...)
+		}
+	}
+	if len(rivals) > 0 {
+		return Decision{Rivals: rivals}, nil
+	}
+	return s.refuse(why), nil
+}
+
+// present returns the value that a sum's field has now.
+func (s *stepper) present(of *sum) (int64, error) {
+	record, err := s.data.Get(of.adds[0].Key)
+	value, _ := of.in(record) // If it is no integer, the trial fails.
+	return value, err
+}
+
+func addingTo(open []*Record, at field) []*Record {
+	return slices.DeleteFunc(slices.Clone(open), func(r *Record) bool { return r.footprint.sumAt(at) == nil })
+}

@@ -1,0 +1,139 @@
+// Package txn has the rules of transactions across key groups, as plain decisions with
+// no clock, disk or network.
+//
+// The protocol is two-phase commit with no coordinator's log. A transaction commits exactly
+// when every one of its parts has logged a vote of yes, so any node can find the outcome by
+// asking the parts, and no prepared part ever gives up alone.
+//
+// A leaseholder keeps a Table of its range's records, decides each step with Table.Decide, and
+// orders the requests that must wait in a Queue. A driver gathers the answers in a Poll, which
+// says what to send next. The caller must let no vote leave before its entry has applied.
+package txn
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// These are short for the values of api.Standing.
+const (
+	Prepared  = api.Standing_STANDING_PREPARED
+	Fenced    = api.Standing_STANDING_FENCED
+	Committed = api.Standing_STANDING_COMMITTED
+	Refused   = api.Standing_STANDING_REFUSED
+	Lost      = api.Standing_STANDING_LOST
+)
+
+// ID is a transaction's request ID: its time, and then its nonce.
+type ID [8 + batch.NonceBytes]byte
+
+// IDOf converts a request ID that has passed batch.Check.
+func IDOf(request *api.RequestID) (id ID) {
+	binary.BigEndian.PutUint64(id[:], uint64(request.GetUnixMilli()))
+	copy(id[8:], request.GetNonce())
+	return id
+}
+
+// Proto is the inverse of IDOf.
+func (id ID) Proto() *api.RequestID { return &api.RequestID{UnixMilli: id.UnixMilli(), Nonce: id[8:]} }
+
+// UnixMilli returns the time that the caller gave the ID.
+func (id ID) UnixMilli() int64 { return int64(binary.BigEndian.Uint64(id[:])) }
+
+func (id ID) String() string { return fmt.Sprintf("%d-%x", id.UnixMilli(), id[8:]) }
+
+// Age orders requests that conflict. Every range orders two transactions the same way.
+type Age struct {
+	BeganUnixMilli int64
+	ID             ID
+}
+
+// Compare is negative if a is the older.
+func (a Age) Compare(other Age) int {
+	return cmp.Or(cmp.Compare(a.BeganUnixMilli, other.BeganUnixMilli), bytes.Compare(a.ID[:], other.ID[:]))
+}
+
+// Record is what a range stores of one part, from its vote of yes until it is aborted, or has
+// committed and been forgotten. A Record never changes once it is in a Table.
+type Record struct {
+	Age
+	// Standing is Prepared, Fenced or Committed.
+	Standing api.Standing
+	// Group is the part's key group, and Groups are those of all the transaction's parts.
+	Group  []byte
+	Groups [][]byte
+	// Digest is as in api.Step.
+	Digest uint64
+	// Time is when the part was prepared or, once it has committed, the commit time.
+	Time clock.Timestamp
+	// Epoch is the range's recovery epoch when the part was prepared.
+	Epoch ranges.RecoveryEpoch
+	// Part is nil once it has committed.
+	Part *api.Part
+
+	// footprint is set for an open part that commutes.
+	footprint *footprint
+}
+
+// Open reports whether the part has yet to be resolved, and so holds its locks.
+func (r *Record) Open() bool { return r.Standing != Committed }
+
+// locked reports whether an open part has its group to itself.
+func (r *Record) locked() bool { return r.footprint == nil }
+
+// Request returns the request that takes a step of the transaction with the given ID.
+func Request(id ID, step *api.Step) *api.Request {
+	return &api.Request{Id: id.Proto(), Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Step{Step: step}}}}}
+}
+
+// Encode returns r as it is stored. Backups keep this form, so later versions must go on reading it.
+func (r *Record) Encode() []byte {
+	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part}
+	size := step.SizeVT()
+	buf := wire.AppendBytes(make([]byte, 0, 64+size), r.ID[:])
+	buf = wire.Append(wire.Append(wire.Append(buf, uint8(r.Standing)), r.Time), r.Epoch)
+	_, _ = step.MarshalToSizedBufferVT(buf[len(buf) : len(buf)+size]) // It fails only for lack of room.
+	return buf[:len(buf)+size]
+}
+
+// DecodeRecord is the inverse of Encode. The result shares no memory with data.
+func DecodeRecord(data []byte) (*Record, error) {
+	var (
+		r        Record
+		standing uint8
+		step     api.Step
+	)
+	from := wire.NewReader(data)
+	id := from.Bytes()
+	wire.Read(&from, &standing)
+	wire.Read(&from, &r.Time)
+	wire.Read(&from, &r.Epoch)
+	if r.Standing = api.Standing(standing); copy(r.ID[:], id) != len(r.ID) || r.Standing < Prepared || r.Standing > Committed {
+		from.Fail()
+	}
+	err := errors.Join(step.UnmarshalVT(from.Rest()), from.Err())
+	if step.Verb = api.Verb_VERB_INQUIRE; r.Open() {
+		step.Verb = api.Verb_VERB_PREPARE
+	}
+	if err == nil {
+		// A record may come from a backup's file, and only a checked batch is safe to run.
+		_, err = batch.Check(Request(r.ID, &step))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the record of a transaction's part: %w", err)
+	}
+	r.Group, r.Groups, r.Digest, r.BeganUnixMilli = step.Group, step.Groups, step.Digest, step.BeganUnixMilli
+	if r.Open() {
+		r.Part, r.footprint = step.Part, footprintOf(step.Part)
+	}
+	return &r, nil
+}

@@ -1,0 +1,197 @@
+package txn
+
+import (
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// MaxLeadMillis is how far ahead of the cluster's time a transaction's ID may be. So a range that
+// has lost records knows that they were all of IDs from before its recovery, plus this much.
+const MaxLeadMillis = 2000
+
+// Data is a key group as one step finds it. Its errors are the disk's.
+type Data interface {
+	batch.View
+	// Recall returns what the group remembers under the transaction's ID.
+	Recall() (Memory, error)
+	// Try evaluates a batch and discards its writes. Run keeps them.
+	Try(*api.Batch) (*api.Response, error)
+	Run(*api.Batch) (*api.Response, error)
+}
+
+// Memory is what a group remembers under one request ID, which it does for ten minutes.
+type Memory struct {
+	// Found means that something is remembered. Vote is nil if that was an ordinary write.
+	Found  bool
+	Digest uint64
+	Vote   *api.Vote
+	// TooOld means that something may have been forgotten.
+	TooOld bool
+	// PresentUnixMilli is the time to give a new ID.
+	PresentUnixMilli int64
+}
+
+// Holder is what a step needs to know of its range.
+type Holder struct {
+	// Time is the timestamp of the step's entry.
+	Time  clock.Timestamp
+	Epoch ranges.RecoveryEpoch
+	// Mark is the time before which a restore or a recovery has left out request IDs.
+	Mark clock.Wall
+}
+
+// trustedFrom returns the time of the first ID whose records no recovery or restore can have lost.
+func (h Holder) trustedFrom() (unixMilli int64) {
+	if rebuilt := max(clock.Timestamp(h.Epoch).UnixMilli(), h.Mark.UnixMilli()); rebuilt > 0 {
+		return rebuilt + MaxLeadMillis
+	}
+	return 0
+}
+
+// Decision is what a holder does about one step.
+type Decision struct {
+	// Vote is the answer. It is nil if the step must wait, and then nothing changes.
+	Vote *api.Vote
+	// Rivals are the open parts that it waits for.
+	Rivals []*Record
+	// Remember means that Vote is to be stored under the transaction's ID.
+	Remember bool
+	// Save is a record to store, or nil, and Drop has those to delete.
+	Save *Record
+	Drop []*Record
+}
+
+// Decide decides a step that has passed batch.Check. It does not change t.
+func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, error) {
+	if step.Verb == api.Verb_VERB_FORGET {
+		return t.forget(step), nil
+	}
+	s := stepper{Step: step, Holder: h, id: id, data: data}
+	record := t.Find(step.Group, id)
+	switch {
+	case record != nil && record.Digest != step.Digest:
+		return s.reused(), nil
+	case record != nil && record.Open():
+		return s.resolve(record)
+	}
+	memory, err := data.Recall()
+	present := max(memory.PresentUnixMilli, h.trustedFrom())
+	switch {
+	case err != nil:
+		return Decision{}, err
+	case memory.Found:
+		return s.repeat(memory), nil
+	case record != nil:
+		return Decision{Vote: s.vote(Committed, record.Time)}, nil
+	case memory.TooOld || id.UnixMilli() < h.trustedFrom():
+		// This is logged too, since by the next holder's clock the ID may be young enough.
+		vote := s.vote(Lost, 0)
+		vote.Error = &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: present}
+		return Decision{Vote: vote, Remember: true}, nil
+	case step.Verb != api.Verb_VERB_PREPARE:
+		// A part that has not voted votes no, so a prepare that is still on its way will be refused.
+		return s.refuse(nil), nil
+	case id.UnixMilli() > present+MaxLeadMillis:
+		return s.refuse(&api.Error{Code: api.Code_CODE_ABORTED, Message: fmt.Sprintf(
+			"the transaction's ID is over %d ms in the future: make IDs from the cluster's time", MaxLeadMillis)}), nil
+	}
+	return s.prepare(t.OpenIn(step.Group))
+}
+
+func (t *Table) forget(step *api.Step) Decision {
+	d := Decision{Vote: new(api.Vote)}
+	for _, id := range step.Forget {
+		if len(id) != len(ID{}) {
+			continue
+		}
+		if r := t.Find(step.Group, ID(id)); r != nil && !r.Open() {
+			d.Drop = append(d.Drop, r)
+		}
+	}
+	return d
+}
+
+// stepper is one step and its surroundings.
+type stepper struct {
+	*api.Step
+	Holder
+	id   ID
+	data Data
+}
+
+func (s *stepper) vote(standing api.Standing, at clock.Timestamp) *api.Vote {
+	return &api.Vote{Standing: standing, Time: int64(at), RecoveryEpoch: uint64(s.Epoch)}
+}
+
+func (s *stepper) refuse(why *api.Error) Decision {
+	vote := s.vote(Refused, 0)
+	vote.Error = why
+	return Decision{Vote: vote, Remember: true}
+}
+
+// reused refuses a transaction whose ID belongs to another request. That request's own record
+// keeps the refusal in force.
+func (s *stepper) reused() Decision {
+	why := &api.Error{Code: api.Code_CODE_INVALID, Message: "the request ID was already used for a different request: give each write an ID of its own"}
+	return Decision{Vote: s.refuse(why).Vote}
+}
+
+func (s *stepper) repeat(memory Memory) Decision {
+	switch vote := memory.Vote; {
+	case vote.GetStanding() == Lost:
+	case vote == nil || memory.Digest != s.Digest:
+		return s.reused()
+	case vote.Standing == Refused && vote.RecoveryEpoch != uint64(s.Epoch):
+		// A recovery applies entries that never committed, so this no may have been replaced by a yes.
+		return Decision{Vote: s.vote(Lost, 0)}
+	}
+	return Decision{Vote: memory.Vote}
+}
+
+// resolve decides a step for a part that is open.
+func (s *stepper) resolve(r *Record) (Decision, error) {
+	standing := r.Standing
+	if r.Epoch != s.Epoch {
+		standing = Fenced // A recovery may equally have brought back a yes that a no had replaced.
+	}
+	switch verb := s.Verb; {
+	case verb == api.Verb_VERB_SETTLE_COMMIT, verb == api.Verb_VERB_COMMIT && standing == Prepared:
+		return s.commit(r)
+	case verb == api.Verb_VERB_SETTLE_ABORT, verb == api.Verb_VERB_ABORT && standing == Prepared:
+		d := s.refuse(nil)
+		d.Drop = []*Record{r}
+		return d, nil
+	case verb == api.Verb_VERB_FENCE && standing == Prepared:
+		fenced := *r
+		fenced.Standing = Fenced
+		return Decision{Vote: s.vote(Fenced, r.Time), Save: &fenced}, nil
+	}
+	return Decision{Vote: s.vote(standing, r.Time)}, nil
+}
+
+// commit runs the part. Its record stays until every part has been resolved, since one that
+// is still open may ask after the request ID has been forgotten.
+func (s *stepper) commit(r *Record) (Decision, error) {
+	resp, err := s.data.Run(r.Part.Batch)
+	if err != nil {
+		return Decision{}, err
+	}
+	done := *r
+	done.Standing, done.Time, done.Part, done.footprint = Committed, clock.Timestamp(s.CommitTime), nil, nil
+	vote := s.vote(Committed, done.Time)
+	if succeeded(r.Part, resp) {
+		vote.Result, vote.Revision = resp.Result, resp.Revision
+	} else {
+		// The locks rule this out, unless a recovery has taken keys from under them.
+		vote.Error = &api.Error{Code: api.Code_CODE_KEYS_LOST, Message: fmt.Sprintf("key group %q has lost keys that its part relied on", r.Group)}
+	}
+	return Decision{Vote: vote, Remember: true, Save: &done}, nil
+}
+
+func succeeded(p *api.Part, resp *api.Response) bool {
+	return resp.Error == nil && resp.Result.Succeeded != p.Otherwise
+}

@@ -1,0 +1,95 @@
+package txn
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// Table has the records of one range, as of the last write that its holder has evaluated.
+// The zero Table is empty.
+type Table struct {
+	records map[recordKey]*Record
+	// open has each group's open parts, in the order in which they were added.
+	open map[string][]*Record
+}
+
+type recordKey struct {
+	group string
+	id    ID
+}
+
+// Len counts the records.
+func (t *Table) Len() int { return len(t.records) }
+
+// HasLocks reports whether any part is open.
+func (t *Table) HasLocks() bool { return len(t.open) > 0 }
+
+// Find returns the record that a transaction has in a group, or nil.
+func (t *Table) Find(group []byte, id ID) *Record { return t.records[recordKey{string(group), id}] }
+
+// OpenIn returns a group's open parts. The slice is good until the table changes.
+func (t *Table) OpenIn(group []byte) []*Record { return t.open[string(group)] }
+
+// Apply makes the changes of a decision. It returns the part whose locks that has released, or nil.
+func (t *Table) Apply(d *Decision) (released *Record) {
+	for _, r := range d.Drop {
+		if t.remove(r); r.Open() {
+			released = r
+		}
+	}
+	if d.Save != nil {
+		if old := t.Put(d.Save); old != nil && old.Open() && !d.Save.Open() {
+			released = old
+		}
+	}
+	return released
+}
+
+// Put adds r, and returns the record that it replaces, or nil.
+func (t *Table) Put(r *Record) (old *Record) {
+	if t.records == nil {
+		t.records, t.open = map[recordKey]*Record{}, map[string][]*Record{}
+	}
+	if old = t.Find(r.Group, r.ID); old != nil {
+		t.remove(old)
+	}
+	group := string(r.Group)
+	if t.records[recordKey{group, r.ID}] = r; r.Open() {
+		t.open[group] = append(t.open[group], r)
+	}
+	return old
+}
+
+func (t *Table) remove(r *Record) {
+	group := string(r.Group)
+	delete(t.records, recordKey{group, r.ID})
+	switch open := t.open[group]; {
+	case !r.Open():
+	case len(open) == 1:
+		delete(t.open, group)
+	default:
+		i := slices.Index(open, r)
+		t.open[group] = slices.Delete(open, i, i+1)
+	}
+}
+
+// excludes reports whether some open part keeps out a request with the given claim.
+func (t *Table) excludes(c *Claim) bool {
+	// A locked part is alone in its group, so a group's first part speaks for them all.
+	if c.group != nil {
+		open := t.OpenIn(c.group)
+		return len(open) > 0 && c.excludedBy(open[0])
+	}
+	for _, open := range t.open {
+		if c.excludedBy(open[0]) {
+			return true
+		}
+	}
+	return false
+}
+
+// touches reports whether span, which may be empty, has any key of group.
+func touches(span keys.Span, group []byte) bool {
+	return span.Contains(group) || string(keys.Group(span.Start)) == string(group)
+}
