@@ -157,7 +157,8 @@ func (r restorer) refill(ctx context.Context, p Piece, checked seal, spans []key
 				return err
 			}
 		}
-		if finished || !rest.Contains(kv.Key) {
+		// A part of a transaction has no key. The other parts were resolved long ago, so it is left out.
+		if finished || len(kv.Key) == 0 || !rest.Contains(kv.Key) {
 			return nil
 		}
 		if !next.fits(kv, len(rest.Start)+max(len(rest.End), batch.MaxKeyBytes)) {

@@ -9,11 +9,13 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 const (
@@ -96,7 +98,7 @@ func (r restorer) fill(ctx context.Context, m *Manifest, seals []seal) error {
 // load sends one batch at a time, so the keys that a range has are always the first
 // of its piece.
 func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(int) ([]string, error)) error {
-	if p.Keys == 0 {
+	if p.Keys+p.Parts == 0 {
 		return nil
 	}
 	loaded, err := call(ctx, r.cluster, nodes, api.BackupClient.LastLoaded, &api.LastLoadedRequest{Start: batch.ShortBound(p.Start), End: batch.ShortBound(p.End)})
@@ -108,7 +110,12 @@ func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(in
 		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: next.take()})
 		return err
 	}
+	var parts [][]byte
 	err = p.read(ctx, r.dir, checked.match, r.meter, func(kv *api.KeyValue) error {
+		if len(kv.Key) == 0 {
+			parts = append(parts, slices.Clone(kv.Value))
+			return nil
+		}
 		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
 			return nil
 		}
@@ -120,10 +127,30 @@ func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(in
 		next.add(kv)
 		return nil
 	})
-	if err != nil || len(next.kvs) == 0 {
+	if err == nil && len(next.kvs) > 0 {
+		err = send()
+	}
+	if err != nil {
 		return err
 	}
-	return send()
+	return r.loadParts(ctx, parts, nodes)
+}
+
+// loadParts restores the records of transactions that were unfinished in the backup. The cluster
+// finishes them once it is open. Until then, loading one again does no harm.
+func (r restorer) loadParts(ctx context.Context, records [][]byte, nodes func(int) ([]string, error)) error {
+	loading, ctx := errgroup.WithContext(ctx)
+	loading.SetLimit(smallPerPlace)
+	for _, data := range records {
+		loading.Go(func() error {
+			record, err := txn.DecodeRecord(data)
+			if err == nil {
+				_, err = call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Part: &api.PartRecord{Group: record.Group, Record: data}})
+			}
+			return err
+		})
+	}
+	return loading.Wait()
 }
 
 // loadBatch gathers the keys of one import.

@@ -110,6 +110,14 @@ func (s *Service) Load(ctx context.Context, req *api.Import) (*api.LoadResponse,
 	if rules := s.node.Members.View().Rules; rules.Version > 0 && !rules.Restore.Unfinished {
 		return nil, status.Error(codes.FailedPrecondition, "the cluster is not being restored, or another restore has just finished it")
 	}
+	if req.Part != nil {
+		if err := s.node.Version.Require(version.Transactions); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+		if _, err := s.run(ctx, &api.Op{Op: &api.Op_Import{Import: &api.Import{Part: req.Part}}}); err != nil {
+			return nil, err
+		}
+	}
 	for kvs := req.Kvs; len(kvs) > 0; {
 		result, err := s.run(ctx, &api.Op{Op: &api.Op_Import{Import: &api.Import{Kvs: kvs}}})
 		if err != nil {

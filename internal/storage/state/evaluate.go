@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"iter"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
@@ -26,12 +28,18 @@ const MaxWrittenBytes = 8 << 20
 type Evaluator struct {
 	// Pacer, if set, may stop an evaluation. Evaluate then returns its error, and nothing has changed.
 	Pacer WritePacer
+	// Version, if set, says when writes may begin to carry timestamps.
+	Version *version.Gate
+	// Permit, if set, is shown what each batch would write, and the data from before it.
+	// Evaluate returns any error of its, and nothing has then changed.
+	Permit func(before batch.View, writes iter.Seq2[[]byte, batch.Record]) error
 
 	engine *Engine
 	desc   *ranges.Descriptor
 	mark   clock.Wall
-	// revision, importing and lost are the range's once every evaluated write has applied.
+	// revision, time, importing and lost are the range's once every evaluated write has applied.
 	revision  int64
+	time      clock.Timestamp
 	importing bool
 	lost      *keys.Set
 	// evaluated counts the writes, and so numbers the latest.
@@ -53,7 +61,7 @@ type Evaluation struct {
 // NewEvaluator starts from st. The store must have every write up to st, but for those
 // that are then given to Inherit, and there must be no later one in the range's log.
 func (e *Engine) NewEvaluator(st *replica.State) *Evaluator {
-	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, importing: st.Importing, lost: st.Lost}
+	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, time: st.Time, importing: st.Importing, lost: st.Lost}
 }
 
 // Inherit takes the effects of the last writes before the first evaluation, which the store may
@@ -77,13 +85,11 @@ func (e *Evaluator) Stored(number uint64) { e.pending.forget(number) }
 // Evaluate runs a write that passed batch.Check with the given shape, and belongs to the
 // range. now is the cluster's time. After an error, which is the disk's, nothing has changed.
 func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall) (Evaluation, error) {
-	r := readers.Get().(*reader)
-	defer readers.Put(r)
-	r.view.spent.start(e.Pacer, &r.evaluator)
-	defer r.view.spent.stop(&e.engine.sweeps)
-	r.view.follow(e.engine)
-	r.view.space, r.effects = e.desc.Space, r.effects[:0]
-	out := Evaluation{Command: replica.Command{Kind: replica.Write, Revision: e.revision}, Response: new(api.Response), Number: e.evaluated + 1}
+	r, out := e.begin(e.Pacer)
+	defer e.release(r)
+	if e.Version != nil && e.Version.Allows(version.Transactions) {
+		out.Command.Time = e.time.Next(now)
+	}
 	var err error
 	if imported := batch.Imported(req.Batch); imported != nil {
 		out.Command.Import = true
@@ -95,6 +101,25 @@ func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall
 	} else {
 		err = e.evaluate(r, req, shape, now, &out)
 	}
+	return e.finish(r, out, err)
+}
+
+// begin starts an evaluation. The caller must call finish and then release.
+func (e *Evaluator) begin(pacer Pacer) (*reader, Evaluation) {
+	r := readers.Get().(*reader)
+	r.view.spent.start(pacer, &r.evaluator)
+	r.view.follow(e.engine)
+	r.view.space, r.effects = e.desc.Space, r.effects[:0]
+	return r, Evaluation{Command: replica.Command{Kind: replica.Write, Revision: e.revision}, Response: new(api.Response), Number: e.evaluated + 1}
+}
+
+func (e *Evaluator) release(r *reader) {
+	r.view.spent.stop(&e.engine.sweeps)
+	readers.Put(r)
+}
+
+// finish gives out the effects in r, and has later writes evaluated over them, unless the evaluation has failed.
+func (e *Evaluator) finish(r *reader, out Evaluation, err error) (Evaluation, error) {
 	if err = cmp.Or(e.engine.noteBadRecord(e.desc.Space, err), r.view.unfollow(), e.engine.intactRange(e.desc, &r.view.buf)); err != nil {
 		return Evaluation{}, fmt.Errorf("evaluating a write to range %d: %w", e.desc.ID, err)
 	}
@@ -104,7 +129,7 @@ func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall
 	}
 	out.Command.Data = effects
 	e.evaluated, e.revision, e.importing = out.Number, out.Command.Revision, e.importing && out.Command.Import
-	e.lost = out.Command.Loss.Apply(e.lost)
+	e.lost, e.time = out.Command.Loss.Apply(e.lost), max(e.time, out.Command.Time)
 	return out, effects.each(func(kind effectKind, key, value []byte) {
 		if kind != clearEffect {
 			e.pending.add(pendingChange{key, value, out.Number})
@@ -130,10 +155,15 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 	if err := r.evaluator.Run(req.Batch, batch.Guard(pendingView{&r.view, &e.pending}, e.lost), e.desc.Span, e.revision+1, resp); err != nil {
 		return err
 	}
+	if e.Permit != nil {
+		if err := e.Permit(pendingView{&r.view, &e.pending}, r.evaluator.Writes()); err != nil {
+			return err
+		}
+	}
 	switch r.addWrites(req.Space, shape); {
 	case len(r.effects) > MaxWrittenBytes:
 		r.effects, resp.Result = r.effects[:0], nil
-		resp.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("the batch would write more than the limit of %d bytes: send it in parts", MaxWrittenBytes)}
+		resp.Error = tooMuchWritten()
 	case len(r.effects) > 0:
 		out.Command.Revision++
 		out.Command.Growth = r.evaluator.Growth()
@@ -151,6 +181,10 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 		err = e.Pacer.Keep(len(r.id)+len(r.record), int(max(-out.Command.Growth, 0)))
 	}
 	return err
+}
+
+func tooMuchWritten() *api.Error {
+	return &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("the batch would write more than the limit of %d bytes: send it in parts", MaxWrittenBytes)}
 }
 
 // addWrites adds the changes of the batch that has just run to r.effects. It stops once

@@ -29,7 +29,10 @@ import (
 //
 // A range that has lost keys adds them to the header, and names lossyExportFormat. A program that
 // would restore those keys as absent then refuses the export.
-const exportFormat, lossyExportFormat = 1, 2
+//
+// A range that has parts of transactions names partsExportFormat, whether or not it has lost keys.
+// Each part comes before the keys, as a record whose key is empty.
+const exportFormat, lossyExportFormat, partsExportFormat = 1, 2, 3
 
 // ErrReleased means that an export was closed before it had been written out.
 var ErrReleased = errors.New("the pinned copy of the range has been released")
@@ -47,6 +50,8 @@ type Export struct {
 	lease    lease.Period
 	mark     clock.Wall
 	lost     *keys.Set
+	// mayHaveParts is false if the range is sure to have no parts of transactions.
+	mayHaveParts bool
 	// losses tells of any bad block that is taken out from under the view.
 	losses *lossList
 }
@@ -60,7 +65,7 @@ type exports struct {
 // Export pins the range's keys, which the engine must have exactly as of at. It does not
 // touch the disk.
 func (e *Engine) Export(at *replica.State) *Export {
-	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, lost: at.Lost, losses: e.watchLosses()}
+	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, lost: at.Lost, mayHaveParts: at.Parts > 0, losses: e.watchLosses()}
 	e.exports.mu.Lock()
 	defer e.exports.mu.Unlock()
 	if e.exports.views == nil {
@@ -115,7 +120,7 @@ func (x *Export) IDsBefore() (clock.Wall, error) {
 	var buckets []bucket
 	err = c.eachBucket(firstBucket(x.lease.Expires.Add(-x.lease.Length)), func(b bucket) {
 		// A later ID was left by a wrong clock, and a repeat is refused as being in the future.
-		if x.lease.Expires == 0 || b <= firstBucket(max(x.lease.Expires, x.mark).Add(batch.IDLifetime)) {
+		if x.lease.Expires == 0 && b != partsBucket || b <= firstBucket(max(x.lease.Expires, x.mark).Add(batch.IDLifetime)) {
 			buckets = append(buckets, b)
 		}
 	})
@@ -137,8 +142,18 @@ func (x *Export) WriteTo(to io.Writer) (written int64, err error) {
 	if x.lost != nil {
 		format, lost = lossyExportFormat, x.lost.Append(nil)
 	}
+	parts, err := x.parts()
+	if err != nil {
+		return 0, fmt.Errorf("exporting range %d: %w", x.desc.ID, err)
+	}
+	if len(parts) > 0 {
+		format = partsExportFormat
+	}
 	header := wire.AppendBytes(wire.AppendBytes(wire.Append(nil, format), span.Start), span.End)
 	w := newChunkWriter(append(wire.Append(header, x.revision), lost...))
+	for _, record := range parts {
+		w.addRecord(nil, record)
+	}
 	for rest := dataExtent(extent{}, x.desc.Space, span); rest.lo != nil; {
 		if rest.lo, err = x.spool(w, rest); err != nil {
 			return written, fmt.Errorf("exporting range %d: %w", x.desc.ID, err)
@@ -152,6 +167,19 @@ func (x *Export) WriteTo(to io.Writer) (written int64, err error) {
 		}
 	}
 	return written, nil
+}
+
+func (x *Export) parts() (records [][]byte, err error) {
+	if !x.mayHaveParts {
+		return nil, nil
+	}
+	c, err := x.open()
+	if err != nil {
+		return nil, err
+	}
+	// A loss of parts counts as a loss of their groups' keys, which spool then reports.
+	err = c.eachPart(x.desc, func(_, record []byte) { records = append(records, bytes.Clone(record)) })
+	return records, cmp.Or(err, c.close())
 }
 
 // spool adds the records of rest to w until it has spoolBytes, and returns the key to go
@@ -204,6 +232,8 @@ type Exported struct {
 	// Revision is at least that of every write that the range had applied.
 	Revision int64 `json:"revision"`
 	Keys     int64 `json:"keys"`
+	// Parts counts the records of unfinished transactions.
+	Parts int64 `json:"parts,omitempty"`
 	// Checksum is the CRC-32C of all the chunks' bodies.
 	Checksum uint32 `json:"checksum"`
 	// Lost has the keys that the range had lost, in order.
@@ -215,6 +245,7 @@ func ExportChecksum(tail [crc32.Size]byte) uint32 { return binary.BigEndian.Uint
 
 // ReadExport shows visit each key once its chunk has been verified, and reads no
 // further than the export's end. What visit is shown lasts until it returns.
+// The record of a transaction's part is shown as the value of an empty key, which no user has.
 func ReadExport(from io.Reader, visit func(*api.KeyValue) error) (x Exported, err error) {
 	chunks := chunkReader{from: from}
 	body, err := chunks.next()
@@ -223,12 +254,12 @@ func ReadExport(from io.Reader, visit func(*api.KeyValue) error) (x Exported, er
 	}
 	header, format := wire.NewReader(body), 0
 	wire.Read(&header, &format)
-	if format != exportFormat && format != lossyExportFormat {
-		return x, fmt.Errorf("%w: the export has format %d, and this version reads up to %d", ErrFormat, format, lossyExportFormat)
+	if format < exportFormat || format > partsExportFormat {
+		return x, fmt.Errorf("%w: the export has format %d, and this version reads up to %d", ErrFormat, format, partsExportFormat)
 	}
 	x.Start, x.End = bytes.Clone(header.Bytes()), bytes.Clone(header.Bytes())
 	wire.Read(&header, &x.Revision)
-	if format == lossyExportFormat {
+	if format == lossyExportFormat || format == partsExportFormat && header.More() {
 		x.Lost = keys.ReadSet(&header).Spans()
 	}
 	if header.Err() != nil {
@@ -241,6 +272,10 @@ func ReadExport(from io.Reader, visit func(*api.KeyValue) error) (x Exported, er
 			return x, err
 		}
 		err := eachRecord(body, func(key, data []byte) error {
+			if len(key) == 0 && format == partsExportFormat {
+				x.Parts++
+				return visit(&api.KeyValue{Value: data})
+			}
 			if err := decodeExported(&kv, key, data); err != nil {
 				return err
 			}

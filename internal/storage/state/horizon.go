@@ -25,7 +25,7 @@ type horizon struct {
 }
 
 func (h *horizon) load(c *cursor) error {
-	return c.walk(prefixExtent(idPrefix), true, func(key, _ []byte) (bool, error) {
+	return c.walk(extent{[]byte{idPrefix}, partsBucket.appendPrefix(nil)}, true, func(key, _ []byte) (bool, error) {
 		last, _ := bucketOfKey(key)
 		h.opened = (int64(last) + 1) << bucketBits
 		return false, nil

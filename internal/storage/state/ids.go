@@ -37,15 +37,20 @@ func (r *reader) digest(b *api.Batch) uint64 {
 	return xxhash.Sum64(r.record)
 }
 
+// findID looks up the record of the ID whose key is r.id.
+func (e *Evaluator) findID(r *reader) (record []byte, found bool, err error) {
+	if record, found = e.pending.get(r.id); found || !e.engine.horizon.mayHave(r.id) {
+		return record, found, nil
+	}
+	return r.view.probe(r.id, false)
+}
+
 // recall fills in resp if the request whose ID has the key r.id must not run.
 func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
-	record, found := e.pending.get(r.id)
-	if !found && e.engine.horizon.mayHave(r.id) {
-		if record, found, err = r.view.probe(r.id, false); err != nil {
-			return false, err
-		}
-	}
+	record, found, err := e.findID(r)
 	switch {
+	case err != nil:
+		return false, err
 	case !found:
 		// This follows the lookup, since an ID counts as forgotten from before it is deleted.
 		resp.Error = e.judgeTime(id.UnixMilli, now)
@@ -88,8 +93,8 @@ func formatMilli(unixMilli int64) string { return time.UnixMilli(unixMilli).UTC(
 
 // noteID must be called for each request ID before it can be found in the store.
 func (e *Engine) noteID(key []byte) {
-	e.horizon.note(key)
-	if b, ok := bucketOfKey(key); ok {
+	if b, ok := bucketOfKey(key); ok && b != partsBucket {
+		e.horizon.note(key)
 		e.forgotten.touch(b)
 	}
 }

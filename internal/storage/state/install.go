@@ -96,7 +96,7 @@ func (in *Incoming) stageClearing(c *cursor) error {
 			continue
 		}
 		key, err := c.first(x)
-		if _, isID := bucketOfKey(x.lo); err == nil && (key != nil || !isID) {
+		if b, isID := bucketOfKey(x.lo); err == nil && (key != nil || !isID || b == partsBucket) {
 			err = in.tables.replace(x)
 		}
 		if err != nil {

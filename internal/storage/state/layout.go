@@ -17,6 +17,7 @@ import (
 //	g                                    which buckets of request IDs have been forgotten
 //	i bucket                             nothing: see Writer.Clear
 //	i bucket space group time nonce      a request's digest and response
+//	i parts space group time nonce       a part of a transaction: see parts.go
 //	n ...                                this node's notes on splits: see notes.go
 //	r 0 b, s 0 b                         the count of burials, and its spare
 //	r range d                            its descriptor
@@ -25,6 +26,14 @@ import (
 //	s range d, s range p                 its descriptor and progress again, in another table
 //	t range                              its tombstone again, in another table
 //	u space key                          checksum, version, revisions and value
+//
+// A range owns three families of these. Each sorts by key group, and so follows a split.
+// cursor.extents lists them all, for snapshots, salvage and removal.
+//
+//	family          forgotten by age    in checksums    in backups
+//	request IDs     yes                 no              no
+//	parts           no                  yes             yes
+//	users' keys     no                  yes             yes
 const (
 	idPrefix    = 'i'
 	rangePrefix = 'r'

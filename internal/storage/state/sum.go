@@ -12,7 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
-// Sum is a checksum of a replica's descriptor, progress, keys and records. Sound replicas
+// Sum is a checksum of a replica's descriptor, progress, keys, records and parts of transactions. Sound replicas
 // at one log position have the same one. It leaves out request IDs, which each node
 // forgets at its own moment.
 type Sum [sha256.Size]byte
@@ -57,6 +57,11 @@ func (m *Summer) Step(limit int) (done bool, err error) {
 			return true, err
 		})
 	})
+	if err == nil && done && m.snap.State.Parts > 0 {
+		err = withCursor(m.snap.view, func(c *cursor) error {
+			return c.eachPart(m.snap.State.Desc, func(_, record []byte) { m.hash.Write(wire.AppendBytes(nil, record)) })
+		})
+	}
 	if err = cmp.Or(m.snap.engine.noteBadRecord(m.snap.State.Desc.Space, err), m.snap.Intact()); err != nil {
 		return false, fmt.Errorf("summing range %d: %w", m.snap.State.Desc.ID, err)
 	}

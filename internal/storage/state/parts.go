@@ -1,0 +1,215 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+// partsBucket holds the records of transactions' parts. It is later than the bucket of any
+// request ID, so it never comes to be forgotten. Whatever copies, clears or repairs a range's
+// request IDs does the same for its parts.
+const partsBucket bucket = batch.MaxIDMilli >> bucketBits
+
+func partKey(space api.Space, r *txn.Record) []byte {
+	return append(partsBucket.appendGroup(nil, space, r.Group), r.ID[:]...)
+}
+
+// partIn verifies the checksum of a part's stored value, and returns its encoded record.
+func partIn(key, value []byte) ([]byte, error) {
+	stored, err := decodeRecord(key, value)
+	if err != nil || !hasChecksum(value) {
+		return nil, fmt.Errorf("%w: the record of a transaction at %q is not as it was written", ErrCorrupt, key)
+	}
+	return stored.Value, nil
+}
+
+// eachPart visits the store's key and the encoded record of each of the range's parts.
+func (c *cursor) eachPart(desc *ranges.Descriptor, visit func(key, record []byte)) error {
+	return c.each(partsBucket.extent(desc.Space, desc.Span), func(key, value []byte) error {
+		record, err := partIn(key, value)
+		if err == nil {
+			visit(key, record)
+		}
+		return err
+	})
+}
+
+// Parts returns the range's records of transactions, as the inherited writes will leave them.
+// It must come before the first evaluation.
+func (e *Evaluator) Parts() (records []*txn.Record, failure error) {
+	take := func(data []byte) {
+		record, err := txn.DecodeRecord(data)
+		if err != nil {
+			failure = fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
+		records = append(records, record)
+	}
+	err := withCursor(e.engine.db, func(c *cursor) error {
+		return c.eachPart(e.desc, func(key, record []byte) {
+			if _, changed := e.pending.get(key); !changed {
+				take(record)
+			}
+		})
+	})
+	for _, change := range e.pending.sorted(partsBucket.extent(e.desc.Space, e.desc.Span)) {
+		if len(change.value) == 0 {
+			continue
+		}
+		record, bad := partIn(change.key, change.value)
+		if err = cmp.Or(err, bad); bad == nil {
+			take(record)
+		}
+	}
+	if err = cmp.Or(err, failure, e.engine.intactRange(e.desc, new(extent))); err != nil {
+		return nil, fmt.Errorf("reading the transactions of range %d: %w", e.desc.ID, err)
+	}
+	return records, nil
+}
+
+// EvaluateStep is Evaluate for a step of a transaction, which it decides over the records in table.
+// If the decision has no vote, the step must wait, and nothing has changed. Otherwise the caller
+// must apply the decision to table.
+func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.Wall) (Evaluation, txn.Decision, error) {
+	step := batch.StepOf(req.Batch)
+	var pacer WritePacer
+	if !batch.Resolves(req.Batch) {
+		pacer = e.Pacer
+	}
+	r, out := e.begin(pacer)
+	defer e.release(r)
+	// Whoever sent a step knew that every node can apply a timestamp.
+	out.Command.Time = max(e.time, clock.Timestamp(step.CommitTime)).Next(now)
+	r.id = idKey(r.id[:0], e.desc.Space, step.Group, req.Id)
+	data := stepData{pendingView: pendingView{&r.view, &e.pending}, evaluator: e, reader: r, id: req.Id, now: now, out: &out}
+	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Mark: e.mark}, &data)
+	if err == nil && decision.Vote == nil {
+		return Evaluation{}, decision, r.view.unfollow()
+	}
+	if err == nil {
+		err = data.record(step, &decision)
+	}
+	if err == nil && pacer != nil && len(r.effects) > 0 {
+		// The commit cannot be refused, so the prepare answers for the result that it will keep.
+		err = pacer.Keep(len(r.id)+data.triedBytes, 0)
+	}
+	// A new holder logs an empty step, which must not end a restore.
+	out.Command.Import = len(r.effects) == 0
+	out, err = e.finish(r, out, err)
+	return out, decision, err
+}
+
+// ImportPart is Evaluate for a record from a backup, which is nil if it was malformed.
+// It stores the record unless the response has an error.
+func (e *Evaluator) ImportPart(record *txn.Record, now clock.Wall) (Evaluation, error) {
+	r, out := e.begin(nil)
+	defer e.release(r)
+	out.Command.Time, out.Command.Import = e.time.Next(now), true
+	if record == nil {
+		out.Response.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: "the imported record of a transaction is malformed"}
+	} else if _, out.Response.Error = importable(nil, e.desc, e.importing, e.revision); out.Response.Error == nil {
+		r.savePart(e.desc.Space, record)
+		out.Response.Result = &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}
+	}
+	return e.finish(r, out, nil)
+}
+
+func (r *reader) savePart(space api.Space, record *txn.Record) {
+	key := partKey(space, record)
+	r.record = appendRecord(r.record[:0], key, batch.Record{Value: record.Encode(), Version: 1})
+	r.effects = r.effects.add(setEffect, key, r.record)
+}
+
+// stepData implements txn.Data for one evaluation.
+type stepData struct {
+	pendingView
+	evaluator *Evaluator
+	reader    *reader
+	id        *api.RequestID
+	now       clock.Wall
+	out       *Evaluation
+	// triedBytes is the size of the last result.
+	triedBytes int
+}
+
+func (d *stepData) Recall() (txn.Memory, error) {
+	e := d.evaluator
+	record, found, err := e.findID(d.reader)
+	// The age is judged after the lookup, since an ID counts as forgotten from before it is deleted.
+	memory := txn.Memory{
+		Found:            found,
+		TooOld:           e.judgeTime(d.id.UnixMilli, d.now).GetCode() == api.Code_CODE_ID_TOO_OLD,
+		PresentUnixMilli: e.engine.forgotten.Load().nextKept(d.now.UnixMilli()),
+	}
+	if err != nil || len(record) < idRecordHeader || record[0] != idRecordFormat2 {
+		return memory, err
+	}
+	var resp api.Response
+	if err := resp.UnmarshalVT(record[idRecordHeader:]); err != nil {
+		return memory, fmt.Errorf("%w: the record of a request ID: %w", ErrCorrupt, err)
+	}
+	memory.Digest, memory.Vote = binary.LittleEndian.Uint64(record[1:]), resp.Vote
+	return memory, nil
+}
+
+// Try also undoes a batch whose writes would not fit in a log entry. Run leaves that check out,
+// since the few bytes that a later revision may add must not fail a part that has voted.
+func (d *stepData) Try(b *api.Batch) (*api.Response, error) {
+	resp, err := d.evaluate(b)
+	size := 0
+	for key, record := range d.reader.evaluator.Writes() {
+		size += len(key) + len(record.Value) + writeFraming
+	}
+	if size > MaxWrittenBytes {
+		resp.Result, resp.Error = nil, tooMuchWritten()
+	}
+	d.triedBytes = resp.SizeVT()
+	return resp, err
+}
+
+// writeFraming is the most that the effect of a write adds to its key and value.
+const writeFraming = 48
+
+func (d *stepData) evaluate(b *api.Batch) (*api.Response, error) {
+	e, r, resp := d.evaluator, d.reader, &api.Response{Revision: d.evaluator.revision}
+	defer r.evaluator.Keep()
+	r.evaluator.UnixMilli = d.now.UnixMilli()
+	return resp, r.evaluator.Run(batch.Whole(b), batch.Guard(d.pendingView, e.lost), e.desc.Span, e.revision+1, resp)
+}
+
+func (d *stepData) Run(b *api.Batch) (*api.Response, error) {
+	resp, err := d.evaluate(b)
+	r, command := d.reader, &d.out.Command
+	for key, record := range r.evaluator.Writes() {
+		r.addWrite(d.evaluator.desc.Space, key, record)
+	}
+	if len(r.effects) > 0 {
+		command.Revision++
+		command.Growth = r.evaluator.Growth()
+	}
+	resp.Revision = command.Revision
+	return resp, err
+}
+
+// record adds a decision's own changes to the effects, and makes its vote the response.
+func (d *stepData) record(step *api.Step, decision *txn.Decision) (err error) {
+	r, space, resp := d.reader, d.evaluator.desc.Space, d.out.Response
+	resp.Result, resp.Vote = new(api.BatchResult), decision.Vote
+	for _, record := range decision.Drop {
+		r.effects = r.effects.add(deleteEffect, partKey(space, record), nil)
+	}
+	if decision.Save != nil {
+		r.savePart(space, decision.Save)
+	}
+	if decision.Remember {
+		r.record, err = appendIDRecord(r.record[:0], step.Digest, resp)
+		r.effects = r.effects.add(setEffect, r.id, r.record)
+	}
+	return err
+}
