@@ -81,6 +81,7 @@ func (r *Replica) SetPhase(phase keeper.Tenure) {
 	}
 	if !r.Holding() && !r.Acquiring() {
 		r.closePipeline()
+		r.Door.Locks.Swap(nil).Close()
 	}
 	r.openPipeline()
 	r.PublishGrant()
@@ -97,7 +98,7 @@ func (r *Replica) endTenure() {
 // PublishGrant shows request goroutines what the tenure now allows.
 func (r *Replica) PublishGrant() {
 	s, t := r.Set, r.Tenure
-	if !r.Holding() || !s.applier.Reached(t.data) {
+	if !r.Holding() || !s.applier.Reached(t.data) || r.State.Parts > 0 && r.Door.Locks.Load() == nil {
 		r.Door.Grant.Store(nil)
 		return
 	}

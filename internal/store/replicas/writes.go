@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -77,7 +78,10 @@ func (r *Replica) openPipeline() {
 		if !plain || !evaluator.Inherit(inherited.effects) {
 			return // They will have applied once the acquisition has.
 		}
-		s.server.OpenPipeline(&r.Door, r.State.Desc, inherited.state.Head, evaluator)
+		s.server.OpenPipeline(&r.Door, &inherited.state, evaluator)
+		if r.State.Parts > 0 {
+			r.PublishGrant()
+		}
 		if len(r.parked) > 0 {
 			r.Poke()
 		}
@@ -135,7 +139,7 @@ func (r *Replica) admit(q *serve.Request) *admission.Refusal {
 		return member.Votes() && l != nil && l.Latest.Flags&health.Full == 0 && l.Condition() != health.Silent
 	}
 	switch {
-	case q.System():
+	case q.System(), batch.Resolves(q.Batch):
 		return nil
 	case s.Peers.Self.DiskFull && q.Shape.Grows && slices.ContainsFunc(r.State.Desc.Replicas, hasRoom):
 		return admission.LeaseLeavingFullDisk

@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
+	"tallybrook.example/leasekeeper/internal/store/participant"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
@@ -24,6 +25,8 @@ type Door struct {
 	Requests atomic.Uint64
 	// Pipeline is nil unless the replica holds the lease or is acquiring it.
 	Pipeline atomic.Pointer[Pipeline]
+	// Locks are those of the lease's latest pipeline. Until it has one, a range with transactions has no grant.
+	Locks atomic.Pointer[participant.Locks]
 	// Throttled means that the loop must admit each write before it is evaluated.
 	Throttled atomic.Bool
 }
@@ -109,7 +112,10 @@ func (s *Server) read(q *Request) bool {
 		s.Counts.ReadsFinished.Add(1)
 		return false
 	}
-	resp, err := s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, q.Ticket)
+	locks := door.Locks.Load()
+	resp, err := locks.Read(q.Request, q.Shape, func() (*api.Response, error) {
+		return s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, q.Ticket)
+	})
 	s.Counts.ReadsFinished.Add(1)
 	if s.interrupted(q, err) {
 		return true
@@ -118,6 +124,9 @@ func (s *Server) read(q *Request) bool {
 		s.Hooks.ReportDamage(q.GetSpace(), before.Desc.Span, err)
 		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, desc, err.Error()))
 		return true
+	}
+	if door.Locks.Load() != locks {
+		return false // The new ones may have let a transaction in.
 	}
 
 	q.ran(resp, 0)

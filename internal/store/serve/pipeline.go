@@ -9,9 +9,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/participant"
 )
 
 // Pipeline evaluates a holder's writes to one range, and passes them to the loop in the
@@ -22,6 +24,7 @@ import (
 type Pipeline struct {
 	server *Server
 	door   *Door
+	locks  *participant.Locks
 	Desc   *ranges.Descriptor
 	// Head is the last write that was proposed. It belongs to the loop.
 	Head replica.Position
@@ -44,11 +47,20 @@ type Pipeline struct {
 	behind       int
 }
 
-// OpenPipeline has a replica take writes. head is the last write in its log, which evaluator has seen. It runs on the loop.
-func (s *Server) OpenPipeline(door *Door, desc *ranges.Descriptor, head replica.Position, evaluator *state.Evaluator) {
-	p := &Pipeline{server: s, door: door, Desc: desc, Head: head, evaluator: evaluator}
-	evaluator.Pacer = p
+// OpenPipeline has a replica take writes. st is the range after the last write in its log, which
+// evaluator has seen. It runs on the loop.
+func (s *Server) OpenPipeline(door *Door, st *replica.State, evaluator *state.Evaluator) {
+	p := &Pipeline{server: s, door: door, Desc: st.Desc, Head: st.Head, evaluator: evaluator, locks: s.Locks.NewLocks(st.Parts > 0, s.Now)}
+	evaluator.Pacer, evaluator.Version = p, s.loop.Version
+	door.Locks.Swap(p.locks).Close()
 	door.Pipeline.Store(p)
+	if st.Parts == 0 {
+		return
+	}
+	// The first evaluation loads the locks, and must not have to wait for a client's write.
+	if p.Add(Request{Request: participant.FirstStep(), Shape: batch.Shape{Key: st.Desc.Span.Start, Writes: true}, Done: func(*api.Response) {}}) {
+		s.loop.Workers.Go(loop.EvaluateLane, p.Drain)
+	}
 }
 
 // IsOpen reports whether the replica still takes writes through p.
@@ -132,6 +144,7 @@ func (p *Pipeline) Keep(kept, freed int) error {
 // MarkStored follows the engine's commit of the evaluation with the given number.
 func (p *Pipeline) MarkStored(number uint64) {
 	p.stored.Store(number)
+	p.locks.Stored(number)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !p.Busy {
@@ -149,7 +162,7 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 		return
 	}
 	p.onlyIfRepeat = q.OnlyIfRepeat
-	out, err := p.evaluator.Evaluate(q.Request, q.Shape, s.Now())
+	out, err := p.locks.Evaluate(p.evaluator, q.Request, q.Shape, s.Now())
 	s.Counts.EvaluationsFinished.Add(1)
 	if s.interrupted(&q, err) {
 		return

@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/participant"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
@@ -30,6 +31,8 @@ type Server struct {
 
 	Counts    Counts
 	Witnesses Witnesses
+	// Locks has the transactions of the ranges that are led here. The node must tend it.
+	Locks participant.Set
 	// SomeEpochs means that the node knows of some key that is in a recovery epoch.
 	SomeEpochs atomic.Bool
 }
@@ -138,7 +141,7 @@ func (s *Server) AwaitReads() {
 // Admission returns the controller through which the node's requests must come to Serve.
 func (s *Server) Admission() *admission.Controller { return s.loop.Admission }
 
-// interrupted reports whether err is from q's ticket, and has then disposed of q.
+// interrupted reports whether err is from q's ticket or a transaction's locks, and has then disposed of q.
 func (s *Server) interrupted(q *Request, err error) bool {
 	if err == nil {
 		return false
@@ -147,11 +150,27 @@ func (s *Server) interrupted(q *Request, err error) bool {
 		q.Ticket.Lengthen()
 		return true
 	}
+	if conflict, waits := errors.AsType[*participant.Conflict](err); waits {
+		s.awaitLocks(*q, conflict)
+		return true
+	}
 	why, refused := errors.AsType[*admission.Refusal](err)
 	if refused {
 		q.Done(s.loop.Admission.Refuse(why))
 	}
 	return refused
+}
+
+// awaitLocks routes q afresh once the transactions in its way have finished.
+func (s *Server) awaitLocks(q Request, conflict *participant.Conflict) {
+	q.Ticket.Park()
+	conflict.Wait(func(err error) {
+		if err != nil {
+			q.Done(Refusal(api.Code_CODE_UNAVAILABLE, nil, err.Error()))
+		} else {
+			s.reroute(q)
+		}
+	})
 }
 
 // ran tells q's ticket of its result, which is worth measuring only if it may be large.
