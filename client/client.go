@@ -75,7 +75,7 @@ type Client struct {
 	timeout time.Duration
 	// stop ends the reloading of Options.Certs, and the loading of routes.
 	stop context.CancelFunc
-	// through is the only field that Through sets, and Dial leaves it nil.
+	// through is set by Through in place of the connections and routes. Dial leaves it nil.
 	through DoFunc
 	// overtaking is set in the copy that Overtaking returns.
 	overtaking bool

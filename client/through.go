@@ -5,6 +5,7 @@ import (
 	"iter"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 )
 
 // Requester is the part of a Client that reads and writes.
@@ -23,7 +24,7 @@ type DoFunc func(context.Context, *api.Request) (*api.Response, error)
 
 // Through returns a Requester that has no connections or routes of its own, and hands
 // each request to do. An error from do counts as an unknown outcome. It is a Transactor too.
-func Through(do DoFunc) Requester { return &Client{through: do} }
+func Through(do DoFunc) Requester { return &Client{through: do, timeout: router.DefaultTimeout} }
 
 func (do DoFunc) run(ctx context.Context, req *api.Request) (*api.Response, error) {
 	resp, err := do(ctx, req)

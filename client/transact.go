@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // Transactor is a Requester that also runs transactions.
@@ -62,6 +63,36 @@ func (c *Client) Transact(ctx context.Context, parts ...Part) (TransactionResult
 		return TransactionResult{}, errors.Join(ErrOutcomeUnknown, errors.New("the answer to a transaction lacks its parts"))
 	}
 	return newTransactionResult(results[0].Transaction), nil
+}
+
+// DoAcrossGroups is Do for a batch whose keys may be in up to 100 key groups. Each condition and
+// each operation, with whatever is nested in it or spliced into it, must still be in one.
+//
+// If b has several groups it runs as a transaction, and its Else as a second one.
+// Result.FailedCondition may then not be the first that failed.
+func (c *Client) DoAcrossGroups(ctx context.Context, b Batch) (Result, error) {
+	req := b.request()
+	divided, err := batch.Divide(req.Batch)
+	switch {
+	case err != nil:
+		return Result{}, &Error{Code: api.Code_CODE_INVALID, text: err.Error()}
+	case divided == nil:
+		return c.send(ctx, req)
+	}
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	var cause error
+	joined := divided.Run(func(t *api.Transaction) *api.Response {
+		resp, err := c.transact(ctx, &api.Request{Batch: router.Transacting(t)})
+		if e, failed := errors.AsType[*Error](publicError(err)); failed {
+			resp, cause = &api.Response{Error: &api.Error{Code: e.Code, Message: e.text, Op: clamp(e.Op), Part: clamp(e.Part)}}, e.cause
+		}
+		return resp
+	})
+	if e := joined.Error; e != nil {
+		return Result{}, &Error{Code: e.Code, Op: int(e.Op), text: e.Message, cause: cause}
+	}
+	return newResult(joined.Response, nil)
 }
 
 func (c *Client) transact(ctx context.Context, req *api.Request) (*api.Response, error) {

@@ -225,7 +225,7 @@ func TestAPostAppliesOnceAndOnlyAboveItsFloor(t *testing.T) {
 			args: "txn|--if|value {m}/seq = 1|--if|version {m}/balance > 1|--then|put {m}/x '${seq}'|--then|scan {m}/ reverse limit 1|--then|delete-prefix {m}/e/",
 			out:  "put {m}/x ${seq} -> OK\nscan {m}/ reverse limit 1 -> 1 key, and stopped at a limit\n  {m}/x  ${seq}\ndelete-prefix {m}/e/ -> deleted 1 key\n",
 		},
-		step{args: "txn", stdin: "put {a}/x 1\nput {b}/x 1", code: exitFailed, err: "{b}"},
+		step{args: "txn", stdin: "add {a}/x 1 as n\nput {b}/x ${n}", code: exitFailed, err: "a sum from another key group"},
 	)
 }
 

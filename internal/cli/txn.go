@@ -12,8 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
-const txnHelp = `Run conditions and operations atomically, within one key group. They come from
-FILE, from standard input, or from --if, --then and --else, one to a flag.
+const txnHelp = `Run conditions and operations atomically, in up to 100 key groups. They come
+from FILE, from standard input, or from --if, --then and --else, one to a flag.
 
   if    exists KEY | missing KEY
         value KEY =|!=|<|> VALUE                    (compared as bytes)
@@ -26,7 +26,8 @@ FILE, from standard input, or from --if, --then and --else, one to a flag.
 
 Write one to a line. # starts a comment. "Double quotes" take escapes such as \n
 and \xff, and 'single quotes' take everything as it is. In a later get or put,
-${NAME} is an add's sum, and ${NAME:20} pads it with zeros to 20 digits.
+${NAME} is an add's sum, and ${NAME:20} pads it with zeros to 20 digits. The add
+must be in the same key group.
 
 Exits 3 if a condition failed, after running else, or if an add broke its bound,
 which undoes everything. Neither records a refusal unless else writes one, so
@@ -38,6 +39,7 @@ func newTxnCommand() *cobra.Command {
 		Short: "Run conditions and operations atomically",
 		Long:  txnHelp,
 		Example: `  leasekeeper txn --if 'missing lock' --then 'put lock mine' --else 'get lock'
+  leasekeeper txn --then 'add east/{1}/n -5 min 0' --then 'add west/{2}/n 5'
   leasekeeper txn <<'END'
   if   missing shop/{42}/id/a1
   then add shop/{42}/balance -250 min 0
@@ -61,7 +63,7 @@ func newTxnCommand() *cobra.Command {
 			return err
 		}
 		return cluster.withClient(cmd.Context(), func(c *client.Client) error {
-			done, err := c.Do(cmd.Context(), t.batch())
+			done, err := c.DoAcrossGroups(cmd.Context(), t.batch())
 			if errors.Is(err, client.ErrOutOfBounds) {
 				return exitError{fmt.Errorf("nothing was changed: %w", err), exitNo}
 			} else if err != nil {

@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/node/marker"
@@ -39,19 +40,20 @@ type member struct {
 	lobby  *lobby
 	marker *marker.Marker
 
-	driver    driver.Driver
-	engine    *state.Engine
-	transport *transport.Transport
-	store     *store.Store
-	router    *router.Router
-	tracker   *membership.Tracker
-	rangeIDs  *membership.RangeIDs
-	book      *addressBook
-	directory *directory.Directory
-	sampler   allocator.Sampler
-	scrubber  *scrub.Scrubber
-	security  *security.Service
-	probe     *health.Server
+	driver       driver.Driver
+	engine       *state.Engine
+	transport    *transport.Transport
+	store        *store.Store
+	router       *router.Router
+	transactions *transact.Driver
+	tracker      *membership.Tracker
+	rangeIDs     *membership.RangeIDs
+	book         *addressBook
+	directory    *directory.Directory
+	sampler      allocator.Sampler
+	scrubber     *scrub.Scrubber
+	security     *security.Service
+	probe        *health.Server
 
 	// etcdWrites is interrupted before etcd's clients lose their connections.
 	etcdWrites etcdkv.Interrupter
@@ -101,6 +103,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 	if err != nil {
 		return nil, errors.Join(err, m.transport.Close(), m.engine.Close())
 	}
+	m.transactions = m.newTransactionDriver()
 	m.router = router.New(router.Config{
 		Locate: m.locate, Open: m.openStream, Region: m.id.Region, Node: m.id.Node, Store: m.sampled(), InTransit: m.store.Peers.NoteTransit,
 	})
@@ -144,7 +147,7 @@ func (m *member) run(stop context.Context) error {
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside,
+		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions,
 	} {
 		work.Go(func() { duty(ctx) })
 	}

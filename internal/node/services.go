@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
+	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
@@ -30,6 +31,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/store/monitor"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 	"tallybrook.example/leasekeeper/internal/store/serve"
@@ -143,12 +145,14 @@ func (m *member) shown() shownStore {
 	return shownStore{m.store.Replicas, m.store.Monitor, m.closed, m.scrubber}
 }
 
-// sampledStore is the store as requests reach it, in view of the allocator.
+// sampledStore is the store as requests reach it, in view of the allocator. A transaction goes
+// to the driver instead, whose steps come back as requests of their own.
 type sampledStore struct {
 	*serve.Server
 	*replicas.Set
 	sampler *allocator.Sampler
 	tracker *membership.Tracker
+	driver  *transact.Driver
 }
 
 // Now is the time by which callers date their request IDs. After a restore it is never one that the
@@ -158,10 +162,15 @@ func (s sampledStore) Now() clock.Wall {
 }
 
 func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done func(*api.Response)) {
+	if batch.TransactionOf(req.Batch) != nil {
+		ticket.Park() // Or it would hold a place that its own steps are waiting for.
+		s.driver.Run(req, done)
+		return
+	}
 	s.sampler.Observe(req)
 	s.Server.Serve(req, ticket, done)
 }
 
 func (m *member) sampled() sampledStore {
-	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker}
+	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker, m.transactions}
 }

@@ -88,7 +88,8 @@ func (r *run) probeEtcd(ctx context.Context) {
 	expect("value of no key", txn(&pb.Compare{Key: key("z"), Target: pb.Compare_VALUE, Result: pb.Compare_NOT_EQUAL, TargetUnion: &pb.Compare_Value{Value: []byte("x")}}), "false")
 	expect("a compare on a span", txn(&pb.Compare{Key: key(""), RangeEnd: key("~"), TargetUnion: &pb.Compare_Version{Version: 1}}), "false")
 	expect("one key put twice", txn(nil, etcdPut(g+"z", ""), etcdPut(g+"z", "")), "InvalidArgument: etcdserver: duplicate key")
-	expect("two groups", txn(nil, etcdPut(g+"z", ""), etcdPut("west/{other}", "")), "InvalidArgument")
+	both := &pb.TxnRequest{Success: []*pb.RequestOp{etcdPut(g+"z", ""), etcdPut("west/{other}", "")}}
+	expect("two groups in a nested transaction", txn(nil, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: both}}), "InvalidArgument")
 	expect("129 operations", txn(nil, slices.Repeat([]*pb.RequestOp{etcdPut(g+"z", "")}, 129)...), "InvalidArgument: etcdserver: too many operations")
 	expect("a nested transaction", txn(nil, &pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: &pb.TxnRequest{Success: []*pb.RequestOp{etcdPut(g+"d", "4")}}}}), "true")
 	deleted, err := node.etcd.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: key("a"), RangeEnd: key("c"), PrevKv: true})

@@ -29,7 +29,7 @@ func TestEtcdctl(t *testing.T) {
 		{args: "get ctl/ --prefix --order DESCEND", want: "ctl/{2}/a\ntwo\nctl/{1}/a\nthree\n"},
 		{args: "get ctl/ --prefix --limit 1 -w json", want: `"more":true,"count":2`},
 		{args: "txn", input: "value(\"ctl/{1}/a\") = \"three\"\n\nput ctl/{1}/b four\nget ctl/{1}/b\n\n\n", want: "SUCCESS\n\nOK\n\nctl/{1}/b\nfour\n"},
-		{args: "txn", input: "\nput ctl/{1}/a x\nput ctl/{2}/a x\n\n\n", fails: true, want: "one key group"},
+		{args: "txn", input: "\nput ctl/{1}/a three\nget ctl/{2}/a\n\n\n", want: "SUCCESS\n\nOK\n\nctl/{2}/a\ntwo\n"},
 		{args: "put ctl/missing --ignore-value", fails: true, want: "etcdserver: key not found"},
 		{args: "get ctl/{1}/a --rev 1", fails: true, want: "old revisions are not supported"},
 		{args: "watch ctl/{1}/a", fails: true, want: "watches are not supported"},
@@ -90,7 +90,7 @@ func TestRefusalsSayWhyAndChangeNothing(t *testing.T) {
 		code codes.Code
 		want string
 	}{
-		"two groups":               {txn(write, clientv3.OpPut(b, "")), codes.InvalidArgument, "one key group"},
+		"two groups, nested":       {txn(clientv3.OpTxn(nil, []clientv3.Op{write, clientv3.OpPut(b, "")}, nil)), codes.InvalidArgument, "one key group"},
 		"a lone read of groups":    {txn(clientv3.OpGet("refused/", prefix)), codes.InvalidArgument, "key group"},
 		"a lone delete of groups":  {txn(clientv3.OpDelete("refused/", prefix)), codes.InvalidArgument, "key group"},
 		"a compare with no end":    {errorOf(kv.Txn(ctx).If(unbounded).Then(write).Commit()), codes.InvalidArgument, "one key group"},

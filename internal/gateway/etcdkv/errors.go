@@ -26,7 +26,7 @@ var (
 	errNoSnapshot = status.Error(codes.Aborted,
 		prefix+"several ranges of the span kept changing, so it could not be read at one instant: narrow the span, or use 'leasekeeper scan'")
 	errUnbounded = status.Error(codes.InvalidArgument,
-		prefix+"a transaction must stay in one key group, and a compare with no upper bound leaves it")
+		prefix+"a compare must stay in one key group, and one with no upper bound leaves it")
 	errTooManyOps = status.Errorf(codes.InvalidArgument,
 		prefix+"the transaction has more than the limit of %d operations, counting those nested in it", batch.MaxOps)
 	errTooMuch = status.Errorf(codes.InvalidArgument,
@@ -62,7 +62,7 @@ func failure(e *api.Error) error {
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	case api.Code_CODE_INVALID:
 		return status.Error(codes.InvalidArgument, prefix+e.Message)
-	case api.Code_CODE_UNAVAILABLE, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE:
+	case api.Code_CODE_UNAVAILABLE, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_ABORTED:
 		return unavailable(e.Message)
 	}
 	return unknownOutcome(e.Message)

@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // Backend is the node's own KV service for users, which bounds, routes and
@@ -119,11 +120,18 @@ func (s *service) Txn(ctx context.Context, r *pb.TxnRequest) (*pb.TxnResponse, e
 		// part way. This branch never runs, and keeps the transaction whole.
 		b.ElseOps = []*api.Op{nested(&api.Batch{})}
 	}
+	divided, err := batch.Divide(b)
+	if err != nil {
+		return nil, failure(&api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()})
+	}
 	ctx, end, err := s.writes.begin(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer end()
+	if divided != nil {
+		return s.txnAcrossGroups(ctx, r, divided)
+	}
 	resp, err := s.run(ctx, b)
 	if err != nil {
 		return nil, err

@@ -106,8 +106,6 @@ func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
 		return session.Refusal(api.Code_CODE_INVALID, "only nodes may send the steps of a transaction")
 	case denied != nil:
 		return session.Refusal(api.Code_CODE_DENIED, denied.Error())
-	case batch.TransactionOf(req.Batch) != nil:
-		return session.Refusal(api.Code_CODE_INVALID, "this node does not run transactions")
 	}
 	if req.ProvedEpoch != nil {
 		req.ProvedEpoch = s.seals.open(who, req.ProvedEpoch)
@@ -156,6 +154,9 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 
 // route sends req to its range, or a PutMany to each of its ranges.
 func (s *Server) route(ctx context.Context, req *api.Request) *api.Response {
+	if batch.TransactionOf(req.Batch) != nil {
+		return response(s.cfg.Router.Transact(ctx, req))
+	}
 	if batch.WholePutMany(req.Batch) == nil {
 		return response(s.cfg.Router.Do(ctx, req))
 	}

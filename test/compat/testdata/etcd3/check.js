@@ -22,7 +22,9 @@ async function main() {
   assert.equal((await swap()).succeeded, true);
   assert.equal((await swap()).responses[0].response_range.kvs[0].value.toString(), '4');
 
-  await assert.rejects(kv.if('npm/{1}/a', 'Version', '>', 0).then(kv.put('npm/{2}/a').value('5')).commit(), refused(/one key group/));
+  const across = await kv.if('npm/{9}/a', 'Version', '>', 0).then(kv.put('npm/{2}/a').value('5')).else(kv.get('npm/{1}/a')).commit();
+  assert.equal(across.responses[0].response_range.kvs[0].value.toString(), '4');
+
   await assert.rejects(kv.get('npm/{1}/a').revision(1).exec(), refused(/old revisions are not supported/));
   await assert.rejects(kv.leaseClient.leaseGrant({ TTL: 10 }), refused(/key leases are not supported/));
   await assert.rejects(kv.watch().key('npm/{1}/a').create(), refused(/watches are not supported/));

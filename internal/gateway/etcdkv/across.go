@@ -1,0 +1,44 @@
+package etcdkv
+
+import (
+	"context"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// txnAcrossGroups runs a Txn whose keys are in several key groups. Revisions are comparable only
+// within a group, so each operation's response has that of its own.
+func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided *batch.Divided) (*pb.TxnResponse, error) {
+	if _, set := ctx.Deadline(); !set {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, router.DefaultTimeout)
+		defer cancel()
+	}
+	joined := divided.Run(func(t *api.Transaction) *api.Response {
+		resp, err := s.backend.Do(ctx, &api.Request{Batch: router.Transacting(t)})
+		if err != nil {
+			return &api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN, Message: err.Error()}}
+		}
+		return resp
+	})
+	if joined.Error != nil {
+		return nil, failure(joined.Error)
+	}
+	resp, requests := &pb.TxnResponse{Header: s.header(joined.Revision), Succeeded: joined.Result.Succeeded}, r.Failure
+	if resp.Succeeded {
+		requests = r.Success
+	}
+	readers := map[*api.PartResult]*txnReader{}
+	for i, part := range joined.Parts {
+		if readers[part] == nil {
+			readers[part] = &txnReader{header: &pb.ResponseHeader{Revision: part.Revision}}
+		}
+		one := readers[part].txn(&pb.TxnRequest{Success: requests[i : i+1]}, &api.BatchResult{Succeeded: true, Results: joined.Result.Results[i : i+1]})
+		resp.Responses = append(resp.Responses, one.Responses...)
+	}
+	return resp, nil
+}

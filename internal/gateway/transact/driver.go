@@ -1,0 +1,167 @@
+// Package transact drives transactions: it sends each part's leaseholder the steps that
+// package txn calls for, and answers the caller.
+//
+// A driver keeps nothing that matters. Any node can drive any transaction, several can at once,
+// and if one dies the leaseholders have their own nodes' drivers finish its work. A Driver has no
+// goroutine or clock of its own, so the simulation runs it unchanged.
+package transact
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+const (
+	// StepTimeout is how long Config.Send should go on trying. It outlasts a failover.
+	StepTimeout = 3 * time.Second
+	// maxForgotten bounds the records that one step forgets.
+	maxForgotten = 1024
+)
+
+// Config connects a Driver to its node.
+type Config struct {
+	// Send takes a request to its range's leaseholder, and retries for StepTimeout. It calls done
+	// once, perhaps before it returns, with a response that has a vote or an error.
+	Send func(req *api.Request, done func(*api.Response))
+	// Now returns the cluster's time.
+	Now     func() clock.Wall
+	Version *version.Gate
+	Logger  *slog.Logger
+}
+
+// Counters tell what a driver has done since its node started.
+type Counters struct {
+	// These count the answers to callers. A declined transaction broke a condition or a bound.
+	Committed, Declined, Aborted, Unknown uint64
+	// Adopted counts the transactions that a leaseholder on this node has asked it to finish.
+	Adopted uint64
+	// Torn counts the committed transactions of which a recovery may have lost a part.
+	Torn uint64
+}
+
+// Driver is safe for concurrent use.
+type Driver struct {
+	cfg Config
+
+	mu sync.Mutex
+	// adopted has the transactions that Finish is working on.
+	adopted map[identity]struct{}
+	// forgets has a step for each group with records to forget, and forgetting finds it.
+	forgets    []*api.Step
+	forgetting map[string]*api.Step
+	counters   Counters
+}
+
+type identity struct {
+	id     txn.ID
+	digest uint64
+}
+
+// New returns a driver, whose Flush the caller must call a few times a second.
+func New(cfg Config) *Driver {
+	return &Driver{cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}}
+}
+
+// Run runs a request whose batch is a transaction. It calls done once, perhaps before it returns.
+func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
+	if refusal := d.check(req); refusal != nil {
+		done(&api.Response{Error: refusal})
+		return
+	}
+	// Steps may still be in flight when the caller has its answer, so they get a copy of the parts.
+	given := batch.TransactionOf(req.Batch)
+	var t api.Transaction
+	content, err := (&api.Transaction{Parts: given.Parts}).MarshalVT()
+	if err != nil || t.UnmarshalVT(content) != nil {
+		panic(fmt.Sprintf("transaction %v cannot be copied", txn.IDOf(req.Id)))
+	}
+	groups, _ := batch.Groups(&t) // It has passed the check.
+	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups)
+	r.caller, r.answer = &api.Request{Caller: req.Caller, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
+	for i, part := range t.Parts {
+		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
+	}
+	r.mu.Lock()
+	r.advanceAndUnlock()
+}
+
+func (d *Driver) check(req *api.Request) *api.Error {
+	_, err := batch.Check(req)
+	if err == nil {
+		err = d.cfg.Version.Require(version.Transactions)
+	}
+	now, lifetime := d.cfg.Now().UnixMilli(), batch.IDLifetime.Milliseconds()
+	switch {
+	case err != nil:
+		return &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}
+	case req.Id == nil:
+		return &api.Error{Code: api.Code_CODE_INVALID, Message: "a transaction needs a request ID, so that a retry applies once"}
+	case req.Id.UnixMilli < now-lifetime:
+		return &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: now, Message: fmt.Sprintf(
+			"the request ID is over %v old, and may no longer be remembered: an earlier attempt may have applied", batch.IDLifetime)}
+	case req.Id.UnixMilli > now+lifetime:
+		return &api.Error{Code: api.Code_CODE_INVALID, IdUnixMilli: now, Message: "the request ID is from the future: make IDs from the cluster's time"}
+	}
+	return nil
+}
+
+// Finish takes the transaction of a record to its end, unless it is already doing so. If a
+// part cannot be reached it gives up after a while, so the caller must ask again.
+func (d *Driver) Finish(record *txn.Record) {
+	who := identity{record.ID, record.Digest}
+	d.mu.Lock()
+	_, busy := d.adopted[who]
+	if !busy {
+		d.adopted[who] = struct{}{}
+		d.counters.Adopted++
+	}
+	d.mu.Unlock()
+	if !busy {
+		r := d.newRun(who, record.Groups)
+		r.mu.Lock()
+		r.advanceAndUnlock()
+	}
+}
+
+// forgetLater has a committed part's record deleted at the next Flush. The caller holds mu.
+func (d *Driver) forgetLater(group []byte, id txn.ID) {
+	step := d.forgetting[string(group)]
+	if step == nil || len(step.Forget) == maxForgotten {
+		step = &api.Step{Verb: api.Verb_VERB_FORGET, Group: slices.Clone(group)}
+		d.forgets, d.forgetting[string(group)] = append(d.forgets, step), step
+	}
+	step.Forget = append(step.Forget, id[:])
+}
+
+// Flush deletes the records of the transactions that have ended since the last call, with one
+// write for each key group. If that fails, the leaseholders will have it done again.
+func (d *Driver) Flush() {
+	d.mu.Lock()
+	steps := d.forgets
+	d.forgets = nil
+	clear(d.forgetting)
+	d.mu.Unlock()
+	for _, step := range steps {
+		req := txn.Request(txn.ID(step.Forget[0]), step)
+		req.Background = true
+		d.cfg.Send(req, func(*api.Response) {})
+	}
+}
+
+// Counters returns the counts so far.
+func (d *Driver) Counters() Counters {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.counters
+}

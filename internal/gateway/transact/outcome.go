@@ -1,0 +1,119 @@
+package transact
+
+import (
+	"fmt"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+// outcome returns the caller's answer, or nil if it is too early for one.
+//
+// A commit is reported only once every part has applied, so that even a request which overtakes
+// sees it. A refusal is reported once every part has voted, so that each repeat gets the same reason.
+func (r *run) outcome(verdict api.Verb) *api.Response {
+	some := func(standing api.Standing) bool {
+		return r.find(func(v *api.Vote) bool { return v.GetStanding() == standing }) >= 0
+	}
+	switch {
+	case r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Committed || v.Result == nil }) < 0:
+		return r.committed()
+	case some(txn.Refused) && !some(txn.Committed) && (r.ended || !some(api.Standing_STANDING_UNSPECIFIED)):
+		return r.refused()
+	case !r.ended:
+		return nil
+	case verdict == api.Verb_VERB_FORGET:
+		return r.forgotten()
+	}
+	return failure(api.Code_CODE_OUTCOME_UNKNOWN, "the transaction is unfinished, and the cluster will finish it when it can"+r.trouble())
+}
+
+func failure(code api.Code, message string) *api.Response {
+	return &api.Response{Error: &api.Error{Code: code, Message: message}}
+}
+
+// trouble tells of a step that has failed, if any has, as the end of a sentence.
+func (r *run) trouble() string {
+	for _, p := range r.parts {
+		if p.failure != nil {
+			return fmt.Sprintf(": key group %q: %s", p.group, p.failure.Message)
+		}
+	}
+	return ""
+}
+
+func (r *run) committed() *api.Response {
+	result := &api.TransactionResult{Committed: true, CommitTime: int64(r.poll.CommitTime()), Parts: make([]*api.PartResult, len(r.parts))}
+	for i := range r.parts {
+		result.Parts[i] = r.parts[i].result()
+	}
+	return r.respond(result)
+}
+
+func (p *part) result() *api.PartResult {
+	a := p.answer
+	return &api.PartResult{
+		Result: a.Vote.Result, Revision: a.Vote.Revision,
+		RangeId: a.RangeId, LeaseSequence: a.LeaseSequence, NodeId: a.NodeId, RecoveryEpoch: a.RecoveryEpoch,
+	}
+}
+
+// respond answers in the name of the first part's holder, so the caller sends its next transaction there.
+func (r *run) respond(result *api.TransactionResult) *api.Response {
+	first := r.parts[0].answer
+	return &api.Response{
+		Result:   &api.BatchResult{Succeeded: result.Committed, Results: []*api.OpResult{{Transaction: result}}},
+		Revision: first.GetVote().GetRevision(),
+		RangeId:  first.GetRangeId(), LeaseSequence: first.GetLeaseSequence(), NodeId: first.GetNodeId(), RecoveryEpoch: first.GetRecoveryEpoch(),
+	}
+}
+
+// refused prefers a part's own reason to that of one which only gave way.
+func (r *run) refused() *api.Response {
+	i := r.find(func(v *api.Vote) bool { return v.GetStanding() == txn.Refused && (v.Result != nil || v.Error != nil) })
+	if i < 0 {
+		for _, p := range r.parts {
+			if code := p.failure.GetCode(); code == api.Code_CODE_DISK_FULL || code == api.Code_CODE_INVALID || code == api.Code_CODE_OLDER_EPOCH {
+				return failure(code, "the transaction had no effect"+r.trouble()) // A new ID would fare no better.
+			}
+		}
+		return failure(api.Code_CODE_ABORTED, "the transaction gave way to another or met a fault, and had no effect"+r.trouble())
+	}
+	if why := r.parts[i].answer.Vote.Error; why != nil {
+		return &api.Response{Error: &api.Error{Code: why.Code, Message: why.Message, Op: why.Op, Part: uint32(i)}}
+	}
+	result := &api.TransactionResult{FailedPart: uint32(i), Parts: make([]*api.PartResult, len(r.parts))}
+	for j := range result.Parts {
+		result.Parts[j] = new(api.PartResult)
+	}
+	result.Parts[i] = r.parts[i].result()
+	return r.respond(result)
+}
+
+// forgotten answers for a transaction that is over, and of which too little is remembered.
+func (r *run) forgotten() *api.Response {
+	resp := failure(api.Code_CODE_ID_TOO_OLD,
+		"the request ID is too old to be remembered, or older than a recovery or restore: the transaction may have applied")
+	if r.poll.Untouched() {
+		// This attempt has done nothing, so a caller that has made no other may take a new ID.
+		for _, p := range r.parts {
+			resp.Error.IdUnixMilli = max(resp.Error.IdUnixMilli, p.answer.Vote.Error.GetIdUnixMilli())
+		}
+	}
+	return resp
+}
+
+func (d *Driver) count(outcome *api.Response) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch code := outcome.Error.GetCode(); {
+	case outcome.Result.GetSucceeded():
+		d.counters.Committed++
+	case code == api.Code_CODE_ABORTED:
+		d.counters.Aborted++
+	case code == api.Code_CODE_OUTCOME_UNKNOWN, code == api.Code_CODE_ID_TOO_OLD:
+		d.counters.Unknown++
+	default:
+		d.counters.Declined++
+	}
+}

@@ -1,0 +1,168 @@
+package transact
+
+import (
+	"sync"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+// run is one attempt to take a transaction to its end. It is over when no step is in flight.
+type run struct {
+	driver *Driver
+	identity
+	// caller has what the steps take over from the caller's request. It is nil if a leaseholder asked for the run.
+	caller *api.Request
+
+	mu    sync.Mutex
+	poll  txn.Poll
+	parts []part
+	// awaited counts the steps in flight.
+	awaited int
+	// answer is nil once the caller has had one. ended means that every part has been resolved.
+	answer func(*api.Response)
+	ended  bool
+}
+
+// part is what a run knows of one part.
+type part struct {
+	group []byte
+	// prepare is the caller's part, until it has been sent.
+	prepare *api.Step
+	// sent is the last step to be sent. Each is sent once, since Config.Send retries.
+	sent api.Verb
+	// answer has the part's latest vote, or its first final one. failure is the error of the last step that got none.
+	answer  *api.Response
+	failure *api.Error
+}
+
+func (p *part) standing() api.Standing { return p.answer.GetVote().GetStanding() }
+
+func (d *Driver) newRun(who identity, groups [][]byte) *run {
+	r := &run{driver: d, identity: who, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
+	for i, group := range groups {
+		r.parts[i].group = group
+	}
+	return r
+}
+
+func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
+	r.mu.Lock()
+	r.awaited--
+	if p := &r.parts[i]; resp.Vote == nil {
+		p.failure = resp.Error
+	} else if r.poll.Hear(i, asked, resp.Vote); p.standing() < txn.Committed {
+		p.answer = resp
+	}
+	r.advanceAndUnlock()
+}
+
+// advanceAndUnlock does whatever the answers so far call for.
+func (r *run) advanceAndUnlock() {
+	verdict := r.poll.Verdict()
+	var sends []func()
+	for i := range r.parts {
+		if req := r.next(i, verdict); req != nil {
+			verb := r.parts[i].sent
+			sends = append(sends, func() { r.driver.cfg.Send(req, func(resp *api.Response) { r.hear(i, verb, resp) }) })
+		}
+	}
+	r.awaited += len(sends)
+	if !r.ended && (verdict == api.Verb_VERB_FORGET || r.awaited == 0) {
+		r.end(verdict)
+	}
+	answer, outcome := r.answer, (*api.Response)(nil)
+	if answer != nil {
+		if outcome = r.outcome(verdict); outcome != nil {
+			r.answer = nil
+		}
+	}
+	r.mu.Unlock()
+
+	for _, send := range sends {
+		send()
+	}
+	if outcome != nil {
+		r.driver.count(outcome)
+		answer(outcome)
+	}
+}
+
+// next returns the step that is due for a part, or nil.
+func (r *run) next(i int, verdict api.Verb) *api.Request {
+	p := &r.parts[i]
+	step := p.prepare
+	switch {
+	case step != nil:
+		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
+	case verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
+		return nil
+	case verdict == api.Verb_VERB_INQUIRE && p.sent == api.Verb_VERB_PREPARE && p.failure == nil:
+		return nil // An inquiry would abort a prepare that is only waiting for its turn.
+	default:
+		step = &api.Step{Verb: verdict}
+		if verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT {
+			step.CommitTime = int64(r.poll.CommitTime())
+		}
+	}
+	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb
+	req := txn.Request(r.id, step)
+	if req.Caller = r.caller.GetCaller(); i == 0 && step.Verb == api.Verb_VERB_PREPARE {
+		req.RecoveryEpoch, req.ProvedEpoch = r.caller.RecoveryEpoch, r.caller.ProvedEpoch // They are about the first key.
+	}
+	return req
+}
+
+// end follows the last resolution, or else the failure of the last step that could be sent.
+func (r *run) end(verdict api.Verb) {
+	d, resolved := r.driver, verdict == api.Verb_VERB_FORGET
+	r.ended = true
+	torn := r.torn()
+	if resolved && torn != nil {
+		d.cfg.Logger.Error("a transaction has committed, and a recovery or restore may have lost its part in one key group",
+			"transaction", r.id.String(), "group", keys.Text(torn.group))
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if r.caller == nil {
+		delete(d.adopted, r.identity)
+	}
+	if !resolved {
+		return
+	}
+	if torn != nil {
+		d.counters.Torn++
+	}
+	for i := range r.parts {
+		if r.poll.Needs(i, verdict) {
+			d.forgetLater(r.parts[i].group, r.id)
+		}
+	}
+}
+
+// torn returns a part that may be missing from a transaction that has committed, or nil. A restored
+// range has forgotten its finished parts too, but a backup is of one instant, so it has their writes.
+func (r *run) torn() *part {
+	if r.find(func(v *api.Vote) bool { return v.GetStanding() == txn.Committed }) < 0 {
+		return nil
+	}
+	i := r.find(func(v *api.Vote) bool {
+		standing := v.GetStanding()
+		return standing == txn.Refused || standing == txn.Lost && v.RecoveryEpoch != 0 || standing == txn.Committed && v.Error != nil
+	})
+	if i < 0 {
+		return nil
+	}
+	return &r.parts[i]
+}
+
+// find returns the position of the first part whose vote, which may be nil, matches. It returns -1 if none does.
+func (r *run) find(matches func(*api.Vote) bool) int {
+	for i := range r.parts {
+		if matches(r.parts[i].answer.GetVote()) {
+			return i
+		}
+	}
+	return -1
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/gateway/transact"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+	"tallybrook.example/leasekeeper/internal/store/participant"
+)
+
+// newTransactionDriver needs no router yet, since it sends nothing until the node runs.
+func (m *member) newTransactionDriver() *transact.Driver {
+	m.store.Server.Locks.Finish = func(record *txn.Record) {
+		// During a restore, the transaction's other parts may not have been loaded yet.
+		if m.closed() == "" {
+			m.transactions.Finish(record)
+		}
+	}
+	return transact.New(transact.Config{Send: m.sendStep, Now: m.sampled().Now, Version: m.version, Logger: m.log})
+}
+
+func (m *member) sendStep(req *api.Request, done func(*api.Response)) {
+	ctx, cancel := context.WithTimeout(context.Background(), transact.StepTimeout)
+	m.router.Start(ctx, req, func(resp *api.Response, err error) {
+		cancel()
+		if failure, failed := errors.AsType[*router.Error](err); failed {
+			resp = &api.Response{Error: failure.Proto()}
+		}
+		done(resp)
+	})
+}
+
+func (m *member) tendTransactions(ctx context.Context) {
+	for system.Pause(ctx, participant.TendEvery) {
+		m.store.Server.Locks.Tend(m.cfg.Clock.Now().Mono)
+		m.transactions.Flush()
+	}
+}
