@@ -48,6 +48,10 @@ func (w *world) rage(length time.Duration) {
 		w.upgrade(length)
 	}
 	w.clients.begin(pick(w, 5, 30, 60))
+	if w.chance(0.5) {
+		w.bank.stragglers = true
+		w.bank.begin(pick(w, 3, 10, 25), pick(w, 3, 8, 20))
+	}
 	w.advance(length)
 	c.over = true
 }

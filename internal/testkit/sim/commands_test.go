@@ -134,7 +134,7 @@ func (s *script) cluster(args []string) {
 
 func (s *script) finalize(args []string) {
 	for _, m := range s.some(args[0]) {
-		m.gate.Raise(version.Latest)
+		m.finalize()
 	}
 }
 

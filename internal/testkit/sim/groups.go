@@ -34,6 +34,8 @@ const (
 	countKey = "n"
 	valueKey = "x"
 	endKey   = "y"
+	// bankKey starts the keys of an account, in the groups that have one.
+	bankKey = "z/"
 )
 
 var groupNames = func() (names [allGroups][]byte) {

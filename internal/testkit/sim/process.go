@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
@@ -25,6 +26,7 @@ type process struct {
 	*machine
 	store  *store.Store
 	engine *state.Engine
+	driver *transact.Driver
 	// dead means that nothing it does is seen any more, and stopped that it takes no input.
 	dead, stopped bool
 
@@ -84,6 +86,7 @@ func (m *machine) start() {
 	if m.marker.confirmed {
 		p.store.Peers.Confirm()
 	}
+	p.startDriver()
 	p.turn()
 	p.sampleClock()
 	p.heartbeat()

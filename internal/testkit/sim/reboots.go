@@ -100,7 +100,15 @@ func (w *world) upgrade(within time.Duration) {
 	for _, m := range w.machines {
 		w.after(first+w.between(0, spread), func() {
 			m.note(0, "%v learns that the upgrade is final", m)
-			m.gate.Raise(version.V3)
+			m.finalize()
 		})
 	}
+}
+
+// finalize tells the node that the upgrade is final. A real upgrade has raised every member's floor by then.
+func (m *machine) finalize() {
+	for _, member := range m.machines {
+		member.gate.Advance(version.Stage{Floor: version.Latest})
+	}
+	m.gate.Raise(version.Latest)
 }

@@ -25,6 +25,7 @@ type Tally struct {
 	Elapsed                                 time.Duration
 	Turns, Faults, OldDisks, Confirmations  uint64
 	Operations, UnknownOutcomes             uint64
+	Transactions, Aborts, Adoptions         uint64
 	Acquisitions, Moves, Splits             uint64
 	MembershipSteps, Snapshots, Checkpoints uint64
 
@@ -48,6 +49,9 @@ func (t *Tally) Add(other Tally) {
 	t.Operations += other.Operations
 	t.UnknownOutcomes += other.UnknownOutcomes
 	t.Acquisitions += other.Acquisitions
+	t.Transactions += other.Transactions
+	t.Aborts += other.Aborts
+	t.Adoptions += other.Adoptions
 	t.Moves += other.Moves
 	t.Splits += other.Splits
 	t.MembershipSteps += other.MembershipSteps

@@ -24,6 +24,7 @@ const (
 func (w *world) ease() {
 	w.note(0, "faults ease")
 	w.clients.end()
+	w.bank.end()
 	w.heal()
 	w.operator.idle = false
 	w.gaps.begin(0)
@@ -119,12 +120,14 @@ func (w *world) settle() {
 	w.insist(eased+homeLimit-w.now, w.awayFromHome)
 	w.insist(repairLimit, w.unrepaired)
 	w.insist(repairLimit, w.untidy)
+	w.insist(repairLimit, w.bank.unfinished)
 	// Followers hear of the last write's commit with the next renewal.
 	w.insist(userLimit, w.diverged)
 	for _, p := range w.running() {
 		w.replicas.audit(p)
 	}
 	w.owners.judge(w)
+	w.bank.judge()
 	for g := range everyGroup.all() {
 		desc := w.operator.rangeOf(g)
 		if err := checkGroup(g, w.clients.history, w.find(desc.Replicas[0].Node).stored(desc, g)); err != nil {
