@@ -97,7 +97,11 @@ func ParseIdentity(path string, file []byte) (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	all = slices.DeleteFunc(all, func(cert *x509.Certificate) bool { return cert.IsCA })
+	// OpenSSL marks a certificate as an authority's unless told not to, and one with a role works all the same.
+	all = slices.DeleteFunc(all, func(cert *x509.Certificate) bool {
+		role, _ := hasRole(cert)
+		return cert.IsCA && role == Nobody
+	})
 	switch all = slices.CompactFunc(all, (*x509.Certificate).Equal); len(all) {
 	case 0:
 		return nil, fmt.Errorf("%s is an authority's certificate: to shut out all that it has signed, replace the authority", path)

@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
+	"encoding/pem"
 	"os"
 	"slices"
 	"strings"
@@ -143,4 +144,13 @@ func FuzzForeignBytesAreNeitherASignatureNorAnEmptyListOfCertificates(f *testing
 			t.Error("they were taken")
 		}
 	})
+}
+
+func TestAClientsCertificateThatIsMarkedAsAnAuthoritysCanBeRevoked(t *testing.T) {
+	ca := newAuthority(t)
+	template := must(Identity{Role: Client}.template())
+	template.IsCA = true
+	file := pem.EncodeToMemory(&pem.Block{Type: certBlock, Bytes: must(ca.sign(template, ca.cert.PublicKey, in(1)))})
+	_, err := ParseIdentity("client.crt", file)
+	expect(t, err, "")
 }
