@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/stats"
@@ -416,5 +417,27 @@ func TestALearnerThatMeetsAnotherHistorysTombstoneIsReportedAndWorksUnderANewID(
 	c.await("a snapshot", func() bool { return joiner.Replicas.Get(theRange) != nil })
 	if c.advance(time.Second); refused() {
 		t.Error("the new learner counts as refused")
+	}
+}
+
+// A replica also stops for an unacknowledged write that a new recovery epoch lacks. If its node's other
+// snapshots were then doubted, each would stop the replica that it was sent to.
+func TestAStoppedReplicaCastsDoubtOnOtherRangesOnlyWhereDisksAreTrusted(t *testing.T) {
+	for _, trusted := range []bool{false, true} {
+		c, _ := newSite(t, voters(3)...)
+		for _, n := range c.nodes {
+			n.loop.Incarnation, n.loop.TrustDisk = proof.NewIncarnation(uint64(n.loop.Node)<<8, false), trusted
+			c.boot(n, c.image(n))
+		}
+		c.advance(5 * time.Second)
+		holder := c.holderAmong(c.nodes...)
+		holder.Replicas.Split(theRange, []byte("m"), theRange+1, c.must)
+		n := c.other(holder)
+		c.await("the split", func() bool { return n.Replicas.Get(theRange+1) != nil })
+		n.Lifecycle.StopForked(n.Replicas.Get(theRange))
+		c.await("the replica to stop", func() bool { return n.Monitor.Status().Forked == 1 })
+		if got := n.Lifecycle.SendsDoubted(n.Replicas.Get(theRange + 1)); got != trusted {
+			t.Errorf("with trusted disks %t, the other range's snapshots are doubted: %t", trusted, got)
+		}
 	}
 }

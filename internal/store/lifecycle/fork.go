@@ -8,11 +8,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
@@ -35,11 +37,14 @@ func (s *Service) Doubt(remote ranges.NodeID) { s.loop.Post(func() { s.NoteOldDi
 
 // NoteOldDisk is Doubt for the loop.
 func (s *Service) NoteOldDisk(remote ranges.NodeID) {
-	// Where a restarted disk has to be proved current, an old one cannot have counted.
-	trusted := s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs)
-	if trusted && !slices.Contains(s.forks.oldDisks, remote) {
+	if s.trustsDisks() && !slices.Contains(s.forks.oldDisks, remote) {
 		s.forks.oldDisks = append(s.forks.oldDisks, remote)
 	}
+}
+
+// trustsDisks reports whether an old disk can have counted. It cannot where a restarted disk has to be proved current.
+func (s *Service) trustsDisks() bool {
+	return s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs)
 }
 
 // Doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
@@ -54,9 +59,14 @@ func (s *Service) Doubted(r *replicas.Replica) bool {
 
 // SendsDoubted reports whether the replica's snapshots may be of another history than what they would replace.
 // If a replica on this node has stopped, this one may have been split from it after the fork.
+//
+// Where no disk is trusted there are no forks. A replica stops there only because it has a write that a new
+// recovery epoch lacks, and that says nothing of the node's other ranges.
 func (s *Service) SendsDoubted(r *replicas.Replica) bool {
+	trusted := s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 	return s.Doubted(r) || slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
-		return stopped(&m) && !r.State.Desc.Overrides(m.State.Desc)
+		mayHaveForked := trusted || m.State.Roll == proof.Roll{} // That roll is from before an upgrade was final.
+		return stopped(&m) && mayHaveForked && !r.State.Desc.Overrides(m.State.Desc)
 	})
 }
 
