@@ -37,11 +37,16 @@ func (r *Replica) noteReply(from ranges.ReplicaID) {
 	}
 }
 
-// mayVote reports whether a member can be expected to take part in an election. A node that is heard
-// may have no replica to vote with, and no room for one. A straggler's vote would elect a leader to no purpose.
+// mayVote reports whether a member's vote can be expected, and would be of use. A straggler's would elect a leader to no purpose.
 func (r *Replica) mayVote(member ranges.Replica) bool {
+	return r.answers(member) && !slices.Contains(r.stragglers(), member.ID)
+}
+
+// answers reports whether a member can be expected to take part in an election. A node that is heard
+// may have no replica to vote with, and no room for one.
+func (r *Replica) answers(member ranges.Replica) bool {
 	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !slices.Contains(r.proving.replied, member.ID)
-	return r.Set.Peers.Hears(member) && !ignoresUs && !slices.Contains(r.stragglers(), member.ID)
+	return r.Set.Peers.Hears(member) && !ignoresUs
 }
 
 // Claim implements consensus.Owner.
@@ -106,7 +111,11 @@ func (r *Replica) enrolled(member ranges.Replica) bool {
 // since the range must then start a new recovery epoch.
 func (r *Replica) considerOverride() {
 	r.proving.pending, r.proving.overrideTerm = r.loggedNames(), 0
-	if desc := r.State.Desc; !r.doubtsIf(false).Quorum(desc, r.mayVote) && r.Doubts().Quorum(desc, r.mayVote) {
+	needsWord := func(votes func(ranges.Replica) bool) bool {
+		return !r.doubtsIf(false).Quorum(r.State.Desc, votes) && r.Doubts().Quorum(r.State.Desc, votes)
+	}
+	// A straggler may have recovered, which only a new leader can find out.
+	if needsWord(r.mayVote) || needsWord(r.answers) {
 		r.proving.overrideTerm = r.Group.Standing().Term + 1
 	}
 }

@@ -1,0 +1,11 @@
+# A range stayed down after its disks were confirmed
+
+An unrelated change shifted the simulation's random draws, and 4 of 1,100 seeds then failed. The 500 fixed seeds had passed by luck.
+Each failure followed a lost disk and a correct `node confirm`. No write was lost. The two that were traced had different causes.
+
+| What happened | Cause | Fix | Test |
+|---|---|---|---|
+| Replicas of unrelated ranges stopped, one after another, until a range needed `recover` | A replica stops when a new epoch lacks one of its writes, even an unacknowledged one. Any stopped replica made all its node's snapshots doubted, and a doubted snapshot stops its receiver | That doubt now spreads only where disks are trusted, since only there can a range fork | `TestAStoppedReplicaCastsDoubtOnOtherRangesOnlyWhereDisksAreTrusted` |
+| Three live voters elected nobody | The only log that could win had noted a voter as taking no entries. Without that voter it saw no quorum to ask the operator's word for, and only a leader could have learned that the voter had recovered | A candidate also uses the word when it could not be elected at all without it | `bug_straggler_reboots` |
+
+The first guess for the first row was that the replica should not have stopped at all. It should: it cannot tell whether the operator was right.
