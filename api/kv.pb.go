@@ -362,7 +362,13 @@ type Responses struct {
 	// stand, but the frame is no reason to go on waiting for the others.
 	Stalled bool `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// A reading made after Requests.sample_clock arrived.
-	Clock         *ClockSample `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	Clock *ClockSample `protobuf:"bytes,4,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The caller should keep at most this many requests unanswered, plus as many as were
+	// answered in the last 200 ms, plus those that are parked. A node that is full refuses
+	// any more with CODE_OVERLOADED. If it is 0, as from release 0.2, take it for 512.
+	SpareWindow uint32 `protobuf:"varint,70,opt,name=spare_window,json=spareWindow,proto3" json:"spare_window,omitempty"`
+	// How many of the stream's requests wait for something other than this node, such as a lease.
+	Parked        uint32 `protobuf:"varint,71,opt,name=parked,proto3" json:"parked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -423,6 +429,20 @@ func (x *Responses) GetClock() *ClockSample {
 		return x.Clock
 	}
 	return nil
+}
+
+func (x *Responses) GetSpareWindow() uint32 {
+	if x != nil {
+		return x.SpareWindow
+	}
+	return 0
+}
+
+func (x *Responses) GetParked() uint32 {
+	if x != nil {
+		return x.Parked
+	}
+	return 0
 }
 
 // ClockSample is one reading of the monotonic clock of one start of a node.
@@ -586,6 +606,9 @@ type Request struct {
 	ProvedEpoch *EpochSpan `protobuf:"bytes,95,opt,name=proved_epoch,json=provedEpoch,proto3" json:"proved_epoch,omitempty"`
 	// Fill in Response.epoch_span even if recovery_epoch is the range's.
 	WantEpochSpan bool `protobuf:"varint,96,opt,name=want_epoch_span,json=wantEpochSpan,proto3" json:"want_epoch_span,omitempty"`
+	// Set by a node on a small request that others wait for. It needs no room in a window,
+	// runs first, and is not refused for load. What a client puts here is ignored.
+	Urgent        bool `protobuf:"varint,70,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +730,13 @@ func (x *Request) GetProvedEpoch() *EpochSpan {
 func (x *Request) GetWantEpochSpan() bool {
 	if x != nil {
 		return x.WantEpochSpan
+	}
+	return false
+}
+
+func (x *Request) GetUrgent() bool {
+	if x != nil {
+		return x.Urgent
 	}
 	return false
 }
@@ -1710,13 +1740,15 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x17leasekeeper/v1/kv.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\"b\n" +
 	"\bRequests\x123\n" +
 	"\brequests\x18\x01 \x03(\v2\x17.leasekeeper.v1.RequestR\brequests\x12!\n" +
-	"\fsample_clock\x18\x02 \x01(\bR\vsampleClock\"\xaf\x01\n" +
+	"\fsample_clock\x18\x02 \x01(\bR\vsampleClock\"\xea\x01\n" +
 	"\tResponses\x126\n" +
 	"\tresponses\x18\x01 \x03(\v2\x18.leasekeeper.v1.ResponseR\tresponses\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x02 \x01(\x03R\tunixMilli\x12\x18\n" +
 	"\astalled\x18\x03 \x01(\bR\astalled\x121\n" +
-	"\x05clock\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x05clock\"V\n" +
+	"\x05clock\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x05clock\x12!\n" +
+	"\fspare_window\x18F \x01(\rR\vspareWindow\x12\x16\n" +
+	"\x06parked\x18G \x01(\rR\x06parked\"V\n" +
 	"\vClockSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x14\n" +
@@ -1724,7 +1756,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x06R\amachine\"\xed\x03\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\"\x85\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1740,7 +1772,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x06caller\x18\r \x01(\aR\x06caller\x12%\n" +
 	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\x12<\n" +
 	"\fproved_epoch\x18_ \x01(\v2\x19.leasekeeper.v1.EpochSpanR\vprovedEpoch\x12&\n" +
-	"\x0fwant_epoch_span\x18` \x01(\bR\rwantEpochSpan\"@\n" +
+	"\x0fwant_epoch_span\x18` \x01(\bR\rwantEpochSpan\x12\x16\n" +
+	"\x06urgent\x18F \x01(\bR\x06urgent\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +

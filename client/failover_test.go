@@ -219,30 +219,6 @@ func TestOverloadStartsNoRetryStorm(t *testing.T) {
 	}
 }
 
-// The node takes a write only just after a read, as if it worked in
-// short spells. A backoff of 500 ms or more misses every one.
-func TestRequestThatHasLongBackedOffFollowsTheNextResult(t *testing.T) {
-	c, kv := start(t)
-	const refusals, spell = 7, 150 * time.Millisecond
-	var attempts atomic.Int32
-	var servedAt atomic.Int64
-	c.nodes[1].set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
-		switch {
-		case req.Id == nil:
-			servedAt.Store(time.Now().UnixNano())
-			serve(done)
-		case time.Since(time.Unix(0, servedAt.Load())) < spell:
-			serve(done)
-		default:
-			refuse(api.Code_CODE_OVERLOADED)(req, done, serve)
-			if attempts.Add(1) >= refusals {
-				time.AfterFunc(spell, func() { _, _ = kv.Get(t.Context(), "n") })
-			}
-		}
-	})
-	incrementVia(t, kv, 1, 1)
-}
-
 func TestResultsDoNotEndTheBackoffOfRequestsThatAreAlwaysRefused(t *testing.T) {
 	c, kv := start(t)
 	var refused atomic.Int32

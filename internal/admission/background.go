@@ -24,8 +24,7 @@ func (c *Controller) Busy() bool {
 	now := c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(graceMemory, now) || c.backlog.Strain() >= health.Strained ||
-		c.queues.writes.shrunkAt != 0 && now.Sub(c.queues.writes.shrunkAt) < graceMemory
+	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(graceMemory, now) || c.backlog.Strain() >= health.Strained
 }
 
 // Share returns how much background work to do now, of the usual amount.

@@ -12,6 +12,8 @@ type caller struct {
 	tickets int
 	held    [classes]int64
 	lanes   [classes]lane
+	// open counts those that take room in its window.
+	open int
 }
 
 // callers has those of a client's callers that have a request.

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // class says which queue a request waits in.
@@ -39,12 +38,15 @@ func (k class) lengthened() class {
 	return longRead
 }
 
+// NeedsRoom reports whether a request counts in its caller's window. Any other is of the system class.
+func NeedsRoom(req *api.Request) bool { return req.Space != api.Space_SPACE_SYSTEM && !req.Urgent }
+
 // classify looks no further than it must, since the request has not been checked yet. A
 // wrong guess costs only fairness, because the work is metered whatever its class.
 func classify(req *api.Request, size int) class {
 	k := read
 	switch ops := req.GetBatch().GetThenOps(); {
-	case req.Space == api.Space_SPACE_SYSTEM, batch.Resolves(req.Batch):
+	case !NeedsRoom(req):
 		return system
 	case req.Id != nil:
 		k = write

@@ -19,6 +19,12 @@ type Client struct {
 	gone   atomic.Bool
 	// gathers means that unread counts in memory.gathered too.
 	gathers atomic.Bool
+	// parked counts its parked requests, and toldParked is that count as Window last gave it.
+	parked, toldParked atomic.Int64
+
+	// open and openCallers are its parts of the counts in windows.
+	open, openCallers int
+	answers           Recent
 
 	flows                [classes]flow
 	callers              callers
@@ -56,6 +62,7 @@ func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Ref
 	}
 	c.memory.requests += t.size
 	t.caller.held[t.class] += t.size
+	t.stand(open)
 	c.queues.add(t, t.class, now)
 	return nil
 }

@@ -33,8 +33,9 @@ type Config struct {
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	clock  clock.Clock
-	memory memory
+	clock   clock.Clock
+	memory  memory
+	windows windows
 	// refusals and slices only rise.
 	refusals, slices atomic.Uint64
 

@@ -198,32 +198,6 @@ func TestBacklogHoldsBackLongWritesFirst(t *testing.T) {
 	}
 }
 
-func TestSlowWritesLowerTheLimitOnlyForWantOfCPU(t *testing.T) {
-	const inFlight = 400
-	for shortOfCPU, want := range map[bool]int{false: inFlight, true: inFlight * 3 / 4} {
-		n := newNode(t, 0)
-		cl := n.NewClient(nil)
-		n.add(cl, "", post, inFlight)
-		slow := n.start()
-		n.advance(slowWrite + 1)
-		n.EndRound(Round{Ended: n.now(), KeptUp: true, ShortOfCPU: shortOfCPU})
-		for _, j := range slow {
-			j.Finish(0)
-		}
-		n.add(cl, "", post, inFlight)
-		quick := n.start()
-		if len(quick) != want || n.Busy() != shortOfCPU {
-			t.Errorf("short of CPU %v: %d started, want %d", shortOfCPU, len(quick), want)
-		}
-		for _, j := range quick {
-			j.Finish(0)
-		}
-		if n.add(cl, "", post, 2*inFlight); len(n.start()) <= want {
-			t.Errorf("short of CPU %v: quick writes left the limit at %d", shortOfCPU, want)
-		}
-	}
-}
-
 func TestCostlyRequestRunsAgainAmongTheFewLongOnes(t *testing.T) {
 	n := newNode(t, 0)
 	greedy, other := n.NewClient(nil), n.NewClient(nil)

@@ -66,7 +66,6 @@ type queues struct {
 
 	// window is the sum of each class's flows' windows.
 	window [classes]int64
-	writes writeLimit
 	long   longWindow
 	// longRunning counts the long requests that are using a CPU.
 	longSlots, longRunning int
@@ -158,7 +157,7 @@ func (c *Controller) choose() (k class, ok bool) {
 			return longRead, true
 		}
 	}
-	reads, writes := q.has(read), q.has(write) && q.writes.hasRoom() && c.backlog.takesWrite(q.window[write])
+	reads, writes := q.has(read), q.has(write) && c.backlog.takesWrite(q.window[write])
 	switch {
 	case (!reads && !writes || q.points >= pointsPerScan) && q.has(scan):
 		return scan, true

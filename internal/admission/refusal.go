@@ -36,6 +36,8 @@ var (
 	NoRoomForResponse = overloaded("responses that their callers have not read leave no memory for this one", longWait)
 	// NoRoomToArrive is for a call whose Arrival was refused.
 	NoRoomToArrive = overloaded("the memory for calls in flight is in use", longWait)
+	// BeyondWindow is for a request that Client.Room has no room for.
+	BeyondWindow = overloaded("too many of this caller's requests are unanswered", standingWait)
 
 	waitedTooLong     = overloaded("the request waited too long behind this client's others, or for the node to catch up", standingWait)
 	longWaitedTooLong = overloaded("the request is large or costly, and waited too long for its turn", longWait)
@@ -53,10 +55,15 @@ func (r *Refusal) Error() string { return r.reason }
 
 // Refuse counts a refusal, and returns the response that tells its caller.
 func (c *Controller) Refuse(r *Refusal) *api.Response {
+	return &api.Response{Error: c.RefuseMany(r, 1)}
+}
+
+// RefuseMany counts the refusals of several requests, and returns the error for their responses.
+func (c *Controller) RefuseMany(r *Refusal, requests int) *api.Error {
 	if r.code == api.Code_CODE_OVERLOADED {
-		c.CountRefusal()
+		c.refusals.Add(uint64(requests))
 	}
-	return &api.Response{Error: &api.Error{Code: r.code, Message: r.reason, RetryAfterMillis: uint32(r.retryAfter / time.Millisecond)}}
+	return &api.Error{Code: r.code, Message: r.reason, RetryAfterMillis: uint32(r.retryAfter / time.Millisecond)}
 }
 
 // CountRefusal is for a refusal for load that has no Response, such as that of a stream.

@@ -34,10 +34,11 @@ type Job interface {
 //
 // The methods that the store calls also take a nil Ticket, for a request that bypasses admission.
 type Ticket struct {
-	client *Client
-	caller *caller
-	job    Job
-	class  class
+	client   *Client
+	caller   *caller
+	job      Job
+	class    class
+	standing standing
 	// size is the request's memory, window its part of its flow's, and held that of its result.
 	size, window, held int64
 	// working is its part of memory.working.
@@ -54,11 +55,6 @@ type Ticket struct {
 func (t *Ticket) flow() *flow { return &t.client.flows[t.class] }
 
 func (t *Ticket) setWindow(bytes int64) {
-	if writes := &t.client.controller.queues.writes; t.window == 0 && bytes > 0 {
-		writes.inFlight++
-	} else if t.window > 0 && bytes == 0 {
-		writes.inFlight--
-	}
 	t.flow().window += bytes - t.window
 	t.client.controller.queues.window[t.class] += bytes - t.window
 	t.window = bytes
@@ -148,13 +144,18 @@ func (t *Ticket) Ran(result, logged int) {
 	t.occupy(window, int64(result))
 }
 
-// Park says that the request waits for a lease, and must not hold up others meanwhile.
+// Park says that the request waits for something other than this node's work, such as a lease,
+// and must not hold up others meanwhile. That lasts until it is queued again or finished.
 func (t *Ticket) Park() {
 	if t != nil {
 		c := t.client.controller
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		t.occupy(0, 0)
+		if t.stand(parked); t.client.WindowGrew() {
+			t.client.owed = true
+			t.client.signal()
+		}
 	}
 }
 
@@ -179,6 +180,7 @@ func (t *Ticket) requeue(k, turn class) {
 		t.caller.held[t.class] -= t.size
 		t.class = k
 		t.caller.held[t.class] += t.size
+		t.stand(open)
 		c.queues.add(t, turn, now)
 		c.dispatch()
 	}
@@ -198,10 +200,11 @@ func (t *Ticket) finish(cost int64) {
 	defer c.mu.Unlock()
 	c.memory.requests -= t.size
 	t.caller.held[t.class] -= t.size
+	t.stand(uncounted)
 	cl.callers.leave(t.caller)
+	now := c.gate.roundAt // which is recent enough, and saves reading the clock
+	cl.answers.Add(1, max(now, t.since))
 	if t.window > 0 {
-		now := c.gate.roundAt
-		c.queues.writes.finished(c.gate.shortOfCPU, t.since, now)
 		// A write that was refused or redirected says nothing of how long replication takes.
 		if t.ran && t.class == longWrite {
 			c.queues.long.finished(t.window, now.Sub(t.since), now)

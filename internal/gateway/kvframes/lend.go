@@ -60,7 +60,7 @@ func (l *lentStream) Take() (size, requests int, err error) {
 	case err != nil || k != kindMessage:
 		return 0, 0, s.hangUp()
 	}
-	if err := l.frame.decode(body); err != nil {
+	if err := l.frame.decode(s.ends.Session.Shed(body)); err != nil {
 		return 0, 0, err
 	}
 	s.ends.Name(frame)

@@ -116,17 +116,24 @@ func (s *serverStream) Send(frame *api.Responses) error {
 	return send(s.in.conn, messageHead, frame)
 }
 
-// Recv never returns io.EOF. That would say that the client still awaits its responses, and it has gone.
 func (s *serverStream) Recv() (*api.Requests, error) {
+	frame := new(api.Requests)
+	return frame, s.RecvMsg(&rpc.Sifted{Message: frame, Sift: func(all []byte) []byte { return all }})
+}
+
+// RecvMsg takes an *rpc.Sifted whose message is an *api.Requests. It never returns io.EOF.
+// That would say that the client still awaits its responses, and it has gone.
+func (s *serverStream) RecvMsg(into any) error {
+	sifted := into.(*rpc.Sifted)
 	if left, err := s.lend(); len(left) > 0 || err != nil {
-		return &api.Requests{Requests: left}, err
+		sifted.Message.(*api.Requests).Requests = left
+		return err
 	}
 	k, body, err := s.in.nextWithin(streamWait)
 	if err != nil || k != kindMessage {
-		return nil, s.hangUp()
+		return s.hangUp()
 	}
-	frame := &api.Requests{}
-	return frame, rpc.Decode(body, frame)
+	return sifted.Decode(body)
 }
 
 // hangUp follows a failure to receive. A Send may be waiting for a client that will never read.

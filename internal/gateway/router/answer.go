@@ -17,6 +17,7 @@ const readdressEvery = time.Second
 func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	c, awaited := a.call, a.call.current == a
 	a.settle()
+	a.earn(resp, now)
 	if r.superseded(a, awaited, resp, now) {
 		return
 	}
@@ -28,7 +29,6 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		}
 		resp.Tag, resp.Routes = c.req.Tag, c.directions()
 		r.finish(c, resp, nil)
-		r.recall(a.dest, now)
 		return
 	}
 
@@ -90,7 +90,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		if a.req.Forward {
 			c.noteTried(node) // it may be the detour that is full, and not the holder
 		}
-		r.backOff(c, r.bearer(a.dest, a.hint), now)
+		c.backOff(now)
 	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
 		c.noteTried(node)
 		if refusal.Code == api.Code_CODE_NOT_HOLDER {

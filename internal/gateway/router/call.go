@@ -47,8 +47,7 @@ type call struct {
 	retries   int
 	overloads int
 	newIDs    int
-	debt      debt // for its next attempt
-	sleep     sleep
+	owes      bool          // its next attempt is a reroute that has yet to be paid for
 	patience  time.Duration // for one attempt at a node that is working
 	fault     fault
 
@@ -80,8 +79,11 @@ type attempt struct {
 	call *call
 	dest *destination
 	hint *routes.Hint // that of the route that it took, if any
-	at   clock.Mono
-	sent bool // it may have reached the node
+	at   clock.Mono   // when it was made, or when it got room if it was held
+	sent bool         // it may have reached the node
+
+	stage  stage
+	window *window // nil if it needs no room
 }
 
 // route returns the entry for c's key, which may be a gap.
@@ -106,6 +108,7 @@ func (a *attempt) waited(now clock.Mono) time.Duration {
 func (a *attempt) settle() {
 	c := a.call
 	delete(a.dest.pending, a.req.Tag)
+	a.dest.windows.move(a, outside)
 	if c.current == a {
 		c.current = nil
 	} else {
@@ -137,7 +140,10 @@ func (c *call) noteTried(node ranges.NodeID) {
 }
 
 func (c *call) abandonAll() {
-	if c.current != nil {
+	if a := c.current; a != nil && a.stage == held && !a.dest.suspect {
+		c.fault = fault{code: api.Code_CODE_OVERLOADED, message: heldBack, node: a.dest.node}
+		a.settle()
+	} else if a != nil {
 		c.leave("no answer yet")
 	}
 	for len(c.left) > 0 {
@@ -166,7 +172,6 @@ func (r *Router) fail(c *call, cause error) {
 
 func (r *Router) finish(c *call, resp *api.Response, err error) {
 	c.abandonAll()
-	r.forgetOverloads(c)
 	c.finished, c.resp, c.err = true, resp, err
 	last := len(r.calls) - 1
 	r.calls[c.index] = r.calls[last]

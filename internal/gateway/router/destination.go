@@ -1,7 +1,6 @@
 package router
 
 import (
-	"container/list"
 	"maps"
 	"slices"
 
@@ -31,8 +30,7 @@ type destination struct {
 	gateway     bool // it is among gateways.all
 	member      bool // it was in the last list of the whole cluster
 	stamper     stamper
-	repeats     credit
-	sleepers    list.List  // of *call, in the order of their refusals
+	windows     windows
 	readdressed clock.Mono // when the directory was last asked for addr
 
 	// largeAt is when a large value last crossed the stream. It is zero once a later sample has come.
@@ -103,6 +101,10 @@ func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it
 	}
+	dest.windows.tidy(now)
 }
+
+// unanswered counts the pending attempts that the node has, or is about to be sent.
+func (dest *destination) unanswered() int { return len(dest.pending) - dest.windows.held }
 
 func (dest *destination) settled(a *attempt) bool { return dest.pending[a.req.Tag] == nil }

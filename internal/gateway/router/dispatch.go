@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // settling is how long a node that has come back is the last choice to go
@@ -155,9 +156,6 @@ const (
 )
 
 func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, now clock.Mono) {
-	if r.throttled(c, r.bearer(dest, hint), now) {
-		return
-	}
 	if c.id == nil && c.shape.Writes {
 		c.id = r.newID()
 	}
@@ -173,7 +171,7 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 	a.req = api.Request{
 		Tag: r.lastTag, Batch: c.req.Batch, Id: c.id, Space: c.req.Space,
 		Forward: by != direct, Unrouted: by == unrouted, Background: c.req.Background, WantRevision: c.req.WantRevision,
-		Caller: c.req.Caller,
+		Caller: c.req.Caller, Urgent: c.req.Urgent || batch.Resolves(c.req.Batch),
 	}
 	r.addEpoch(c, &a.req)
 	a.call, a.dest, a.hint, a.at = c, dest, hint, now

@@ -25,6 +25,8 @@ const (
 	firstPatience = time.Second
 	// promptRetries go out with no pause: a redirect or a dead node needs no more.
 	promptRetries = 3
+	// longestBackOff is short, since the range may meanwhile pass to a node that has room.
+	longestBackOff = time.Second
 )
 
 type sweeper struct {
@@ -36,12 +38,19 @@ type sweeper struct {
 // retry dispatches c again, after a pause once that has become a habit.
 func (r *Router) retry(c *call, now clock.Mono) {
 	c.retries++
-	c.owe(debt{owed: true})
-	if c.retries <= promptRetries && r.pay(c, now) {
+	c.owes = true
+	if c.retries <= promptRetries && r.pay(c) {
 		r.dispatch(c, now)
 		return
 	}
 	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, max(c.retries-promptRetries, 1)), c.longestPause(now))))
+}
+
+// backOff pauses c after a refusal for load, for at least as long as the node asked.
+func (c *call) backOff(now clock.Mono) {
+	c.overloads++
+	asked := min(time.Duration(c.fault.retryAfterMillis)*time.Millisecond, longestBackOff)
+	c.wake = now.Add(jitter(max(min(doubled(sweepEvery, c.overloads), longestBackOff), 2*asked)))
 }
 
 // longestPause is short while a failover may be about to end, and grows once
@@ -86,6 +95,10 @@ func (r *Router) sweep() {
 	for stop := max(s.left-sweepSlice, 0); s.left > stop; s.left-- {
 		r.check(r.calls[s.left-1], now)
 	}
+	// Room also comes without a frame, as calls end and refusals are forgotten.
+	for _, dest := range r.destinations {
+		r.release(dest, now)
+	}
 	if s.left > 0 {
 		end := monotonic()
 		rest := 2 * end.Sub(now)
@@ -106,17 +119,24 @@ func (r *Router) check(c *call, now clock.Mono) {
 		r.fail(c, c.ctx.Err())
 	case now >= c.deadline:
 		r.fail(c, context.DeadlineExceeded)
-	case a != nil && a.dest.suspect && (a.at < a.dest.lost || now.Sub(a.at) > silence):
+	case a != nil && a.forsaken(now):
 		c.leave("silent")
 		r.retry(c, now)
+	case a != nil && a.stage == held && c.relayed && now.Sub(a.at) > relayWait:
+		r.fail(c, nil)
 	case now < c.wake:
 	case a != nil:
 		r.checkSlow(a, now)
-	case !r.pay(c, now):
+	case !r.pay(c):
 		c.wake = now.Add(jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
 	}
+}
+
+// forsaken reports whether a's node has fallen silent since a was made, or has stayed so for too long.
+func (a *attempt) forsaken(now clock.Mono) bool {
+	return a.dest.suspect && (a.at < a.dest.lost || now.Sub(a.at) > silence)
 }
 
 // checkSlow leaves an attempt at a working node if the lease is known to be
@@ -126,7 +146,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case a.waited(now) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
+	case a.stage != held && a.waited(now) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
 		c.patience *= 2
 		c.leave("no answer yet")
 	default:
@@ -137,9 +157,9 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 }
 
 // moved reports whether a went to a holder that has since been replaced. An
-// attempt that is waiting for whoever holds the lease has nothing to gain.
+// attempt that is waiting at a node for whoever holds the lease has nothing to gain.
 func (r *Router) moved(a *attempt, now clock.Mono) bool {
-	if a.req.Forward || (a.call.oneHop && a.dest.node == r.cfg.Node) {
+	if a.req.Forward && a.stage != held || (a.call.oneHop && a.dest.node == r.cfg.Node) {
 		return false
 	}
 	hint := r.find(a.call, now).Hint()

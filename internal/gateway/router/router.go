@@ -5,6 +5,8 @@
 // is silent for 250 ms or says that it has stalled, and goes through another replica until
 // that node is heard again. An answer to any attempt counts, however late, so leaving a node
 // that was only slow loses nothing.
+//
+// A node is sent no more than its window allows. The rest of a backlog waits here, oldest first.
 package router
 
 import (
@@ -48,7 +50,6 @@ type Router struct {
 	lastTag          uint64
 	ids              idSource
 	reroutes, copies credit
-	overloaded       map[uint32]int // each caller's unfinished calls that have backed off
 	sweeper          sweeper
 	epochs           ranges.Epochs
 	seals            seals
@@ -58,7 +59,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(), overloaded: map[uint32]int{},
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(),
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   newDirectory(),
 			api.Space_SPACE_SYSTEM: newDirectory(),

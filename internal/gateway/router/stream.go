@@ -29,6 +29,12 @@ const (
 
 func (r *Router) enqueue(dest *destination, a *attempt) {
 	dest.pending[a.req.Tag] = a
+	if dest.windows.admit(a) {
+		r.transmitSoon(dest, a)
+	}
+}
+
+func (r *Router) transmitSoon(dest *destination, a *attempt) {
 	dest.queue = append(dest.queue, a)
 	dest.expect(a.at)
 	r.rouse(dest)
@@ -62,6 +68,7 @@ func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *
 	now := monotonic()
 	dest.stamper.breakOff()
 	dest.transit, dest.largeAt = transit{}, 0
+	dest.windows.spare, dest.windows.parked = 0, 0
 	if errors.Is(err, errIdle) {
 		// Whatever has been queued since then is still unsent.
 		if dest.open = false; len(dest.queue) > 0 || dest.probe {
@@ -183,7 +190,7 @@ func (r *Router) gather(dest *destination, lastFrame clock.Mono) {
 // ripe reports whether waiting would add nothing to the next frame. When no
 // answers are awaited, callers who send only after an answer are all queued.
 func (dest *destination) ripe() bool {
-	return len(dest.queue) == 0 || len(dest.queue) >= worthwhile || len(dest.pending) <= len(dest.queue)
+	return len(dest.queue) == 0 || len(dest.queue) >= worthwhile || dest.unanswered() <= len(dest.queue)
 }
 
 // drain takes the requests to send, and says whether to send a frame even if there are none
@@ -263,11 +270,13 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 			r.answered(a, resp, now)
 		}
 	}
+	dest.windows.hear(frame)
+	r.release(dest, now)
 	dest.connection.reviewRedial()
 	if dest.gathering {
 		r.rouse(dest)
 	}
-	if !frame.Stalled && len(dest.pending) > 0 {
+	if !frame.Stalled && dest.unanswered() > 0 {
 		dest.expect(now)
 	}
 }

@@ -16,9 +16,9 @@ func callerOf(ctx context.Context) admission.CallerID {
 }
 
 // name says who sent req. Only a node is believed when it names another, since a client that
-// claimed to be many would get the memory of many.
+// claimed to be many would get the memory of many. Nor may a client call its request urgent.
 func (s *Server) name(req *api.Request, sender admission.CallerID) {
 	if !s.cfg.System {
-		req.Caller = uint32(sender)
+		req.Caller, req.Urgent = uint32(sender), false
 	}
 }

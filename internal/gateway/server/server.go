@@ -217,8 +217,14 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	if drivable, ok := stream.(session.Drivable); ok {
 		drivable.Drive(session.Ends{Session: run, Name: name, Send: send})
 	}
+	sifted := &rpc.Sifted{Sift: run.Shed}
+	receive := func() (*api.Requests, error) {
+		frame := new(api.Requests)
+		sifted.Message = frame
+		return frame, stream.RecvMsg(sifted)
+	}
 	go func() {
-		if err := pump(stream.Recv, take); err != nil {
+		if err := pump(receive, take); err != nil {
 			stop(err)
 			return
 		}

@@ -104,7 +104,7 @@ func (s *Session) Flush(out Outlet, now clock.Mono) (again clock.Mono) {
 			again, s.beats.due = now.Add(beatEvery), true
 		}
 	}
-	due := s.beats.due || r.queue.len() > 0
+	due := s.beats.due || r.queue.len() > 0 || s.client.WindowGrew()
 	// Encoding and encrypting more than a frame would hold up the caller's other sessions.
 	brief := r.queued <= frameBytes
 	s.mu.Unlock()

@@ -78,12 +78,15 @@ func (codec) Marshal(v any) (mem.BufferSlice, error) {
 }
 
 func (c codec) Unmarshal(data mem.BufferSlice, v any) error {
+	buf := data.MaterializeToBuffer(buffers)
+	defer buf.Free() // UnmarshalVT copies what it keeps
+	if sifted, ok := v.(*Sifted); ok {
+		return sifted.Decode(buf.ReadOnlyData())
+	}
 	m, err := methodsOf(v)
 	if err != nil {
 		return err
 	}
-	buf := data.MaterializeToBuffer(buffers)
-	defer buf.Free() // UnmarshalVT copies what it keeps
 	if c.serving {
 		return Decode(buf.ReadOnlyData(), v.(proto.Message))
 	}

@@ -58,6 +58,16 @@ func Decode(data []byte, into proto.Message) error {
 	return m.UnmarshalVT(data)
 }
 
+// Sifted is given to a server stream's RecvMsg in place of Message, to drop parts of it unread.
+type Sifted struct {
+	Message proto.Message
+	// Sift returns what is to be decoded of data, which it must neither change nor keep.
+	Sift func(data []byte) []byte
+}
+
+// Decode decodes what Sift leaves of data.
+func (s *Sifted) Decode(data []byte) error { return Decode(s.Sift(data), s.Message) }
+
 // decodedBytes returns the most that data's parts add to its size once decoded, or the limit that it passes.
 func decodedBytes(data []byte, m proto.Message) (int, error) {
 	if len(data) < minCosted {
