@@ -13,6 +13,8 @@ const (
 	// On a busy node, background work goes at one part in backgroundShare of its pace. It
 	// never stops, so that a cluster which is always busy still repairs itself.
 	backgroundShare = 10
+	// A node counts as busy for busyFor after it has held requests back.
+	busyFor = time.Second
 	// maxRest keeps one slow step from putting work off for long after the load has gone.
 	maxRest = time.Second
 	// paceBytes is how much a paced writer takes between two looks at the load.
@@ -24,7 +26,7 @@ func (c *Controller) Busy() bool {
 	now := c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(graceMemory, now) || c.backlog.Strain() >= health.Strained
+	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(busyFor, now) || c.backlog.Strain() >= health.Strained
 }
 
 // Share returns how much background work to do now, of the usual amount.

@@ -36,7 +36,7 @@ func TestEachCallersRequestsAreRefusedByTheirOwnAge(t *testing.T) {
 	relay := n.NewClient(nil)
 	n.add(relay, "a", from(1, balance), 2)
 	n.add(relay, "b", from(2, balance), 2)
-	n.advance(burstWait)
+	n.advance(maxWait)
 	n.add(relay, "B", from(2, balance), 1)
 	n.add(relay, "C", from(3, balance), 1)
 	n.advance(1)

@@ -11,11 +11,9 @@ const (
 	// system requests go first, and are never held back or refused for users' load. The steps
 	// that end a transaction are among them, since locks are held until they have run.
 	system class = iota
-	// read and write are a few keys each, such as a balance and a post.
+	// read and write are quick, as a balance, a list and a post are.
 	read
 	write
-	// scan is a read that walks keys, such as a list.
-	scan
 	// longRead and longWrite are large, or have proved costly.
 	longRead
 	longWrite
@@ -44,14 +42,12 @@ func NeedsRoom(req *api.Request) bool { return req.Space != api.Space_SPACE_SYST
 // classify looks no further than it must, since the request has not been checked yet. A
 // wrong guess costs only fairness, because the work is metered whatever its class.
 func classify(req *api.Request, size int) class {
-	k := read
-	switch ops := req.GetBatch().GetThenOps(); {
-	case !NeedsRoom(req):
+	if !NeedsRoom(req) {
 		return system
-	case req.Id != nil:
+	}
+	k := read
+	if req.Id != nil {
 		k = write
-	case len(ops) > 0 && ops[len(ops)-1].GetScan() != nil:
-		k = scan
 	}
 	if size >= largeRequest {
 		return k.lengthened()

@@ -98,37 +98,25 @@ func TestClientsTakeTurns(t *testing.T) {
 	n.expect("with one client's backlog first", "sababaaa")
 }
 
-func TestListsWaitForPostsAndBalancesAndAreNotStarved(t *testing.T) {
+func TestReadsKeepTheirOrderAndAlternateWithWrites(t *testing.T) {
 	n := newNode(t, 0)
 	cl := n.NewClient(nil)
-	n.add(cl, "l", list, 3)
-	n.add(cl, "b", balance, 10)
-	n.add(cl, "p", post, 10)
-	n.expect("after lists had queued", strings.Repeat("bp", pointsPerScan/2)+"lbpbpll")
+	n.add(cl, "l", list, 2)
+	n.add(cl, "b", balance, 3)
+	n.add(cl, "p", post, 3)
+	n.expect("after lists had queued", "lplpbpbb")
 }
 
 func TestRequestsAreRefusedByAge(t *testing.T) {
-	for name, c := range map[string]struct {
-		req      *api.Request
-		standing bool
-		limit    time.Duration
-	}{
-		"in a burst":          {balance, false, burstWait},
-		"in a standing queue": {balance, true, standingWait},
-		"long":                {megabyte, true, longWait},
-	} {
+	for name, req := range map[string]*api.Request{"quick": balance, "long": megabyte} {
 		n := newNode(t, 0)
 		cl := n.NewClient(nil)
-		if c.standing {
-			n.add(cl, "", c.req, 1)
-			n.advance(standingAfter)
-		}
-		n.add(cl, "", c.req, 1)
+		n.add(cl, "", req, 1)
 		n.add(cl, "", internal, 1)
-		n.advance(c.limit)
+		n.advance(maxWait)
 		n.queues.expire(n.now())
 		if n.advance(1); len(n.queues.expire(n.now())) != 1 || cl.waiting != 1 {
-			t.Errorf("%s: it was not refused after exactly %v, or a system request was", name, c.limit)
+			t.Errorf("%s: it was not refused after exactly %v, or a system request was", name, maxWait)
 		}
 	}
 }
@@ -264,7 +252,7 @@ func TestOnlyATrickleStartsUntilTheLoopKeepsUp(t *testing.T) {
 		}
 	}
 	n.EndRound(Round{Ended: n.now(), KeptUp: true, Next: health.Beat})
-	n.advance(health.Beat + firstGrace)
+	n.advance(health.Beat + grace)
 	expect("after an idle beat and a hiccup", 2*trickle, false, health.AtEase)
 	n.advance(1)
 	expect("after two late rounds", trickle, false, health.Busy)
@@ -276,12 +264,12 @@ func TestOnlyATrickleStartsUntilTheLoopKeepsUp(t *testing.T) {
 	expect("when that has not helped", trickle, false, health.Strained)
 	n.EndRound(Round{Ended: n.now(), KeptUp: true})
 	expect("after a round on time", 2*trickle, true, health.Busy)
-	n.advance(laterGrace + 1)
-	expect("late again at once", trickle, true, health.Busy)
+	n.advance(grace + 1)
+	expect("late again", trickle, true, health.Busy)
 
-	n.advance(graceMemory)
+	n.advance(busyFor)
 	n.EndRound(Round{Ended: n.now(), KeptUp: true})
-	n.advance(firstGrace)
+	n.advance(grace)
 	if expect("after a later hiccup", 2*trickle, true, health.AtEase); n.Share(100) != 100 || pacer.rest() != 0 {
 		t.Error("background work still gives way")
 	}

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// Requests may start for firstGrace after the loop's next round is due, which outlasts a
-	// garbage collection. Within graceMemory of holding any back they get only laterGrace.
-	firstGrace, laterGrace = 100 * time.Millisecond, 30 * time.Millisecond
-	graceMemory            = time.Second
+	// Requests may start for grace after the loop's next round is due, which outlasts a garbage collection.
+	grace = 100 * time.Millisecond
 	// A starved node still starts trickle requests a round. So few are not what its CPU goes
 	// on. A long request counts for longCost of them.
 	trickle, longCost = 64, 16
@@ -69,14 +67,9 @@ func (g *gate) endRound(r Round) {
 		g.heldAt = now
 	}
 	g.passed, g.roundAt, g.shortOfCPU = 0, now, r.ShortOfCPU
-	if !r.KeptUp {
-		return
+	if r.KeptUp {
+		g.shutsAt = now.Add(r.Next + grace)
 	}
-	grace := firstGrace
-	if g.heldWithin(graceMemory, now) {
-		grace = laterGrace
-	}
-	g.shutsAt = now.Add(r.Next + grace)
 }
 
 func (g *gate) strain(now clock.Mono) health.Strain {

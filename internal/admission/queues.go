@@ -7,17 +7,9 @@ import (
 )
 
 const (
-	// A request is refused once it has waited burstWait, which is long enough to work off
-	// what a failover releases at once. A queue that has not been empty for standingAfter, or has
-	// refused a request within that time, is no burst. Waiting in it gains nothing, so its requests
-	// get only standingWait.
-	burstWait, standingWait = 400 * time.Millisecond, 100 * time.Millisecond
-	standingAfter           = time.Second
-	// longWait applies to the long classes, whose requests are costly to send again.
-	longWait = 500 * time.Millisecond
-
-	// While both are waiting, a scan runs after every pointsPerScan reads and writes.
-	pointsPerScan = 16
+	// A request is refused once it has waited maxWait. Windows keep queues well below that unless
+	// the node stalls, and the refusal still comes before a client would try another replica.
+	maxWait = 750 * time.Millisecond
 
 	// The windows bound the bytes of writes that have started and have not been answered.
 	// Those are ahead of every later write in the logs, the links and the engines of five
@@ -29,8 +21,6 @@ const (
 // flow is one client's queue for one class.
 type flow struct {
 	lanes
-	// since is when it last stopped being empty, and expiredAt when a request last waited too long in it.
-	since, expiredAt clock.Mono
 	// window is the memory of its started writes.
 	window int64
 	// next is the following flow in its ring, while inRing.
@@ -69,8 +59,6 @@ type queues struct {
 	long   longWindow
 	// longRunning counts the long requests that are using a CPU.
 	longSlots, longRunning int
-	// points counts the reads and writes since the last scan.
-	points int
 	// The two classes of each pair take turns to go first.
 	writeFirst, longWriteFirst bool
 }
@@ -78,9 +66,7 @@ type queues struct {
 // add queues t with its client's requests of class k.
 func (q *queues) add(t *Ticket, k class, now clock.Mono) {
 	cl, f := t.client, &t.client.flows[k]
-	if t.since = now; f.first() == nil {
-		f.since = now
-	}
+	t.since = now
 	f.push(&t.caller.lanes[k], t)
 	q.waiting++
 	cl.waiting++
@@ -158,14 +144,10 @@ func (c *Controller) choose() (k class, ok bool) {
 		}
 	}
 	reads, writes := q.has(read), q.has(write) && c.backlog.takesWrite(q.window[write])
-	switch {
-	case (!reads && !writes || q.points >= pointsPerScan) && q.has(scan):
-		return scan, true
-	case writes && (q.writeFirst || !reads):
+	if writes && (q.writeFirst || !reads) {
 		return write, true
-	default:
-		return read, reads
 	}
+	return read, reads
 }
 
 // next takes the request to start now, or returns nil.
@@ -179,9 +161,7 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 	t := q.remove(f)
 	switch k {
 	case read, write:
-		q.points, q.writeFirst = min(q.points+1, pointsPerScan), k == read
-	case scan:
-		q.points = 0
+		q.writeFirst = k == read
 	case longRead, longWrite:
 		q.longWriteFirst, t.hasSlot = k == longRead, true
 		q.longRunning++
@@ -197,28 +177,15 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 	return t
 }
 
-// patience returns how long the requests of f may wait.
-func (f *flow) patience(k class, now clock.Mono) time.Duration {
-	switch {
-	case k.long():
-		return longWait
-	case now.Sub(f.since) > standingAfter || f.expiredAt != 0 && now.Sub(f.expiredAt) < standingAfter:
-		return standingWait
-	default:
-		return burstWait
-	}
-}
-
 // expire takes the requests that have waited too long.
 func (q *queues) expire(now clock.Mono) (expired []*Ticket) {
 	kept := q.clients[:0]
 	for _, cl := range q.clients {
 		for k := read; k < classes && cl.waiting > 0; k++ {
-			f := &cl.flows[k]
-			f.dropWhile(func(t *Ticket) bool {
-				late := now.Sub(t.since) > f.patience(k, now)
+			cl.flows[k].dropWhile(func(t *Ticket) bool {
+				late := now.Sub(t.since) > maxWait
 				if late {
-					expired, f.expiredAt = append(expired, q.left(t)), now
+					expired = append(expired, q.left(t))
 				}
 				return late
 			})

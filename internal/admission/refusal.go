@@ -15,6 +15,9 @@ type Refusal struct {
 	retryAfter time.Duration
 }
 
+// A cause passes soon, unless large requests or responses have to go first.
+const soon, later = 100 * time.Millisecond, 500 * time.Millisecond
+
 func overloaded(reason string, retryAfter time.Duration) *Refusal {
 	return &Refusal{api.Code_CODE_OVERLOADED, "overloaded: " + reason, retryAfter}
 }
@@ -23,28 +26,28 @@ func overloaded(reason string, retryAfter time.Duration) *Refusal {
 // store, which alone knows each range.
 var (
 	// FollowersBehind protects renewals, which share each range's log with its writes.
-	FollowersBehind = overloaded("most replicas of the range are short of CPU, or behind with their writes", standingWait)
+	FollowersBehind = overloaded("most replicas of the range are short of CPU, or behind with their writes", soon)
 	// OutrunsRepair lets a snapshot of a huge range finish before its log has grown too long.
-	OutrunsRepair = overloaded("the range is written faster than one of its replicas can be repaired", standingWait)
+	OutrunsRepair = overloaded("the range is written faster than one of its replicas can be repaired", soon)
 	// WaitingForClock bounds the responses that wait for a peer's clock.
-	WaitingForClock = overloaded("too many reads are waiting for a peer's clock", standingWait)
+	WaitingForClock = overloaded("too many reads are waiting for a peer's clock", soon)
 	// LeaseLeavingFullDisk is for a write that another replica will have room for.
-	LeaseLeavingFullDisk = overloaded("the node's disk is nearly full, and the lease has yet to move to a node with room", standingWait)
+	LeaseLeavingFullDisk = overloaded("the node's disk is nearly full, and the lease has yet to move to a node with room", soon)
 	// DiskFull is for a write that needs space on a disk that has none to spare.
 	DiskFull = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the node's disk is nearly full"}
 	// NoRoomForResponse is for a result that callers' unread responses leave no room for.
-	NoRoomForResponse = overloaded("responses that their callers have not read leave no memory for this one", longWait)
+	NoRoomForResponse = overloaded("responses that their callers have not read leave no memory for this one", later)
 	// NoRoomToArrive is for a call whose Arrival was refused.
-	NoRoomToArrive = overloaded("the memory for calls in flight is in use", longWait)
+	NoRoomToArrive = overloaded("the memory for calls in flight is in use", later)
 	// BeyondWindow is for a request that Client.Room has no room for.
-	BeyondWindow = overloaded("too many of this caller's requests are unanswered", standingWait)
+	BeyondWindow = overloaded("too many of this caller's requests are unanswered", soon)
 
-	waitedTooLong     = overloaded("the request waited too long behind this client's others, or for the node to catch up", standingWait)
-	longWaitedTooLong = overloaded("the request is large or costly, and waited too long for its turn", longWait)
-	noRoomForRequest  = overloaded("the memory for requests in flight is in use", standingWait)
-	noRoomForLarge    = overloaded("the memory for large requests in flight is in use", longWait)
-	noRoomToWork      = overloaded("the memory for requests that sort or read a great deal is in use", longWait)
-	deletedKeys       = overloaded("the batch passes over many deleted keys, which are being cleared away", longWait)
+	waitedTooLong     = overloaded("the request waited too long behind this client's others, or for the node to catch up", soon)
+	longWaitedTooLong = overloaded("the request is large or costly, and waited too long for its turn", later)
+	noRoomForRequest  = overloaded("the memory for requests in flight is in use", soon)
+	noRoomForLarge    = overloaded("the memory for large requests in flight is in use", later)
+	noRoomToWork      = overloaded("the memory for requests that sort or read a great deal is in use", later)
+	deletedKeys       = overloaded("the batch passes over many deleted keys, which are being cleared away", later)
 	resultsKept       = overloaded("the node is keeping many large results for retries: read in a batch that does not write", time.Second)
 	resultOnFullDisk  = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the node's disk is nearly full, and the result, " +
 		"which is kept for retries, takes more space than the batch frees: delete more at once, and read in a separate batch"}

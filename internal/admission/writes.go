@@ -14,7 +14,7 @@ const (
 	quickestFor = 30 * time.Second
 	// One that is slow even in the smallest window is followed by a rest of restFactor times
 	// the excess. maxLongRest lets the next start before it would be refused.
-	restFactor, maxLongRest = 3, longWait * 4 / 5
+	restFactor, maxLongRest = 3, 400 * time.Millisecond
 )
 
 // longWindow bounds the bytes of a node's long writes in flight, by the delay that they cause.
