@@ -6,6 +6,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,8 +42,16 @@ var floodFactor = flag.Float64("flood", 3, "how many times their capacity the no
 // Three times capacity is offered, most of it writes, and then half of capacity.
 func TestOverload(t *testing.T) {
 	full := capacity(t)
+	// This client speaks gRPC and keeps no window, so the nodes must refuse it.
 	t.Run("alone", func(t *testing.T) {
-		changes, refusals := flood(t, full, func(c cluster) { c.hold(t, floodFor) })
+		var timer refusalTimer
+		windowless := client.Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(timer.intercept)}}
+		changes := flood(t, full, windowless, func(c cluster) { c.hold(t, floodFor) })
+		refusals := timer.taken()
+		t.Logf("%d refusals: p50 %v, p99 %v", len(refusals), round(refusals.percentile(50)), round(refusals.percentile(99)))
+		if len(refusals) == 0 {
+			t.Error("the nodes refused nothing")
+		}
 		switch p99 := refusals.percentile(99); {
 		case p99 > callersWait:
 			t.Errorf("99%% of refusals must come before their callers give up, after %v", callersWait)
@@ -53,10 +62,10 @@ func TestOverload(t *testing.T) {
 			t.Errorf("%d leases were lost, and none may be", changes.lost())
 		}
 	})
-	// Requests may slow down here, so refusals may too.
+	// This one is the usual client, which speaks in frames and keeps its backlog to itself.
 	t.Run("disk-pauses", func(t *testing.T) {
 		var firstShare int
-		changes, _ := flood(t, full, func(c cluster) {
+		changes := flood(t, full, client.Options{}, func(c cluster) {
 			seed := newSeed(t, "pauses")
 			first := must(drill.Hiccup(c.ctx, c.Lab, lab.StallDisk, floodFor, rand.New(rand.NewPCG(seed, 0))))(t)[0]
 			firstShare = confinedRanges() / 3 / len(must(c.InRegion(must(c.Node(first))(t).Region))(t))
@@ -70,12 +79,10 @@ func TestOverload(t *testing.T) {
 	})
 }
 
-// flood overloads a new cluster for as long as meanwhile takes. It returns the lease
-// changes, and how long each refusal took.
-func flood(t *testing.T, capacity float64, meanwhile func(cluster)) (leaseChanges, waits) {
+// flood overloads a new cluster for as long as meanwhile takes. It returns the lease changes.
+func flood(t *testing.T, capacity float64, opts client.Options, meanwhile func(cluster)) leaseChanges {
 	c := newConfinedCluster(t)
-	var refusals refusalTimer
-	kv := must(client.Dial(c.ctx, c.Addrs(), client.Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(refusals.intercept)}}))(t)
+	kv := must(client.Dial(c.ctx, c.Addrs(), opts))(t)
 	t.Cleanup(func() { check(t, kv.Close()) })
 	// There is room for twice what can be waiting, so that the generator holds nothing back.
 	room := int(2 * *floodFactor * capacity * callersWait.Seconds())
@@ -115,17 +122,12 @@ func flood(t *testing.T, capacity float64, meanwhile func(cluster)) (leaseChange
 	if least := int(capacity / 4 * floodFor.Seconds()); got.answered < least {
 		t.Errorf("the nodes must go on answering: at least %d, a quarter of their capacity", least)
 	}
-	refused := refusals.taken()
-	t.Logf("%d refusals: p50 %v, p99 %v", len(refused), round(refused.percentile(50)), round(refused.percentile(99)))
-	if len(refused) == 0 {
-		t.Error("the nodes refused nothing")
-	}
 	slow := traffic.checkRecovery(t, eased, ended, floodRecoveryLimit)
 	known.Failure(t, "flood-aftermath", slow)
 	if t.Failed() || slow != nil {
 		t.Log(traffic.bySecond(began, ended))
 	}
-	return changes, refused
+	return changes
 }
 
 type leaseChanges struct{ acquired, moved, balanced, failedMoves, splits int }
@@ -148,7 +150,7 @@ func (c cluster) leaseChanges(t *testing.T) (last leaseChanges) {
 }
 
 // refusalTimer times the nodes' refusals on a client's streams. Its callers cannot,
-// since the client retries until their deadline.
+// since the client retries until their deadline. It also hides the nodes' windows from the client.
 type refusalTimer struct {
 	mu    sync.Mutex // also guards each stream's sent
 	waits waits
@@ -189,6 +191,7 @@ func (s *timedStream) SendMsg(message any) error {
 func (s *timedStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	if frame, ok := message.(*api.Responses); ok && err == nil {
+		frame.SpareWindow = math.MaxInt32
 		now := time.Now()
 		s.timer.mu.Lock()
 		defer s.timer.mu.Unlock()
