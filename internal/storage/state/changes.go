@@ -21,9 +21,11 @@ type changes struct {
 	data []byte
 	// deleted says that a key has been deleted since the last commit.
 	deleted bool
-	// held lists the rows of the keys that have been moved and not committed.
-	rows *rows
-	held []*row
+	// held and heldTails list the rows and tails of the keys that have been moved and not committed.
+	rows      *rows
+	tails     *tails
+	held      []*row
+	heldTails []*tail
 }
 
 // change marks out its part of data. A later one starts further on.
@@ -59,6 +61,9 @@ func (c *changes) moveTo(b *pebble.Batch) (err error) {
 		if r := c.rows.hold(key, value); r != nil {
 			c.held = append(c.held, r)
 		}
+		if t := c.tails.hold(key, value); t != nil {
+			c.heldTails = append(c.heldTails, t)
+		}
 		if ch.deletes {
 			err = cmp.Or(err, b.Delete(key, nil))
 		} else {
@@ -77,5 +82,8 @@ func (c *changes) committed() {
 	for _, r := range c.held {
 		c.rows.release(r)
 	}
-	c.held, c.deleted = c.held[:0], false
+	for _, t := range c.heldTails {
+		t.release()
+	}
+	c.held, c.heldTails, c.deleted = c.held[:0], c.heldTails[:0], false
 }

@@ -36,7 +36,7 @@ var (
 type Options struct {
 	FS  vfs.FS
 	Dir string
-	// CacheBytes is the block cache and the rows together, 256 MiB if zero.
+	// CacheBytes is the block cache, the rows and the tails together, 256 MiB if zero.
 	CacheBytes int64
 	// MemTableBytes is the size of one write buffer, 32 MiB if zero. Two are
 	// usually in use, on top of the cache. The sizes of levels and tables follow from it.
@@ -63,6 +63,7 @@ type Engine struct {
 	spare   uint64
 	log     *slog.Logger
 	rows    rows
+	tails   tails
 	exports exports
 	horizon horizon
 	losses  losses
@@ -98,13 +99,14 @@ func Open(opts Options) (*Engine, error) {
 	opts.Logger = cmp.Or(opts.Logger, slog.New(slog.DiscardHandler))
 	table := make([]row, min(max(opts.CacheBytes/rowShare/rowBytes, 1), maxRows))
 	slots := make([]atomic.Int64, min(max(opts.CacheBytes/horizonShare, 1), maxHorizonSlots))
-	opts.CacheBytes -= int64(len(table)) * rowBytes
+	tailTable := make([]tail, min(max(opts.CacheBytes/tailShare/tailBytes, 1), maxTails))
+	opts.CacheBytes -= int64(len(table))*rowBytes + min(opts.CacheBytes/tailShare, maxTails*tailBytes)
 	e := &Engine{
 		fs: opts.FS, dir: opts.Dir, spare: opts.SpareBytes, log: opts.Logger, rows: rows{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)
-	e.rows.commits = &e.commits
+	e.rows.commits, e.tails = &e.commits, tails{table: tailTable, rows: &e.rows}
 	e.flushed <- 0
 	if err := e.open(); err != nil {
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)

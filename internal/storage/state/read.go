@@ -50,8 +50,11 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys
 	r.counts, r.era = &e.counts, e.rows.spans().era
 	b := req.Batch
 	done := len(b.Conditions) == 0 && len(b.ThenOps) == 1 && b.ThenOps[0].GetGet() != nil
+	if !done && !req.WantRevision && lost == nil { // Lost keys make a scan read less than its span.
+		done = r.view.findTail(&e.tails, desc.Space, b)
+	}
 	if done {
-		// One lookup is one instant by itself.
+		// One lookup is one instant by itself, and so is a tail.
 		r.view.follow(e)
 		err = r.read(req, desc, lost, resp)
 		err = cmp.Or(err, r.view.unfollow())
@@ -64,7 +67,8 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys
 			return r.read(req, desc, lost, resp)
 		})
 	}
-	if err = cmp.Or(e.noteBadRecord(desc.Space, err), e.intactRange(desc, &r.view.buf)); err != nil {
+	err = cmp.Or(e.noteBadRecord(desc.Space, err), e.intactRange(desc, &r.view.buf))
+	if r.view.leaveTail(err == nil); err != nil {
 		return nil, fmt.Errorf("reading range %d: %w", desc.ID, err)
 	}
 	if req.WantRevision && e.RecordsLost() {

@@ -68,9 +68,23 @@ type spanChanges struct {
 
 // spared reports whether key is known to have been in no span that changed after the given era.
 func (s *spanChanges) spared(key []byte, since era) bool {
-	later := uint32(s.era - since)
-	return later <= uint32(len(s.recent)) &&
-		!slices.ContainsFunc(s.recent[len(s.recent)-int(later):], func(x extent) bool { return x.contains(key) })
+	later, listed := s.after(since)
+	return listed && !slices.ContainsFunc(later, func(x extent) bool { return x.contains(key) })
+}
+
+// sparedAll is spared for every key of x.
+func (s *spanChanges) sparedAll(x extent, since era) bool {
+	later, listed := s.after(since)
+	return listed && !slices.ContainsFunc(later, x.overlaps)
+}
+
+// after returns the spans that changed after the given era, if they are all still listed.
+func (s *spanChanges) after(since era) (_ []extent, listed bool) {
+	count := uint32(s.era - since)
+	if count > uint32(len(s.recent)) {
+		return nil, false
+	}
+	return s.recent[len(s.recent)-int(count):], true
 }
 
 type row struct {

@@ -24,6 +24,7 @@ type view struct {
 	existed uint64
 	// rows, if set, is asked first. The view must then show the latest commit.
 	rows  *rows
+	tail  tailUse
 	space api.Space
 	// spent counts the work of the request that is using the view.
 	spent meter
@@ -124,7 +125,7 @@ func (v *view) Get(key []byte) (batch.Record, error) {
 
 func (v *view) Scan(span keys.Span, reverse bool, visit func([]byte, batch.Record) bool) error {
 	v.buf = dataExtent(v.buf, v.space, span)
-	return v.walk(v.buf, reverse, func(key, data []byte) (bool, error) {
+	return v.walkData(v.buf, reverse, func(key, data []byte) (bool, error) {
 		key = key[dataPrefixLen:]
 		r, err := decodeRecord(key, data)
 		return err == nil && visit(key, r), err

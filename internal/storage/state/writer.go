@@ -37,7 +37,7 @@ type Writer struct {
 
 // NewWriter returns a Writer with no changes.
 func (e *Engine) NewWriter() *Writer {
-	return &Writer{engine: e, batch: e.db.NewIndexedBatch(), changes: changes{rows: &e.rows}, view: view{rows: &e.rows}}
+	return &Writer{engine: e, batch: e.db.NewIndexedBatch(), changes: changes{rows: &e.rows, tails: &e.tails}, view: view{rows: &e.rows}}
 }
 
 // fail records err, if it is the first, and reports whether there has been any.
