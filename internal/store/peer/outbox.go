@@ -1,7 +1,9 @@
 package peer
 
 import (
+	"bytes"
 	"slices"
+	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -59,6 +61,10 @@ type Outbox struct {
 	bareTrip time.Duration
 }
 
+// sentChunks has the memory of chunks that have been copied into frames. Growing each chunk
+// anew would make four bytes of garbage for every byte sent.
+var sentChunks = sync.Pool{New: func() any { return new([]byte) }}
+
 // flights is what a window has let through, oldest first.
 type flights struct {
 	list   []flight
@@ -114,7 +120,7 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 		}
 		o.queued += len(o.filling) - before
 		if len(o.filling) >= chunkBytes {
-			o.full, o.filling = append(o.full, o.filling), nil
+			o.full, o.filling = append(o.full, o.filling), *sentChunks.Get().(*[]byte)
 		}
 	}
 	o.haste = max(o.haste, m.Haste)
@@ -150,10 +156,11 @@ func (o *Outbox) frame(header []byte, now clock.Mono) []byte {
 	case o.flying >= o.window:
 	case len(o.full) > 0:
 		user, o.full[0], o.full = o.full[0], nil, o.full[1:]
+		defer sentChunks.Put(new(user[:0]))
 	default:
 		user, o.filling = o.filling, o.filling[:0]
 	}
-	frame := slices.Concat(header, o.system, user)
+	frame := bytes.Join([][]byte{header, o.system, user}, nil)
 	o.sentAt = now
 	if len(user) > 0 {
 		o.flights.add(now, len(user))
