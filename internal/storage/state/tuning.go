@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"golang.org/x/time/rate"
+
+	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 // iterOptions turns on the last level's filters, which Pebble skips by default on
@@ -94,7 +96,14 @@ func pebbleOptions(opts Options, corrupt func(pebble.DataCorruptionInfo), failur
 
 // separateTables ends a table where the kind of key changes. Otherwise one bad block of
 // users' values could take every range's descriptor with it, since they sort side by side.
+//
+// It also ends one with each bucket of request IDs. A table that had the end of one bucket and the start
+// of the next would stack the tables of the second above those of the first. Level 0 would then gain a
+// sublevel with every flush, though no key is deep enough to start a compaction, and each sublevel slows every read.
 func separateTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if b, isID := bucketOfKey(first); isID {
+		return pebble.SpanPolicy{}, keys.Prefix(b.appendPrefix(nil)).End, nil
+	}
 	for _, bound := range []byte{idPrefix, idPrefix + 1, sparePrefix, dataPrefix} {
 		if len(first) == 0 || first[0] < bound {
 			return pebble.SpanPolicy{}, []byte{bound}, nil
