@@ -19,8 +19,8 @@ type changes struct {
 	list []change
 	// data has each change's key, and then its value.
 	data []byte
-	// deleted says that a key has been deleted since the last commit.
-	deleted bool
+	// deleted says that a key has been deleted since the last commit, and written that a user's key has changed.
+	deleted, written bool
 	// held and heldTails list the rows and tails of the keys that have been moved and not committed.
 	rows      *rows
 	tails     *tails
@@ -58,6 +58,7 @@ func (c *changes) moveTo(b *pebble.Batch) (err error) {
 		if i+1 < len(c.list) && bytes.Equal(key, c.key(c.list[i+1])) {
 			continue
 		}
+		c.written = c.written || key[0] == dataPrefix
 		if r := c.rows.hold(key, value); r != nil {
 			c.held = append(c.held, r)
 		}
@@ -85,5 +86,6 @@ func (c *changes) committed() {
 	for _, t := range c.heldTails {
 		t.release()
 	}
-	c.held, c.heldTails, c.deleted = c.held[:0], c.heldTails[:0], false
+	c.held, c.heldTails = c.held[:0], c.heldTails[:0]
+	c.deleted, c.written = false, false
 }

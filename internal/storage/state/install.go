@@ -76,6 +76,7 @@ func (in *Incoming) installTables() error {
 	e.rows.suspend()
 	defer e.rows.resume(dataExtent(extent{}, in.State.Desc.Space, in.State.Desc.Span))
 	defer e.commits.Add(1)
+	defer e.tidiness.written.Store(true)
 	err := e.db.Ingest(context.Background(), in.tables.paths)
 	if IsDamage(err) {
 		// It reads the old tables only to choose levels for the new ones.

@@ -74,6 +74,10 @@ func garbageUnder(t *pebble.SSTableInfo) uint64 {
 type tidiness struct {
 	// deleted is set by each commit that deletes, and cleared when Tidy or FlushDeletions flushes.
 	deleted atomic.Bool
+	// written is set by each commit or snapshot that changes users' keys. idleCalls counts
+	// Tidy's calls since it last found that, and is Tidy's alone.
+	written   atomic.Bool
+	idleCalls int
 	// flushes is how many there had been at the end of Tidy's last call, and is Tidy's alone.
 	flushes int64
 	// liveBytes is the most that the ranges have had since Tidy last found the store quiet, and is also Tidy's alone.
@@ -101,6 +105,9 @@ func (e *Engine) Tidy(ctx context.Context) error {
 	// A compaction cannot drop what an open snapshot still shows, and would be repeated in vain.
 	pinned := func(t pebble.SSTableInfo) bool {
 		return m.Snapshots.Count > 0 && t.LargestSeqNum >= m.Snapshots.EarliestSeqNum
+	}
+	if m.Snapshots.Count > 0 {
+		e.tidiness.idleCalls = 0 // What they pin must be freed soon after they close.
 	}
 	useless := func(t pebble.SSTableInfo) bool { return garbageUnder(&t) == 0 || pinned(t) }
 	for _, heap := range garbageHeaps(slices.DeleteFunc(slices.Concat(levels...), useless)) {

@@ -107,6 +107,9 @@ func (h holdings) unmerged(skip func(pebble.SSTableInfo) bool) []garbageHeap {
 // tidySurplus is the part of Tidy that goes by the surplus. quiet says that the store has not
 // flushed since the last call, and pinned which tables an open snapshot keeps from being merged.
 func (e *Engine) tidySurplus(ctx context.Context, quiet bool, pinned func(pebble.SSTableInfo) bool) error {
+	if !e.tidiness.worthWeighing() {
+		return nil
+	}
 	h, err := e.holdings()
 	if err != nil {
 		return err
@@ -130,6 +133,18 @@ func (e *Engine) tidySurplus(ctx context.Context, quiet bool, pinned func(pebble
 		e.tidiness.liveBytes = all.bytes
 	}
 	return err
+}
+
+// worthWeighing thins out Tidy's looks at the surplus while no key is written, since each reads
+// the record of every replica, and that was a twentieth of an idle node's CPU.
+func (t *tidiness) worthWeighing() bool {
+	// The first few calls see the last writes through their flush and compaction. The later
+	// ones find what a new measure of a range's size shows.
+	const every = 6
+	if t.idleCalls++; t.written.Swap(false) {
+		t.idleCalls = 0
+	}
+	return t.idleCalls < every || t.idleCalls%every == 0
 }
 
 // reclaimSurplus is the part of Reclaim that goes by the surplus. It looks at each range by itself,

@@ -114,6 +114,9 @@ func (w *Writer) Commit() error {
 	if w.changes.deleted || len(w.clearing) > 0 {
 		w.engine.tidiness.deleted.Store(true)
 	}
+	if w.changes.written || len(w.clearing) > 0 {
+		w.engine.tidiness.written.Store(true)
+	}
 	if w.err == nil {
 		w.releaseRows()
 	}
