@@ -49,6 +49,19 @@ func TestATailSurvivesWritesToTheEndOfItsSpanAndDeletesAtItsStart(t *testing.T) 
 	}
 }
 
+func TestNoTailAnswersWhileASpanChanges(t *testing.T) {
+	n := newNode(t)
+	st, list := n.create(1, "", ""), lastKeys("{a}", 0, 1)
+	n.read(st, request(nil, scan(list)))
+	n.read(st, request(nil, scan(list)))
+	if n.rows.suspend(); n.hasTailFor(list) {
+		t.Error("a tail answers, though Pebble may already show a change to its keys")
+	}
+	if n.rows.resume(prefixExtent(idPrefix)); !n.hasTailFor(list) {
+		t.Error("a change to other keys lost the tail")
+	}
+}
+
 // A read that asks for the revision never uses a tail, so it shows what Pebble has.
 func TestTailsAgreeWithPebbleThroughEveryKindOfChange(t *testing.T) {
 	n := open(t, Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 3 * tailShare * tailBytes, MemTableBytes: 1 << 20})
