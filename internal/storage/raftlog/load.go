@@ -40,11 +40,31 @@ func (g *Group) StartLoad(lo, hi uint64, maxBytes int) *Load {
 	return ld
 }
 
+// Bytes returns the size of the entries' Data.
+func (ld *Load) Bytes() int { return ld.bytes }
+
+// Last returns the index of the last entry.
+func (ld *Load) Last() uint64 { return ld.entries[len(ld.entries)-1].Index }
+
 // Run returns the entries as they were at StartLoad. The error may be ErrTruncated
 // or ErrCorrupt.
 func (ld *Load) Run() ([]Entry, error) {
-	r := reader{directory: ld.directory}
-	defer r.close()
+	var l Loader
+	defer l.Close()
+	return l.Run(ld)
+}
+
+// Loader runs several loads of one log, and keeps its segments open between them. A group's
+// entries are spread over the segments, so opening one costs more than all that a load reads from it.
+type Loader struct{ reader reader }
+
+// Close closes the segments.
+func (l *Loader) Close() { l.reader.close() }
+
+// Run is Load.Run.
+func (l *Loader) Run(ld *Load) ([]Entry, error) {
+	r := &l.reader
+	r.directory = ld.directory
 	buf := make([]byte, ld.bytes)
 	for i, s := range ld.slots {
 		size := s.shape.size()
@@ -69,23 +89,39 @@ func (g *Group) Lost(ld *Load) error {
 	return fmt.Errorf("%s: %w: the file is missing", ld.directory.segment(s.segment), ErrCorrupt)
 }
 
-// reader fetches entries' Data, and keeps open the segment that it used last.
+// reader fetches entries' Data, and keeps some of the segments that it has used open.
 type reader struct {
 	directory
-	id   segmentID
+	// open has each segment at its ID modulo the length.
+	open [16]openSegment
+	// file is the one that is being read.
 	file vfs.File
 	buf  sectors
 }
 
+type openSegment struct {
+	id   segmentID
+	file vfs.File
+}
+
+func (o *openSegment) close() {
+	if o.file != nil {
+		_ = o.file.Close() // Nothing was written, so nothing can be lost.
+		*o = openSegment{}
+	}
+}
+
 func (r *reader) read(s slot, data []byte) error {
-	if r.id != s.segment {
-		r.close()
+	open := &r.open[s.segment%segmentID(len(r.open))]
+	if open.id != s.segment {
+		open.close()
 		file, err := r.fs.Open(r.segment(s.segment))
 		if err != nil {
 			return err
 		}
-		r.id, r.file = s.segment, file
+		*open = openSegment{s.segment, file}
 	}
+	r.file = open.file
 	whole, err := r.fetch(s.address, data)
 	if err != nil || whole && checksum(data) == s.sum {
 		return err
@@ -122,8 +158,7 @@ func (r *reader) readAt(buf []byte, offset int64) (whole bool, err error) {
 }
 
 func (r *reader) close() {
-	if r.file != nil {
-		_ = r.file.Close() // Nothing was written, so nothing can be lost.
-		r.id, r.file = 0, nil
+	for i := range r.open {
+		r.open[i].close()
 	}
 }
