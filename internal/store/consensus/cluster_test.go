@@ -36,6 +36,8 @@ type node struct {
 	state replica.State
 	// stalled keeps its log from syncing, and refusing makes Send fail.
 	stalled, refusing bool
+	// paced keeps it from reading entries back for followers.
+	paced bool
 	// applied has the data of each entry that had any, and latest the last such entry.
 	applied []string
 	latest  Entry
@@ -142,7 +144,7 @@ func (n *node) work() {
 	for {
 		n.host.Process()
 		switch {
-		case len(n.lacking) > 0:
+		case len(n.lacking) > 0 && !n.paced:
 			if load := n.StartLoad(n.lacking[0]); load != nil {
 				n.must(load.Run())
 				load.Finish()

@@ -15,6 +15,11 @@ type Load struct {
 	follower ranges.ReplicaID
 	read     *raftlog.Load
 	entries  []raftlog.Entry
+	// unapplied has the entries that were still in memory when the load began, in the given term.
+	// A busy range applies some before the load ends. Without them its follower would lack those
+	// in turn, and could go on chasing the end of the log for as long as the range stayed busy.
+	unapplied []raftlog.Entry
+	term      uint64
 	// failure is raftlog's ErrTruncated or ErrCorrupt, or nil.
 	failure error
 }
@@ -40,22 +45,41 @@ func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
 	}
 	for _, f := range g.Followers(nil) {
 		if f.Replica == follower && g.onDisk(f) {
-			return &Load{group: g, follower: follower, read: g.storage.log.StartLoad(f.next, g.storage.applied+1, maxMessageBytes)}
+			l := &Load{group: g, follower: follower, term: g.standing.Term}
+			l.read = g.storage.log.StartLoad(f.next, g.storage.applied+1, maxMessageBytes)
+			if l.read.Last() == g.storage.applied {
+				l.unapplied = g.storage.unapplied(maxMessageBytes - l.Bytes())
+			}
+			return l
 		}
 	}
 	return nil
 }
+
+// Bytes returns how much data the load reads.
+func (l *Load) Bytes() int { return l.read.Bytes() }
 
 // Forget drops the entries up to through, which the node's durable state must cover. It
 // reports whether there were any.
 func (g *Group) Forget(through uint64) bool { return g.storage.log.Forget(through) }
 
 // Run reads the entries.
-func (l *Load) Run() (err error) {
-	if l.entries, err = l.read.Run(); errors.Is(err, raftlog.ErrTruncated) || errors.Is(err, raftlog.ErrCorrupt) {
-		l.failure, err = err, nil
+func (l *Load) Run() error { return RunLoads([]*Load{l}) }
+
+// RunLoads reads the entries of several loads of one host.
+func RunLoads(loads []*Load) error {
+	var loader raftlog.Loader
+	defer loader.Close()
+	for _, l := range loads {
+		var err error
+		l.entries, err = loader.Run(l.read)
+		if errors.Is(err, raftlog.ErrTruncated) || errors.Is(err, raftlog.ErrCorrupt) {
+			l.failure = err
+		} else if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // Damage follows Run, on the group's goroutine, and says if an entry is missing or is not what
@@ -75,6 +99,9 @@ func (l *Load) Finish() (bytes int) {
 		return 0
 	}
 	g.storage.loaded = l.entries
+	if g.standing.Term == l.term { // Another leader may have replaced entries that had not committed.
+		g.storage.loaded = append(g.storage.loaded, l.unapplied...)
+	}
 	g.hearsay(pb.MsgHeartbeatResp, l.follower, 0)
 	g.storage.loaded = nil
 	for i := range l.entries {

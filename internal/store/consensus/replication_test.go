@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 func TestProposeKnowsWhereItsEntryWillBe(t *testing.T) {
@@ -140,4 +141,55 @@ func TestAPingAfterADroppedAppendNeedsNoRefusal(t *testing.T) {
 	if slices.ContainsFunc(c.sent, func(m Message) bool { return m.reject }) {
 		t.Error("a follower had to refuse an append")
 	}
+}
+
+func TestALoadCoversTheEntriesThatApplyWhileItRuns(t *testing.T) {
+	c, leader := ledByOne(t, 3)
+	c.isolate(3)
+	leader.write("a", Urgent)
+	leader.node.ReportUnreachable(3)
+	leader.paced, c.nodes[2].stalled = true, true
+	last := leader.write("b", Urgent)
+	load := leader.StartLoad(3)
+	c.nodes[2].stalled = false
+	c.settle()
+	c.wantApplied(1, "a", "b")
+
+	c.heal()
+	c.must(load.Run())
+	load.Finish()
+	c.settle()
+	if f := leader.Followers(nil)[1]; f.Match != last.Index {
+		t.Errorf("after one load the follower has %d entries of %d", f.Match, last.Index)
+	}
+}
+
+func TestALoadSendsNoEntryThatAnotherLeaderHasReplaced(t *testing.T) {
+	c, leader := ledByOne(t, 5)
+	c.isolate(5)
+	leader.write("a", Urgent)
+	for _, n := range c.nodes {
+		n.paced = true
+	}
+	leader.node.ReportUnreachable(5)
+	c.isolate(1, 5)
+	leader.write("replaced", Urgent)
+	load := leader.StartLoad(5)
+	c.must(load.Run())
+
+	c.elect(2).write("b", Urgent)
+	c.isolate(5)
+	c.nodes[2].paced = false
+	c.nodes[2].ping()
+	c.heal()
+	c.elect(1)
+	c.sent = nil
+	load.Finish()
+	c.settle()
+	for _, m := range c.sent {
+		if slices.ContainsFunc(m.entries, func(e pb.Entry) bool { return strings.Contains(string(e.Data), "replaced") }) {
+			t.Error("the leader sent an entry that is no longer in its log")
+		}
+	}
+	c.wantApplied(5, "a")
 }

@@ -108,6 +108,18 @@ func (s *storage) cached(index uint64) (pb.Entry, bool) {
 	return entry, ok
 }
 
+// unapplied returns the entries that are in memory, as far as they fit in maxBytes.
+func (s *storage) unapplied(maxBytes int) []raftlog.Entry {
+	var entries []raftlog.Entry
+	for index := s.applied + 1; ; index++ {
+		e, ok := s.log.Cached(index)
+		if maxBytes -= len(e.Data); !ok || maxBytes < 0 {
+			return entries
+		}
+		entries = append(entries, e)
+	}
+}
+
 // Entries returns ErrCompacted for entries that are only on the disk, of which the
 // owner is then told. Raft tries a snapshot, hears that there is none just now, and
 // leaves the follower as it was.
