@@ -135,10 +135,11 @@ func (s *Store) startSync() clock.Mono {
 		return next
 	}
 	s.loop.Pulse.SyncOwed, s.loop.Pulse.SyncedAt = false, s.loop.Now.Mono
+	s.Peers.StartSync(s.loop.Log.Buffered())
 	write, started := s.loop.Host.StartSync(), s.loop.Now.Mono
-	s.Peers.Published.SyncingSince.Store(int64(s.loop.Clock.Now().Mono))
+	var took time.Duration
 	s.loop.Work(loop.LogLane, func() error {
-		defer s.Peers.Published.SyncingSince.Store(0)
+		defer func() { took = s.Peers.EndSync() }()
 		err := write.Run()
 		if err == nil && s.loop.Synced != nil {
 			s.loop.Synced(write.Position())
@@ -149,8 +150,8 @@ func (s *Store) startSync() clock.Mono {
 		if sweep := s.loop.Log.StartSweep(s.Peers.Self.DiskFull); sweep != nil {
 			s.loop.Work(loop.ChoreLane, sweep.Run, func() {})
 		}
-		s.Peers.Self.Disk.Synced(started, s.loop.Now.Mono)
-		s.loop.Timings.Syncs.Add(s.loop.Now.Mono.Sub(started), 1)
+		s.Peers.Self.Disk.Synced(s.loop.Now.Mono.Add(-took), s.loop.Now.Mono)
+		s.loop.Timings.Syncs.Add(took, 1)
 		s.loop.Pulse.SyncTook = s.loop.Now.Mono.Sub(started)
 		if forBeat {
 			s.loop.Pulse.FramesAt = s.loop.Now.Mono

@@ -25,9 +25,8 @@ const (
 // been, from MinTimeout up to Silence. A fixed short timeout would take a machine that is only
 // short of CPU for dead, and the elections that followed would leave it shorter still.
 type Detector struct {
-	heard      clock.Mono
-	allowance  time.Duration
-	overloaded bool
+	heard     clock.Mono
+	allowance time.Duration
 	// excusedUntil ends the latest quiet that says nothing of the peer's jitter.
 	excusedUntil clock.Mono
 	// falseAlarmAt is when the peer last came back from a timeout that Silence would have outlasted.
@@ -37,9 +36,8 @@ type Detector struct {
 }
 
 // Hear takes a heartbeat that arrives at now, and shows the peer to have been working at the
-// given time. A peer that is overloaded gets the longest timeout.
-func (d *Detector) Hear(worked, now clock.Mono, overloaded bool) {
-	d.overloaded = overloaded
+// given time.
+func (d *Detector) Hear(worked, now clock.Mono) {
 	if since(d.heard, now) >= Silence {
 		d.excusedUntil = now
 	}
@@ -52,8 +50,7 @@ func (d *Detector) Hear(worked, now clock.Mono, overloaded bool) {
 }
 
 func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
-	// The longest timeout is left out of this, or a node that woke to a backlog would never be
-	// remembered, and one that hiccups all day would be forgotten once a minute.
+	// The longest timeout is left out of this, or a node that hiccups all day would be forgotten once a minute.
 	if gap >= MinTimeout+d.allowance {
 		d.falseAlarmAt = end
 	}
@@ -64,7 +61,7 @@ func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
 
 // Timeout returns how long the peer may now go without a heartbeat.
 func (d *Detector) Timeout() time.Duration {
-	if d.overloaded || since(d.falseAlarmAt, d.heard) < falseAlarmMemory {
+	if since(d.falseAlarmAt, d.heard) < falseAlarmMemory {
 		return Silence
 	}
 	return MinTimeout + d.allowance

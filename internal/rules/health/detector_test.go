@@ -25,7 +25,7 @@ func newBeating() *beating {
 func (b *beating) every(gap, length time.Duration) {
 	for range length / gap {
 		b.now = b.now.Add(gap)
-		b.Hear(b.now, b.now, false)
+		b.Hear(b.now, b.now)
 	}
 }
 
@@ -57,7 +57,7 @@ func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
 		b := newBeating()
 		began := b.now
 		b.now = began.Add(failure)
-		b.Hear(began.Add(worked), b.now, false)
+		b.Hear(began.Add(worked), b.now)
 		if b.every(QuickBeat, QuickBeat); b.Timeout() != MinTimeout {
 			t.Errorf("with a heartbeat from %v into the failure, the timeout is %v", worked, b.Timeout())
 		}
@@ -65,11 +65,11 @@ func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
 }
 
 func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
-	for overloaded, timeout := range map[bool]time.Duration{false: MinTimeout, true: Silence} {
+	for gap, timeout := range map[time.Duration]time.Duration{QuickBeat: MinTimeout, MinTimeout: Silence} {
 		b := newBeating()
-		b.Hear(b.now, b.now, overloaded)
+		b.every(gap, gap)
 		if before, at := b.Quiet(b.now.Add(timeout-ms)), b.Quiet(b.now.Add(timeout)); before >= Silence || at != Silence {
-			t.Errorf("overloaded %t: it is quiet for %v just before %v, and then %v", overloaded, before, timeout, at)
+			t.Errorf("after a gap of %v, it is quiet for %v just before %v, and then %v", gap, before, timeout, at)
 		}
 	}
 }
@@ -166,19 +166,19 @@ func TestPeerThatKeepsCrashingWaitsLongerEachTime(t *testing.T) {
 	}
 }
 
-func TestHiccupsAreRememberedThoughThePeerWakesOverloaded(t *testing.T) {
+func TestHiccupsAreRememberedForAsLongAsTheyGoOn(t *testing.T) {
 	var d Detector
 	now := clock.Mono(time.Hour)
 	for hiccup := range 20 {
 		for range 10 * time.Second / QuickBeat {
 			now = now.Add(QuickBeat)
-			d.Hear(now, now, false)
+			d.Hear(now, now)
 		}
 		if hiccup > 0 && d.Timeout() != Silence {
 			t.Fatalf("after %d hiccups the timeout is %v", hiccup, d.Timeout())
 		}
 		now = now.Add(500 * time.Millisecond)
-		d.Hear(now, now, true)
+		d.Hear(now, now)
 	}
 }
 
@@ -191,7 +191,7 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 			now = now.Add(QuickBeat)
 			for _, d := range heard {
 				h.Touch(d, now, now)
-				d.Hear(now, now, false)
+				d.Hear(now, now)
 			}
 		}
 	}

@@ -18,6 +18,9 @@ const (
 	cripplingSync = 500 * time.Millisecond
 	// maxPace bounds how much later a slow disk is found to have stopped than a quick one.
 	maxPace = 2 * time.Second
+	// bulkSync is several times the bytes that a ledger's peak brings to one sync. From there on,
+	// a sync and the flushes that follow it can take as long as the shortest timeout.
+	bulkSync = 1 << 20
 )
 
 // Disk watches this node's own storage. There is no stall timeout: a disk that
@@ -30,6 +33,8 @@ type Disk struct {
 	pacedAt clock.Mono
 	// latest is how long the last sync took, if it was slow.
 	latest time.Duration
+	// bulkAt is when the last sync of bulkSync or more began.
+	bulkAt clock.Mono
 	// applyingSince and readingSince are zero unless work is pending, and then
 	// say how long it has been since any finished.
 	applyingSince, readingSince clock.Mono
@@ -39,6 +44,18 @@ type Disk struct {
 	// latest ended.
 	slowSince, slowAt clock.Mono
 	ailing            bool
+}
+
+// Syncing records that a sync of so many bytes begins, and returns how long it may take before
+// it is overdue. What gathers behind a stalled sync has not begun, and so cannot excuse the stall.
+func (d *Disk) Syncing(bytes int, now clock.Mono) time.Duration {
+	if bytes >= bulkSync {
+		d.bulkAt = now
+	}
+	if since(d.bulkAt, now) < wellAfter {
+		return d.Pace() + Silence - MinTimeout
+	}
+	return d.Pace()
 }
 
 // Synced records a finished sync of the log.

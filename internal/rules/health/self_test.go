@@ -87,3 +87,22 @@ func TestAgree(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkWritesExcuseSlowSyncsForAWhile(t *testing.T) {
+	var d Disk
+	for _, c := range []struct {
+		name  string
+		at    time.Duration
+		bytes int
+		want  time.Duration
+	}{
+		{"an ordinary sync", 0, bulkSync - 1, 0},
+		{"a bulk one", 0, bulkSync, Silence - MinTimeout},
+		{"one that may wait behind its flush", wellAfter - 1, 1, Silence - MinTimeout},
+		{"a later one", wellAfter, 1, 0},
+	} {
+		if got := d.Syncing(c.bytes, start.Add(c.at)); got != c.want {
+			t.Errorf("%s is overdue after %v, want %v", c.name, got, c.want)
+		}
+	}
+}

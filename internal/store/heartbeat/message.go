@@ -21,8 +21,6 @@ type message struct {
 	stalled time.Duration
 	// serving asks for heartbeats in return. ending means that the sender's are about to stop.
 	serving, ending bool
-	// overloaded asks for the longest timeout.
-	overloaded bool
 	// suspects lists the peers that the sender has not heard from lately.
 	suspects []ranges.NodeID
 	note     vouch.Note
@@ -31,7 +29,9 @@ type message struct {
 func (m *message) encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(wire.Append(buf, m.from), m.to), m.sent.Wall), m.sent.Mono)
 	buf = wire.Append(wire.Append(wire.Append(buf, m.echo), m.held), m.stalled)
-	buf = wire.Append(wire.AppendBool(wire.AppendBool(wire.AppendBool(buf, m.serving), m.ending), m.overloaded), len(m.suspects))
+	buf = wire.AppendBool(wire.AppendBool(buf, m.serving), m.ending)
+	buf = wire.AppendBool(buf, false) // Release 0.2 sets this to ask for a longer timeout.
+	buf = wire.Append(buf, len(m.suspects))
 	for _, node := range m.suspects {
 		buf = wire.Append(buf, node)
 	}
@@ -47,7 +47,7 @@ func (m *message) decode(data []byte) error {
 	wire.Read(&r, &m.echo)
 	wire.Read(&r, &m.held)
 	wire.Read(&r, &m.stalled)
-	m.serving, m.ending, m.overloaded = r.Bool(), r.Bool(), r.Bool()
+	m.serving, m.ending, _ = r.Bool(), r.Bool(), r.Bool()
 	m.suspects = make([]ranges.NodeID, r.Count())
 	for i := range m.suspects {
 		wire.Read(&r, &m.suspects[i])

@@ -25,8 +25,6 @@ import (
 const (
 	// linger is how long after its last request a node counts as serving.
 	linger = 10 * time.Second
-	// overloadLinger is how long after its last refusal for load it counts as overloaded.
-	overloadLinger = 2 * time.Second
 	// longestTick is the most that one tick adds to the time by which peers are judged.
 	longestTick = 2 * health.QuickBeat
 )
@@ -50,9 +48,9 @@ type Config struct {
 type Set struct {
 	cfg Config
 	// links is sorted by node, and is replaced as a whole.
-	links                         atomic.Pointer[[]*Link]
-	servingUntil, overloadedUntil atomic.Int64
-	pace                          atomic.Int64
+	links        atomic.Pointer[[]*Link]
+	servingUntil atomic.Int64
+	pace         atomic.Int64
 
 	// mu guards the time that this process has lost. A process that was itself held up has not
 	// yet read the heartbeats that came meanwhile, so that time does not count against its peers.
@@ -100,10 +98,6 @@ func (s *Set) Remove(l *Link, now clock.Mono) bool {
 
 // NoteRequests says that the node has lately been sent users' requests.
 func (s *Set) NoteRequests(now clock.Mono) { s.servingUntil.Store(int64(now.Add(linger))) }
-
-// NoteOverload says that the node has lately refused requests for load. Its peers then give it the
-// longest timeout: taking its leases for a hiccup would add elections to the overload.
-func (s *Set) NoteOverload(now clock.Mono) { s.overloadedUntil.Store(int64(now.Add(overloadLinger))) }
 
 // NotePace takes the health.Disk.Pace of the node's own disk.
 func (s *Set) NotePace(pace time.Duration) { s.pace.Store(int64(pace)) }
@@ -164,7 +158,6 @@ func (s *Set) Tick() (again bool) {
 	}
 	links, awake := *s.links.Load(), s.awake(now.Mono)
 	m := message{from: s.cfg.Process, sent: now, stalled: s.cfg.Stalled(now.Mono), serving: s.serving(now.Mono)}
-	m.overloaded = now.Mono < clock.Mono(s.overloadedUntil.Load())
 	for _, l := range links {
 		if l.suspected(awake) {
 			m.suspects = append(m.suspects, l.node)

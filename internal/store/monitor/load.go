@@ -28,10 +28,9 @@ type Service struct {
 	lifecycle *lifecycle.Service
 	repairer  *repair.Service
 
-	// UserAttempts and refusals are how many of users' requests had come, and been refused for
-	// load, by the last beat.
-	userAttempts, refusals uint64
-	status                 atomic.Pointer[stats.Status]
+	// userAttempts is how many of users' requests had come by the last beat.
+	userAttempts uint64
+	status       atomic.Pointer[stats.Status]
 }
 
 // New takes the parts of the store that it is built on.
@@ -45,9 +44,6 @@ const (
 	// With more threads than cores the loop can be on time while its frames or its
 	// applier wait this long.
 	starvedFrames, starvedApplier = 150 * time.Millisecond, 300 * time.Millisecond
-	// bulkSync is several times what a ledger's peak brings to one sync. From there on, a sync
-	// and the flushes that follow it can take as long as the shortest timeout.
-	bulkSync = 1 << 20
 )
 
 // EndRound follows a round that ended late by so much. The next begins within idle.
@@ -71,10 +67,6 @@ func (s *Service) Strain() health.Strain {
 
 // ReportBacklog runs in each turn.
 func (s *Service) ReportBacklog() {
-	// Only a sync that can start counts. What gathers behind a stalled one must not excuse the stall.
-	if !s.loop.Host.Writing() && s.loop.Log.Buffered() >= bulkSync {
-		s.peers.Heartbeats.NoteOverload(s.loop.Now.Mono)
-	}
 	live, busy := 0, 0
 	for _, l := range s.peers.Links {
 		if l.Condition() != health.Silent {
@@ -105,10 +97,6 @@ func (s *Service) StartHeartbeats() {
 	if attempts := s.server.Counts.UserAttempts.Load(); attempts != s.userAttempts {
 		s.userAttempts = attempts
 		s.peers.Heartbeats.NoteRequests(s.loop.Now.Mono)
-	}
-	if refusals := s.loop.Admission.Refusals(); refusals != s.refusals || s.loop.Admission.Busy() || s.peers.StrugglesWithReturn() {
-		s.refusals = refusals
-		s.peers.Heartbeats.NoteOverload(s.loop.Now.Mono)
 	}
 	if s.peers.Heartbeats.Wanted(s.loop.Now.Mono) {
 		loop.Signal(s.peers.Published.HeartbeatsWanted)

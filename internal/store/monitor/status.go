@@ -67,6 +67,7 @@ func (s *Service) PublishStatus() {
 		status.NotReady = stats.CloggedLinks
 	}
 	status.CaughtUp = status.CaughtUp && me.Condition != health.Silent && (heard || s.replicas.Count() == 0)
+	s.peers.Published.Unable.Store(status.Unable)
 	s.status.Store(status)
 }
 

@@ -37,24 +37,28 @@ func (s *Set) stalled(now clock.Mono) time.Duration {
 
 // syncWait returns how long the present sync of the log has taken, or zero.
 func (s *Set) syncWait(now clock.Mono) time.Duration {
-	if since := clock.Mono(s.Published.SyncingSince.Load()); since != 0 {
+	if since := clock.Mono(s.Published.syncingSince.Load()); since != 0 {
 		return max(now.Sub(since), 0)
 	}
 	return 0
 }
 
-// SyncOverdue returns how much longer that is than a slow disk has lately needed.
+// SyncOverdue returns how much longer that is than a slow disk has lately needed, or than bulk writes explain.
 func (s *Set) SyncOverdue(now clock.Mono) time.Duration {
-	return max(s.syncWait(now)-s.Heartbeats.Pace(), 0)
+	return max(s.syncWait(now)-time.Duration(s.Published.syncAllowance.Load()), 0)
 }
 
-// returnWork is how long the catching up and the moves that follow a peer's return may go on.
-const returnWork = time.Minute
+// StartSync notes that a sync of so many bytes begins. The worker must call EndSync.
+func (s *Set) StartSync(bytes int) {
+	now := s.loop.Clock.Now().Mono
+	s.Published.syncAllowance.Store(int64(s.Self.Disk.Syncing(bytes, now)))
+	s.Published.syncingSince.Store(int64(now))
+}
 
-// StrugglesWithReturn reports whether that work has found the node short of CPU. It is not made
-// of requests, so it can make heartbeats late before any request is held back.
-func (s *Set) StrugglesWithReturn() bool {
-	return s.loop.ShortOfCPU() && s.loop.Now.Mono.Sub(s.news.returnedAt) < returnWork
+// EndSync returns how long the sync took. It is for the worker, since the wait for the loop's next
+// turn is no fault of the disk's. A node that is short of CPU would take its disk for slow.
+func (s *Set) EndSync() time.Duration {
+	return s.loop.Clock.Now().Mono.Sub(clock.Mono(s.Published.syncingSince.Swap(0)))
 }
 
 // Heartbeat sends the quick heartbeats that are due. It is for callers that do not use Run,

@@ -15,8 +15,6 @@ import (
 type news struct {
 	changes []Change
 	toldAt  clock.Mono
-	// returnedAt is when a peer last stopped being silent.
-	returnedAt clock.Mono
 }
 
 // Change is what has happened to one peer since the replicas were last told.
@@ -43,9 +41,6 @@ func (s *Set) peerChanged(l *Link, was health.Condition) {
 		return
 	}
 	n := &s.news
-	if returned {
-		n.returnedAt = s.loop.Now.Mono
-	}
 	i := slices.IndexFunc(n.changes, func(c Change) bool { return c.Node == l.Node })
 	if i < 0 {
 		i, n.changes = len(n.changes), append(n.changes, Change{Node: l.Node})

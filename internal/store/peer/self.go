@@ -126,7 +126,7 @@ func (s *Set) Judge() (next clock.Mono) {
 	}
 
 	next = clock.Never
-	var heard clock.Mono
+	hearsPeer := false
 	me.SlowDisks = me.Disk.Latest() > 0
 	for _, l := range s.Links {
 		timesOut := s.hearQuickly(l)
@@ -134,14 +134,14 @@ func (s *Set) Judge() (next clock.Mono) {
 			s.peerChanged(l, was)
 		}
 		if l.Condition() != health.Silent {
-			next, heard = min(next, l.SilentAt(timesOut)), max(heard, now.Add(-l.Quiet(now)))
+			next, hearsPeer = min(next, l.SilentAt(timesOut)), hearsPeer || l.Quiet(now) < workingPeer
 			me.SlowDisks = me.SlowDisks || l.Latest.Pace > 0
 		}
 	}
 	next = min(next, s.spreadNews())
 	s.Published.progress.Store(int64(me.Disk.Progress()))
 	s.Published.patience.Store(int64(me.Lag.Patience()))
-	s.Published.heard.Store(int64(heard))
+	s.Published.hearsPeer.Store(hearsPeer)
 	return next
 }
 

@@ -37,11 +37,15 @@ type Set struct {
 
 // Published is what the loop and other goroutines leave for each other.
 type Published struct {
-	// progress and heard are when the disk last worked, and any peer was last heard.
-	progress, heard atomic.Int64
-	// SyncingSince is when the present sync of the log was asked for, or zero.
-	SyncingSince, patience atomic.Int64
-	HeartbeatsWanted       chan struct{}
+	// progress is when the disk last worked, and patience is that of the node's lag.
+	progress, patience atomic.Int64
+	// syncingSince is when the present sync of the log was asked for, or zero. It is overdue after syncAllowance.
+	syncingSince, syncAllowance atomic.Int64
+	// hearsPeer means that in the loop's last turn some peer had been heard within workingPeer.
+	hearsPeer atomic.Bool
+	// Unable is that of the node's latest status.
+	Unable           atomic.Bool
+	HeartbeatsWanted chan struct{}
 	// clusterAhead is the cluster's time less this process's monotonic clock.
 	clusterAhead atomic.Int64
 	// DiskFull means that the loop must admit each write that adds data.

@@ -8,23 +8,22 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// Clients leave a node that is not Working, well before its peers give up on it.
-const (
-	workingDisk = 2*health.Beat + health.Beat/2
-	// workingPeer is on the scale of health.Peer.Quiet, where the timeout is health.Silence.
-	workingPeer = 2 * health.Silence / 3
-)
+// workingPeer is how long a node may hear no peer before its clients leave it, which is well before
+// its peers give up on it. It is on the scale of health.Peer.Quiet, where the timeout is health.Silence.
+const workingPeer = 2 * health.Silence / 3
 
 // StalledSync is how long a sync of the log may take before the node acts as if its disk had
 // stalled. Clients then leave it, shortly before its peers can time it out.
 const StalledSync = 200 * time.Millisecond
 
-// Working reports whether a request that waits here is likely to be answered: the
-// loop turns, the disk makes progress, some peer is heard, and the links to them are not clogged.
+// Working reports whether a request that waits here is likely to be answered: the loop turns,
+// the disk makes progress, a majority is heard, and the links to them are not clogged.
+//
+// It goes by the stall that heartbeats report, so clients leave only a node that is about to lose
+// its leases. If they left one that is merely slow, other replicas would only send them back.
 func (s *Set) Working() bool {
-	now := s.loop.Clock.Now().Mono
-	return now.Sub(clock.Mono(s.Published.progress.Load())) < workingDisk && s.SyncOverdue(now) < StalledSync &&
-		now.Sub(clock.Mono(s.Published.heard.Load())) < workingPeer && !s.Self.Clogging.Retired.Load()
+	return s.stalled(s.loop.Clock.Now().Mono) < StalledSync && s.Published.hearsPeer.Load() &&
+		!s.Published.Unable.Load() && !s.Self.Clogging.Retired.Load()
 }
 
 // Stalled reports whether a sync of the log has been waiting for as long as peers would.
