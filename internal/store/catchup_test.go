@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -26,10 +27,10 @@ func fallBehind(c *cluster, holder *node, away ...*node) {
 // pretendedBacklog makes a node busy.
 const pretendedBacklog = admission.BusyBacklog + 1
 
-// pretendBusy also puts off the one beat in ten in which the holder would send it entries.
+// pretendBusy also puts off the batch that the holder would send it all the same.
 func (n *node) pretendBusy(holder *node) {
 	n.applier.Bytes += pretendedBacklog
-	holder.Peers.Links.Find(n.loop.Node).CatchUps.Paused = -1000
+	holder.Peers.Links.Find(n.loop.Node).CatchUp.ResumesAt = clock.Never
 }
 
 func (n *node) applied() uint64 { return n.Replicas.Get(theRange).State.Applied.Index }
@@ -40,7 +41,7 @@ func TestBusyFollowerCatchesUpOnlyOnceItIsAtEaseNeededOrDue(t *testing.T) {
 		"its turn": func(c *cluster, busy *node) {
 			for _, n := range c.nodes {
 				if l := n.Peers.Links.Find(busy.loop.Node); l != nil {
-					l.CatchUps.Paused = 0
+					l.CatchUp.ResumesAt = 0
 				}
 			}
 		},
@@ -92,4 +93,26 @@ func TestFollowerDoesNotSayThatItHasCaughtUpAsItsStallEnds(t *testing.T) {
 	}
 	away.muted = false
 	c.await("the follower to catch up", func() bool { return away.Monitor.Status().CaughtUp })
+}
+
+func TestAReturnRenewsNoLeaseThatHasAMajorityWithoutIt(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	returned := c.other(holder)
+	returned.deaf, returned.muted = true, true
+	c.advance(2 * health.Silence)
+	renewals := holder.loop.Counters.RenewalEntries + 1
+	c.await("a renewal", func() bool { return holder.loop.Counters.RenewalEntries == renewals })
+	returned.deaf, returned.muted = false, false
+	c.advance(time.Second)
+	if extra := holder.loop.Counters.RenewalEntries - renewals; extra != 0 {
+		t.Errorf("the return cost %d renewals", extra)
+	}
+
+	// The lease is now far from its next renewal, and cannot do without the node that returned.
+	third := c.other(returned)
+	third.deaf, third.muted = true, true
+	c.advance(health.Silence + 3*health.Beat)
+	if !holder.serving() || holder.loop.Counters.Acquisitions != 1 {
+		t.Error("the holder does not count the promises of the node that returned")
+	}
 }

@@ -81,7 +81,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 
 	s.Monitor.ReportBacklog()
 	s.Replicas.StartReads()
-	s.Replicas.StartCatchUps()
+	wake = min(wake, s.Replicas.StartCatchUps())
 	s.Repairer.StartSnapshots()
 	s.applier.Start(&s.Peers.Self.Disk)
 	wake = min(wake, s.startSync())

@@ -146,7 +146,7 @@ func (n *node) work() {
 		switch {
 		case len(n.lacking) > 0 && !n.paced:
 			if load := n.StartLoad(n.lacking[0]); load != nil {
-				n.must(load.Run())
+				n.must(RunLoads([]*Load{load}))
 				load.Finish()
 			}
 			n.lacking = n.lacking[1:]

@@ -63,9 +63,6 @@ func (l *Load) Bytes() int { return l.read.Bytes() }
 // reports whether there were any.
 func (g *Group) Forget(through uint64) bool { return g.storage.log.Forget(through) }
 
-// Run reads the entries.
-func (l *Load) Run() error { return RunLoads([]*Load{l}) }
-
 // RunLoads reads the entries of several loads of one host.
 func RunLoads(loads []*Load) error {
 	var loader raftlog.Loader

@@ -156,7 +156,7 @@ func TestALoadCoversTheEntriesThatApplyWhileItRuns(t *testing.T) {
 	c.wantApplied(1, "a", "b")
 
 	c.heal()
-	c.must(load.Run())
+	c.must(RunLoads([]*Load{load}))
 	load.Finish()
 	c.settle()
 	if f := leader.Followers(nil)[1]; f.Match != last.Index {
@@ -175,7 +175,7 @@ func TestALoadSendsNoEntryThatAnotherLeaderHasReplaced(t *testing.T) {
 	c.isolate(1, 5)
 	leader.write("replaced", Urgent)
 	load := leader.StartLoad(5)
-	c.must(load.Run())
+	c.must(RunLoads([]*Load{load}))
 
 	c.elect(2).write("b", Urgent)
 	c.isolate(5)

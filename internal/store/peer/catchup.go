@@ -1,6 +1,9 @@
 package peer
 
 import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -8,53 +11,47 @@ import (
 // them back faster than it can apply them. Unpaced, it drops most of what they send,
 // and they read it all again.
 const (
-	// A link's allowance is for each beat. It grows while it is used up, and is
-	// halved while either end is busy. A busy leader goes on sending, since it may
-	// be busy with the very leases that wait to go home.
-	minAllowance = 128 << 10
-	maxAllowance = 4 << 20
-	// A follower that stays busy is still sent entries in one beat of busyBeats, or it
-	// would never catch up on a cluster that is always busy.
-	busyBeats = 10
+	// catchUpWindow is how many bytes may be on their way to the follower's loop. A follower
+	// that is short of CPU echoes them later, and is thereby sent fewer.
+	catchUpWindow = 1 << 20
+	// A follower that stays busy is still sent some entries in every busyPause, or it would never
+	// catch up on a cluster that is always busy.
+	busyPause = time.Second
+	// pingTime is how long a peer that is short of CPU may take to ping a node in all the ranges that it leads.
+	pingTime = 2 * time.Second
 )
 
-// LinkCatchUps paces the entries that are read back from the disk for one peer.
-type LinkCatchUps struct {
-	Queue            []Loader
-	Allowance, Spent int
-	// Paused counts the beats that have gone without, for a busy follower's sake.
-	Paused int
+// CatchUpWindow lets a peer that is behind set the pace at which it is caught up.
+type CatchUpWindow struct {
+	sent flights
+	// ResumesAt is when the peer is next sent entries even if it is busy.
+	ResumesAt clock.Mono
 }
 
-// refill starts a beat.
-func (c *LinkCatchUps) refill(busyHere, busyThere bool) {
-	usedUp := c.Spent >= c.Allowance
-	c.Spent = max(c.Spent-c.Allowance, 0)
-	switch {
-	case busyHere || busyThere:
-		c.Allowance = max(c.Allowance/2, minAllowance)
-	case usedUp:
-		c.Allowance = min(max(c.Allowance+c.Allowance/4, minAllowance), maxAllowance)
-	}
-	if !busyThere {
-		return
-	}
-	if c.Paused++; c.Paused < busyBeats {
-		c.Spent = max(c.Spent, c.Allowance)
-	} else {
-		c.Paused = 0
-	}
+// Sent counts bytes against the window, until the peer has echoed a frame from now or later.
+func (w *CatchUpWindow) Sent(bytes int, now clock.Mono) { w.sent.add(now, bytes) }
+
+// Pause follows a batch of entries. It holds the next one back only if the peer is busy.
+func (w *CatchUpWindow) Pause(now clock.Mono) { w.ResumesAt = now.Add(busyPause) }
+
+// TakesPings reports whether the peer may be sent pings that no request waits for.
+func (l *Link) TakesPings() bool {
+	return l.CatchUp.sent.flying < catchUpWindow && l.Condition() != health.Silent && !l.Out.Congested()
 }
 
-// Loader is a follower that waits for such entries.
-type Loader interface {
-	// StartLoad reads some and sends them, if they are still wanted.
-	StartLoad()
+// TakesOldEntries reports whether it may be sent entries that no request waits for.
+func (l *Link) TakesOldEntries(now clock.Mono) bool {
+	return l.TakesPings() && (l.Latest.Strain < health.Busy || now >= l.CatchUp.ResumesAt)
 }
 
-// RefillCatchUps runs on each beat.
-func (s *Set) RefillCatchUps() {
+// AwaitsPings reports whether the node has just come back to most of its peers, and they say that it is behind.
+// Its ranges then very likely have leaders, whose pings have yet to come.
+func (s *Set) AwaitsPings() bool {
+	owing := 0
 	for _, l := range s.Links {
-		l.CatchUps.refill(s.Hooks.Strain() >= health.Busy, l.Latest.Strain >= health.Busy)
+		if l.Latest.Flags&health.Behind != 0 && l.Latest.Work.Leases > 0 && s.loop.Now.Mono.Sub(l.returnedAt) < pingTime {
+			owing++
+		}
 	}
+	return 2*owing >= len(s.Links) && owing > 0
 }

@@ -37,7 +37,7 @@ type Link struct {
 	Heartbeats *heartbeat.Link
 	// Streak is the peer's latest for this process, or nil.
 	Streak      *vouch.Streak
-	CatchUps    LinkCatchUps
+	CatchUp     CatchUpWindow
 	Whereabouts Whereabouts
 	// Claim is the one in the peer's latest frame.
 	Claim proof.Claim
@@ -48,6 +48,8 @@ type Link struct {
 	wantedAt clock.Mono
 	// BehindAt is when it was last found lagging in a range that this node leads.
 	BehindAt clock.Mono
+	// returnedAt is when it last stopped being silent.
+	returnedAt clock.Mono
 	// bestTrip is the round trip with no queue on the way.
 	bestTrip time.Duration
 	// QuickSnapshots means that the last one of a user range soon got there.

@@ -40,6 +40,9 @@ func (s *Set) peerChanged(l *Link, was health.Condition) {
 	case l.Condition() != health.Fit:
 		return
 	}
+	if returned {
+		l.returnedAt = s.loop.Now.Mono
+	}
 	n := &s.news
 	i := slices.IndexFunc(n.changes, func(c Change) bool { return c.Node == l.Node })
 	if i < 0 {

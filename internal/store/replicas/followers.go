@@ -99,7 +99,7 @@ func (r *Replica) findBehind(index uint64) (behind bool) {
 		l.BehindAt = s.Loop.Now.Mono
 		behind = true
 		if !l.Out.Congested() && !f.lacks(follower.Replica) {
-			r.Group.Ping(follower.Replica)
+			r.queuePing(follower.Replica)
 		}
 		if follower.NeedsSnapshot {
 			r.Upkeep.WantSnapshot(follower.Replica)
@@ -116,7 +116,8 @@ func (r *Replica) repair(follower ranges.ReplicaID) {
 		f.Behind = append(f.Behind, follower)
 	}
 	r.Set.Peers.Links.Find(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
-	r.Group.Ping(follower)
+	r.queuePing(follower)
+	r.hastenCatchUps()
 	r.WatchFollowers()
 }
 

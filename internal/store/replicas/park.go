@@ -37,6 +37,9 @@ func (r *Replica) park(q serve.Request) {
 		}
 		if len(r.parked) == 0 {
 			r.parkedUnder = desc
+			if r.Holding() && r.needsNewStreak() {
+				r.Poke() // A voter's promises can lapse though it never falls silent.
+			}
 		}
 		q.Ticket.Park()
 		r.parked = append(r.parked, q)

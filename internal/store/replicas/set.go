@@ -69,7 +69,9 @@ func (s *Set) StartBeat() {
 	s.balance()
 	s.schedule.budget.Refill(s.Peers.Self.Leases)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
-	s.Peers.RefillCatchUps()
+	if s.Peers.AwaitsPings() {
+		s.elections.left = minElections // Each needless campaign costs four other nodes some work.
+	}
 	s.RetryParked()
 }
 

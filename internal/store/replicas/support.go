@@ -44,3 +44,10 @@ func (r *Replica) uncounted() bool {
 		return streak != nil && streak.Epoch > t.proposedIn
 	})
 }
+
+// needsNewStreak reports whether a holder must propose that entry now. A user range that has a
+// majority without the streak waits for its next write or renewal. Otherwise a node's return
+// would have every lease renewed at once, just when the catching up needs the CPU.
+func (r *Replica) needsNewStreak() bool {
+	return r.uncounted() && (r.State.Desc.System() || !r.vouchersThrough(r.Tenure.provenIn).Majority(r.State.Desc, r.Set.Loop.Now))
+}
