@@ -29,6 +29,7 @@ func paceGC(ctx context.Context, headroom uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	allocated, lately := samples[0].Value.Uint64(), uint64(0)
+	collectedAt, collectedThrough := time.Now(), allocated
 	collected := make(chan struct{}, 1)
 	afterCollection(collected)
 	for percent, tick := 100, time.Tick(gcSample); ; {
@@ -40,6 +41,9 @@ func paceGC(ctx context.Context, headroom uint64) {
 			// would allow gigabytes of garbage as soon as the heap had grown.
 			afterCollection(collected)
 			metrics.Read(samples)
+			// A sudden load, such as catching up, would collect five times before the next tick gave it room.
+			lately = max(lately, perSample(samples[0].Value.Uint64()-collectedThrough, time.Since(collectedAt)))
+			collectedAt, collectedThrough = time.Now(), samples[0].Value.Uint64()
 		case <-tick:
 			metrics.Read(samples)
 			allocated, lately = samples[0].Value.Uint64(), samples[0].Value.Uint64()-allocated
@@ -49,6 +53,11 @@ func paceGC(ctx context.Context, headroom uint64) {
 			debug.SetGCPercent(percent)
 		}
 	}
+}
+
+// perSample scales what was allocated in the given time to gcSample.
+func perSample(allocated uint64, in time.Duration) uint64 {
+	return uint64(float64(allocated) * gcSample.Seconds() / max(in, time.Millisecond).Seconds())
 }
 
 // afterCollection sends one token when the next garbage collection has ended.
