@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -83,3 +84,16 @@ func (s *Set) crowded() bool {
 
 // Trip ignores small lags, so that all of a node's ranges count on the same few peers.
 func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(2*Soon) }
+
+// MayYetAnswer reports whether the link lags so much that the answer to an entry that was sent at
+// the given time may still be in its queues. A ping would then repair nothing, and thousands of
+// them would lengthen those queues.
+func (l *Link) MayYetAnswer(sent, now clock.Mono) bool {
+	// The last round trip does not show a queue that has grown since. A frame waits up to a beat at each end.
+	lag := max(l.lag(), now.Sub(l.Latest.Echo)-l.bestTrip-2*health.Beat)
+	// An entry waits for the follower's loop twice, before its sync and after.
+	return lag >= StormLag && now.Sub(sent) < FollowerCheck+2*min(lag, maxPatience)
+}
+
+// Ration scales down an allowance of work that can wait, by half for each StormLag/2 of lag.
+func (g Lag) Ration(allowance int) int { return max(allowance>>(2*g.Latest/StormLag), 1) }

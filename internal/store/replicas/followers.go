@@ -21,12 +21,12 @@ const (
 	maxTakeOverLag = 2500
 )
 
-// watch says that by the time due, followers should have the entries through index.
+// watch says that by the time due, followers should have the entries through index, which the leader had at since.
 type watch struct {
-	replica *Replica
-	tenure  *Tenure
-	index   uint64
-	due     clock.Mono
+	replica    *Replica
+	tenure     *Tenure
+	index      uint64
+	since, due clock.Mono
 }
 
 // Followers is what a leader knows of them beyond what Raft does.
@@ -45,10 +45,15 @@ type Followers struct {
 
 // WatchFollowers has a leader check, a little later, that its followers have its entries so far.
 func (r *Replica) WatchFollowers() {
-	if f, s := &r.Tenure.Followers, r.Set; !f.watched {
-		f.watched = true
-		s.watched = append(s.watched, watch{r, r.Tenure, r.Group.Last(), s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
+	if !r.Tenure.Followers.watched {
+		r.watchFor(r.Group.Last(), r.Set.Loop.Now.Mono)
 	}
+}
+
+func (r *Replica) watchFor(index uint64, since clock.Mono) {
+	s := r.Set
+	r.Tenure.Followers.watched = true
+	s.watched = append(s.watched, watch{r, r.Tenure, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
 }
 
 // FollowerStates is good until the next call for any replica.
@@ -76,19 +81,22 @@ func (s *Set) CheckFollowers() {
 		}
 		r.Tenure.Followers.watched = false
 		r.noteStragglers()
-		if r.findBehind(w.index) || r.Group.Last() > w.index {
+		switch behind, awaited := r.findBehind(w); {
+		case awaited:
+			r.watchFor(w.index, w.since)
+		case behind || r.Group.Last() > w.index:
 			r.WatchFollowers()
 		}
 	}
 }
 
-// findBehind notes the followers that lack the entry at index or are not proved, and pings those that
-// it could help. It reports whether any is on a healthy node.
-func (r *Replica) findBehind(index uint64) (behind bool) {
+// findBehind notes the followers that lack the watched entry or are not proved, and pings those that
+// it could help. It reports whether any is on a healthy node, and whether the answer of any may still come.
+func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 	s, f := r.Set, &r.Tenure.Followers
 	f.Behind = f.Behind[:0]
 	for _, follower := range r.FollowerStates() {
-		if follower.Replicating && follower.Match >= index && r.proved(r.Member(follower.Replica)) {
+		if follower.Replicating && follower.Match >= w.index && r.proved(r.Member(follower.Replica)) {
 			continue
 		}
 		f.Behind = append(f.Behind, follower.Replica)
@@ -98,7 +106,11 @@ func (r *Replica) findBehind(index uint64) (behind bool) {
 		}
 		l.BehindAt = s.Loop.Now.Mono
 		behind = true
-		if !l.Out.Congested() && !f.lacks(follower.Replica) {
+		switch {
+		case l.Out.Congested() || f.lacks(follower.Replica):
+		case !r.State.Desc.System() && l.MayYetAnswer(w.since, s.Loop.Now.Mono):
+			awaited = true
+		default:
 			r.queuePing(follower.Replica)
 		}
 		if follower.NeedsSnapshot {
@@ -107,7 +119,7 @@ func (r *Replica) findBehind(index uint64) (behind bool) {
 	}
 	r.chooseQuorum()
 	r.hastenCatchUps()
-	return behind
+	return behind, awaited
 }
 
 // repair brings back a follower whose node has returned. It may not know who leads.

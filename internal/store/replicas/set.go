@@ -68,6 +68,10 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 func (s *Set) StartBeat() {
 	s.balance()
 	s.schedule.budget.Refill(s.Peers.Self.Leases)
+	if !s.Peers.Node(s.Loop.Node).Leaving {
+		// Each move is an election, and a region's worth at full speed can lag a cluster until it loses its leases.
+		s.schedule.budget.Moves = s.Peers.Self.Lag.Ration(s.schedule.budget.Moves)
+	}
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	if s.Peers.AwaitsPings() {
 		s.elections.left = minElections // Each needless campaign costs four other nodes some work.

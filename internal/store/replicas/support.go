@@ -45,9 +45,23 @@ func (r *Replica) uncounted() bool {
 	})
 }
 
-// needsNewStreak reports whether a holder must propose that entry now. A user range that has a
-// majority without the streak waits for its next write or renewal. Otherwise a node's return
-// would have every lease renewed at once, just when the catching up needs the CPU.
+// needsNewStreak reports whether a holder must propose that entry now, and not leave it to the
+// range's next write or renewal. Streaks begin when a node returns, and when nodes are so short of
+// CPU that promises lapse. Both are bad times to renew every lease, so a user range waits if it can.
 func (r *Replica) needsNewStreak() bool {
-	return r.uncounted() && (r.State.Desc.System() || !r.vouchersThrough(r.Tenure.provenIn).Majority(r.State.Desc, r.Set.Loop.Now))
+	t := r.Tenure
+	majority := func(through vouch.Epoch) bool {
+		return r.vouchersThrough(through).Majority(r.State.Desc, r.Set.Loop.Now)
+	}
+	switch {
+	case !r.uncounted():
+		return false
+	case r.State.Desc.System():
+		return true
+	case majority(t.proposedIn):
+		return false
+	default:
+		// While one such entry is on its way, a second must be sure to help.
+		return t.proposedIn == t.provenIn || majority(r.Set.Peers.Epoch)
+	}
 }

@@ -239,6 +239,9 @@ func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *
 	recount := t.vouchers == nil || p.epoch > t.provenIn || c.Kind == replica.Reconfigure
 	if recount {
 		t.provenIn, t.vouchers = p.epoch, r.vouchersThrough(p.epoch)
+		if r.needsNewStreak() {
+			r.Poke()
+		}
 	}
 	switch {
 	case c.Kind == replica.Acquire && outcome.Prolonged:
