@@ -212,10 +212,10 @@ func (s *Service) EpochToStamp(r *replicas.Replica) cut.Epoch {
 
 // PinAtMark follows each entry that moves the replica on from before, and must come
 // before the entry's own work is given to the applier.
-func (s *Service) PinAtMark(r *replicas.Replica, before *replica.State) {
+func (s *Service) PinAtMark(r *replicas.Replica, before replica.State) {
 	for _, c := range s.open {
 		if cut.IsMark(c.epoch, before.Epoch, r.State.Epoch) && !r.Damaged() {
-			at := *before
+			at := before
 			r.Cursor.Unshelve()
 			r.Cursor.Submit(&apply.Task{State: at, Alone: func() { c.add(&at) }})
 		}

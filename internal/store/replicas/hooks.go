@@ -41,7 +41,7 @@ type Cuts interface {
 	// HoldsAcquisition reports whether r must not acquire its lease yet. It is poked when it may.
 	HoldsAcquisition(r *Replica) bool
 	// PinAtMark follows each entry that moves r on from before, ahead of the entry's own work.
-	PinAtMark(r *Replica, before *replica.State)
+	PinAtMark(r *Replica, before replica.State)
 }
 
 // Upkeep looks after one replica's stored data, and sends it to the followers that need it.

@@ -226,7 +226,7 @@ func (r *Replica) Apply(e consensus.Entry) {
 	}
 	before := r.State
 	outcome := r.State.Apply(e.Position, &command)
-	r.Set.Cuts.PinAtMark(r, &before)
+	r.Set.Cuts.PinAtMark(r, before)
 	mine, proposed := r.takeProposal(e.Position)
 
 	if command.Kind == replica.Acquire && outcome.Refused != nil {
