@@ -49,6 +49,8 @@ const (
 	AuditCopies
 	// StampsNameMachines trusts a read's stamp to be from another machine only if it says so.
 	StampsNameMachines
+	// DuplexFrames lets a node send frames on a connection that its peer has dialled.
+	DuplexFrames
 	// Successions lets nodes tell each other their capacity, and holders name their heirs in the log.
 	Successions
 	// RelayedEntries lets followers pass on the last entries of a leader that seems to have failed.
@@ -67,6 +69,7 @@ var features = [...]struct {
 	CertificateRevocation: {"revoking certificates", V3},
 	AuditCopies:           {"copies of audit records", V3},
 	StampsNameMachines:    {"stamps that name their machines", V3},
+	DuplexFrames:          {"frames in both directions of a connection", V3},
 	Successions:           {"naming the heirs of leases", V3},
 	RelayedEntries:        {"relaying a failed leader's entries", V3},
 	Transactions:          {"transactions", V3},

@@ -183,3 +183,6 @@ func (c *Conn) Vet(vet func(remote net.Addr, state tls.ConnectionState) error) e
 
 // RemoteAddr is that of net.Conn.
 func (c *Conn) RemoteAddr() net.Addr { return c.spool.RemoteAddr() }
+
+// NetConn returns the connection below TLS. It must not be read or written.
+func (c *Conn) NetConn() net.Conn { return c.spool.Conn }

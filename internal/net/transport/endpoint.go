@@ -7,7 +7,8 @@
 // has changed hands does no harm. It also carries the caller's history, so an old or
 // copied directory does none either.
 //
-// Frames to one node arrive in order or not at all. Sending never blocks.
+// Frames to one node may be lost, and are overtaken only when they change to another connection.
+// Sending never blocks.
 package transport
 
 import (

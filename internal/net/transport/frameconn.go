@@ -3,22 +3,23 @@ package transport
 import (
 	"context"
 	"errors"
-	"net"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"tallybrook.example/leasekeeper/internal/base/driver"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/framed"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // On a connection for frames the caller sends its handshake, and the callee answers with its
-// versions and a gRPC status. From then on only the caller sends frames. An empty one is a
-// ping, which the callee sends back.
+// versions and a gRPC status. From then on the caller sends frames, and the callee may too: see
+// duplex.go. An empty one is the caller's ping, which the callee sends back.
 const (
 	// A connection that goes dead is pinged within pingEvery and a beat, and is silent after
 	// silentAfter more. With the jitter, three round trips and lastChance, that is under 2 s.
@@ -37,8 +38,6 @@ const (
 // frameConn is the calling end of a connection for frames.
 type frameConn struct {
 	*framed.Conn
-	// raw is what was dialled, for the kernel's counts.
-	raw  net.Conn
 	addr string
 	// newest is the callee's newest version, and version is this node's gate.
 	newest  version.Cluster
@@ -86,8 +85,8 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 		conn.Close()
 		return nil, err
 	}
-	c := &frameConn{Conn: conn, raw: raw, addr: addr, newest: theirs.newest, version: t.endpoint.opts.Version, ended: make(chan error, 1)}
-	go c.hearPings()
+	c := &frameConn{Conn: conn, addr: addr, newest: theirs.newest, version: t.endpoint.opts.Version, ended: make(chan error, 1)}
+	go c.receive(t, to)
 	return c, nil
 }
 
@@ -109,18 +108,24 @@ func introduceOn(conn *framed.Conn, h handshake) (versions, error) {
 	return theirs, status.ErrorProto(verdict)
 }
 
-func (c *frameConn) hearPings() {
-	for {
-		if _, err := c.Receive(nil, 0); err != nil {
-			c.ended <- err
-			return
-		}
-		c.unanswered.Store(false)
+// receive takes what comes back, until the connection ends.
+func (c *frameConn) receive(t *Transport, from destination) {
+	var reader *driver.Driver
+	if from.lane == frameLane && t.cfg.Node < from.to {
+		reader = t.cfg.Driver
 	}
+	c.ended <- c.Each(reader, rpc.MaxMessage, func(frame []byte) bool {
+		if len(frame) == 0 {
+			c.unanswered.Store(false)
+		} else if !shutsOut(c.version, c.newest) {
+			t.deliverReturned(from, frame)
+		}
+		return true
+	})
 }
 
 // send writes frame unless it is nil, and a ping if one is due. An error closes the
-// connection, which hearPings reports.
+// connection, which receive reports.
 func (c *frameConn) send(frame []byte, now time.Time) {
 	if shutsOut(c.version, c.newest) {
 		c.Close()

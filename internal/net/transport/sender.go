@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"sync"
@@ -87,7 +88,7 @@ func (t *Transport) Counts(to ranges.NodeID) meter.Counts {
 	if s.conn == nil {
 		return meter.Counts{}
 	}
-	return meter.Kernel(s.conn.raw)
+	return meter.Kernel(cmp.Or(s.shared(time.Now()), s.conn.Conn).NetConn())
 }
 
 func (t *Transport) send(to destination, frame []byte) {
@@ -121,6 +122,9 @@ func (s *frameSender) send(frame []byte) bool {
 	}
 	if s.conn != nil {
 		now := time.Now()
+		if shared := s.shared(now); shared != nil && (shared.Backlog() > room || shared.Send(frame) == nil) {
+			frame = nil // It has been dropped or sent there, and only a ping may be due here.
+		}
 		if s.conn.Backlog() > room {
 			frame = nil
 		}

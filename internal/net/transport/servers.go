@@ -53,6 +53,7 @@ func (t *Transport) NewServers(to Receiver) *Servers {
 		if l == frameLane {
 			r.driver = t.cfg.Driver
 		}
+		t.receivers[l].Store(r)
 		return r
 	}
 	return s

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -39,6 +40,9 @@ type frameReceiver struct {
 type frameSource struct {
 	// conns counts those that use it, under frameReceiver.mu. The last one removes it.
 	conns int
+	// back is nil once that connection has ended. heardAt is when its latest frame came, counted from processStart.
+	back    atomic.Pointer[wayBack]
+	heardAt atomic.Int64
 
 	mu     sync.Mutex
 	latest uint64
@@ -95,13 +99,15 @@ func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
 	if conn.Send(ours.encode()) != nil {
 		return
 	}
+	back := &wayBack{conn, h.addr, h.newest}
+	defer source.back.CompareAndSwap(back, nil)
 	var heardAt time.Time
 	_ = conn.Each(r.driver, rpc.MaxMessage, func(frame []byte) bool { // The caller learns why it ended by dialling again.
 		switch {
 		case shutsOut(r.version, h.newest):
 			return false
 		case len(frame) > 0:
-			return source.deliver(r.store, h.from, frame, conn, number)
+			return source.deliver(r.store, h.from, frame, back, number)
 		case conn.Send(nil) != nil || conn.Backlog() > maxHandshake:
 			return false
 		case time.Since(heardAt) >= HeardEvery-pingEvery/2:
@@ -113,7 +119,7 @@ func (r *frameReceiver) serve(_ context.Context, conn *framed.Conn) {
 }
 
 // deliver reports false if a later connection has taken over.
-func (s *frameSource) deliver(to Receiver, from ranges.NodeID, frame []byte, conn *framed.Conn, number uint64) bool {
+func (s *frameSource) deliver(to Receiver, from ranges.NodeID, frame []byte, on *wayBack, number uint64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if number < s.latest {
@@ -124,8 +130,9 @@ func (s *frameSource) deliver(to Receiver, from ranges.NodeID, frame []byte, con
 		if s.conn != nil {
 			s.conn.Close()
 		}
-		s.latest, s.conn = number, conn
+		s.latest, s.conn = number, on.conn
 	}
+	s.noteFrame(on)
 	to.Deliver(from, frame)
 	return true
 }

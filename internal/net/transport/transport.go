@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
@@ -69,6 +70,9 @@ type Transport struct {
 	misledBy sync.Map
 	// histories has, by ID, the latest that each member has shown in a call that was accepted.
 	histories sync.Map
+
+	// receivers has those of the latest servers, for the two lanes of frames.
+	receivers [lanes]atomic.Pointer[frameReceiver]
 
 	// mu guards senders. It is taken before any sender's own.
 	mu      sync.Mutex

@@ -28,7 +28,8 @@ var (
 
 // Network carries what the store sends. No method may block.
 type Network interface {
-	// Send takes the frame. Frames to one node arrive in order, or not at all.
+	// Send takes the frame. Frames to one node may be lost, and nearly always arrive in order.
+	// The receiver drops one that a frame of a later turn has overtaken.
 	Send(to ranges.NodeID, frame []byte)
 	// SendHeartbeat is Send on a connection of its own, in no order with those frames.
 	SendHeartbeat(to ranges.NodeID, frame []byte)
