@@ -902,7 +902,9 @@ type LedgerEntry struct {
 	// Set in place of id if that is not UTF-8, which only a Go program can post.
 	RawId []byte `protobuf:"bytes,7,opt,name=raw_id,json=rawId,proto3" json:"raw_id,omitempty"`
 	// In a statement: the day of its commit, in UTC.
-	Date          string `protobuf:"bytes,8,opt,name=date,proto3" json:"date,omitempty"`
+	Date string `protobuf:"bytes,8,opt,name=date,proto3" json:"date,omitempty"`
+	// The same in every leg of one transfer, and empty in a plain post.
+	Transfer      string `protobuf:"bytes,9,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +995,184 @@ func (x *LedgerEntry) GetDate() string {
 	return ""
 }
 
+func (x *LedgerEntry) GetTransfer() string {
+	if x != nil {
+		return x.Transfer
+	}
+	return ""
+}
+
+type LedgerTransferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of each leg's entry, so no post or other transfer of those accounts may have it.
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// 2 to 100 different accounts, whose amounts add up to zero in each currency. The first
+	// account's leaseholder does the most work, so put a busy one, such as a fee account, last.
+	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	// Stored with every leg. With the accounts and amounts, this is what a repeat must match.
+	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerTransferRequest) Reset() {
+	*x = LedgerTransferRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerTransferRequest) ProtoMessage() {}
+
+func (x *LedgerTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerTransferRequest.ProtoReflect.Descriptor instead.
+func (*LedgerTransferRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LedgerTransferRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LedgerTransferRequest) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *LedgerTransferRequest) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+type Leg struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// Negative for the account that pays.
+	Amount int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// As in Posting.
+	Floor         *int64 `protobuf:"varint,3,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leg) Reset() {
+	*x = Leg{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leg) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leg) ProtoMessage() {}
+
+func (x *Leg) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leg.ProtoReflect.Descriptor instead.
+func (*Leg) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Leg) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *Leg) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Leg) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+type LedgerTransferResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each leg, in their order.
+	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerTransferResponse) Reset() {
+	*x = LedgerTransferResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerTransferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerTransferResponse) ProtoMessage() {}
+
+func (x *LedgerTransferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerTransferResponse.ProtoReflect.Descriptor instead.
+func (*LedgerTransferResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LedgerTransferResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
 type OpenAccountRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -1004,7 +1184,7 @@ type OpenAccountRequest struct {
 
 func (x *OpenAccountRequest) Reset() {
 	*x = OpenAccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1016,7 +1196,7 @@ func (x *OpenAccountRequest) String() string {
 func (*OpenAccountRequest) ProtoMessage() {}
 
 func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1029,7 +1209,7 @@ func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAccountRequest.ProtoReflect.Descriptor instead.
 func (*OpenAccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OpenAccountRequest) GetMerchant() *Merchant {
@@ -1055,7 +1235,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1247,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1260,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AccountRequest) GetMerchant() *Merchant {
@@ -1105,7 +1285,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1297,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1310,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Account) GetCurrency() string {
@@ -1175,7 +1355,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1367,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1380,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -1235,7 +1415,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1427,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1440,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -1287,7 +1467,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1479,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1492,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -1393,7 +1573,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
 	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x19\n" +
 	"\blast_seq\x18\x04 \x01(\x03R\alastSeq\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"\xd3\x01\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\xef\x01\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -1403,8 +1583,20 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"unix_milli\x18\x06 \x01(\x03H\x00R\tunixMilli\x88\x01\x01\x12\x15\n" +
 	"\x06raw_id\x18\a \x01(\fR\x05rawId\x12\x12\n" +
-	"\x04date\x18\b \x01(\tR\x04dateB\r\n" +
-	"\v_unix_milli\"f\n" +
+	"\x04date\x18\b \x01(\tR\x04date\x12\x1a\n" +
+	"\btransfer\x18\t \x01(\tR\btransferB\r\n" +
+	"\v_unix_milli\"d\n" +
+	"\x15LedgerTransferRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x04legs\x18\x02 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"x\n" +
+	"\x03Leg\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x19\n" +
+	"\x05floor\x18\x03 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
+	"\x06_floor\"M\n" +
+	"\x16LedgerTransferResponse\x123\n" +
+	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\"f\n" +
 	"\x12OpenAccountRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"F\n" +
@@ -1424,14 +1616,15 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance2\xc0\x06\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance2\x9b\a\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
 	"\aBalance\x12\x1e.leasekeeper.v1.BalanceRequest\x1a\x1f.leasekeeper.v1.BalanceResponse\x12A\n" +
 	"\x04List\x12\x1b.leasekeeper.v1.ListRequest\x1a\x1c.leasekeeper.v1.ListResponse\x12D\n" +
 	"\x06Lookup\x12\x1d.leasekeeper.v1.LookupRequest\x1a\x1b.leasekeeper.v1.LedgerEntry\x12P\n" +
-	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponse\x12J\n" +
+	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponse\x12Y\n" +
+	"\bTransfer\x12%.leasekeeper.v1.LedgerTransferRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12J\n" +
 	"\vOpenAccount\x12\".leasekeeper.v1.OpenAccountRequest\x1a\x17.leasekeeper.v1.Account\x12G\n" +
 	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12E\n" +
 	"\n" +
@@ -1451,29 +1644,32 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
-	(*Merchant)(nil),             // 0: leasekeeper.v1.Merchant
-	(*Posting)(nil),              // 1: leasekeeper.v1.Posting
-	(*PostRequest)(nil),          // 2: leasekeeper.v1.PostRequest
-	(*Receipt)(nil),              // 3: leasekeeper.v1.Receipt
-	(*PostAllRequest)(nil),       // 4: leasekeeper.v1.PostAllRequest
-	(*PostAllResponse)(nil),      // 5: leasekeeper.v1.PostAllResponse
-	(*PostAnswer)(nil),           // 6: leasekeeper.v1.PostAnswer
-	(*BalanceRequest)(nil),       // 7: leasekeeper.v1.BalanceRequest
-	(*BalanceResponse)(nil),      // 8: leasekeeper.v1.BalanceResponse
-	(*ListRequest)(nil),          // 9: leasekeeper.v1.ListRequest
-	(*ListResponse)(nil),         // 10: leasekeeper.v1.ListResponse
-	(*LookupRequest)(nil),        // 11: leasekeeper.v1.LookupRequest
-	(*StatementRequest)(nil),     // 12: leasekeeper.v1.StatementRequest
-	(*StatementResponse)(nil),    // 13: leasekeeper.v1.StatementResponse
-	(*LedgerEntry)(nil),          // 14: leasekeeper.v1.LedgerEntry
-	(*OpenAccountRequest)(nil),   // 15: leasekeeper.v1.OpenAccountRequest
-	(*AccountRequest)(nil),       // 16: leasekeeper.v1.AccountRequest
-	(*Account)(nil),              // 17: leasekeeper.v1.Account
-	(*ListAccountsRequest)(nil),  // 18: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil), // 19: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),    // 20: leasekeeper.v1.ReconcileResponse
+	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
+	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
+	(*PostRequest)(nil),            // 2: leasekeeper.v1.PostRequest
+	(*Receipt)(nil),                // 3: leasekeeper.v1.Receipt
+	(*PostAllRequest)(nil),         // 4: leasekeeper.v1.PostAllRequest
+	(*PostAllResponse)(nil),        // 5: leasekeeper.v1.PostAllResponse
+	(*PostAnswer)(nil),             // 6: leasekeeper.v1.PostAnswer
+	(*BalanceRequest)(nil),         // 7: leasekeeper.v1.BalanceRequest
+	(*BalanceResponse)(nil),        // 8: leasekeeper.v1.BalanceResponse
+	(*ListRequest)(nil),            // 9: leasekeeper.v1.ListRequest
+	(*ListResponse)(nil),           // 10: leasekeeper.v1.ListResponse
+	(*LookupRequest)(nil),          // 11: leasekeeper.v1.LookupRequest
+	(*StatementRequest)(nil),       // 12: leasekeeper.v1.StatementRequest
+	(*StatementResponse)(nil),      // 13: leasekeeper.v1.StatementResponse
+	(*LedgerEntry)(nil),            // 14: leasekeeper.v1.LedgerEntry
+	(*LedgerTransferRequest)(nil),  // 15: leasekeeper.v1.LedgerTransferRequest
+	(*Leg)(nil),                    // 16: leasekeeper.v1.Leg
+	(*LedgerTransferResponse)(nil), // 17: leasekeeper.v1.LedgerTransferResponse
+	(*OpenAccountRequest)(nil),     // 18: leasekeeper.v1.OpenAccountRequest
+	(*AccountRequest)(nil),         // 19: leasekeeper.v1.AccountRequest
+	(*Account)(nil),                // 20: leasekeeper.v1.Account
+	(*ListAccountsRequest)(nil),    // 21: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 22: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 23: leasekeeper.v1.ReconcileResponse
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -1488,36 +1684,41 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 9: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	0,  // 10: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	14, // 11: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 12: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 13: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 14: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	2,  // 15: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 16: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 17: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 18: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 19: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 20: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 21: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	16, // 22: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	16, // 23: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	18, // 24: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	16, // 25: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	3,  // 26: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 27: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 28: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 29: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 30: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 31: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 32: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	17, // 33: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	17, // 34: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	19, // 35: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	20, // 36: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	26, // [26:37] is the sub-list for method output_type
-	15, // [15:26] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 12: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
+	0,  // 13: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
+	3,  // 14: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
+	0,  // 15: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 16: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 17: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	2,  // 18: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 19: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 20: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 21: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 22: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 23: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 24: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	18, // 25: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	19, // 26: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	19, // 27: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	21, // 28: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	19, // 29: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	3,  // 30: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 31: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 32: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 33: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 34: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 35: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 36: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	20, // 37: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	20, // 38: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	20, // 39: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	22, // 40: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	23, // 41: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	30, // [30:42] is the sub-list for method output_type
+	18, // [18:30] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -1532,13 +1733,14 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	}
 	file_leasekeeper_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

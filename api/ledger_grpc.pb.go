@@ -25,6 +25,7 @@ const (
 	Ledger_List_FullMethodName         = "/leasekeeper.v1.Ledger/List"
 	Ledger_Lookup_FullMethodName       = "/leasekeeper.v1.Ledger/Lookup"
 	Ledger_Statement_FullMethodName    = "/leasekeeper.v1.Ledger/Statement"
+	Ledger_Transfer_FullMethodName     = "/leasekeeper.v1.Ledger/Transfer"
 	Ledger_OpenAccount_FullMethodName  = "/leasekeeper.v1.Ledger/OpenAccount"
 	Ledger_CloseAccount_FullMethodName = "/leasekeeper.v1.Ledger/CloseAccount"
 	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
@@ -75,6 +76,8 @@ type LedgerClient interface {
 	Lookup(ctx context.Context, in *LookupRequest, opts ...grpc.CallOption) (*LedgerEntry, error)
 	// Statement returns one page of consecutive entries, oldest first.
 	Statement(ctx context.Context, in *StatementRequest, opts ...grpc.CallOption) (*StatementResponse, error)
+	// Transfer posts all of its legs or none. Every account must be open and have a currency.
+	Transfer(ctx context.Context, in *LedgerTransferRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
@@ -149,6 +152,16 @@ func (c *ledgerClient) Statement(ctx context.Context, in *StatementRequest, opts
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(StatementResponse)
 	err := c.cc.Invoke(ctx, Ledger_Statement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Transfer(ctx context.Context, in *LedgerTransferRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerTransferResponse)
+	err := c.cc.Invoke(ctx, Ledger_Transfer_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -248,6 +261,8 @@ type LedgerServer interface {
 	Lookup(context.Context, *LookupRequest) (*LedgerEntry, error)
 	// Statement returns one page of consecutive entries, oldest first.
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
+	// Transfer posts all of its legs or none. Every account must be open and have a currency.
+	Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
@@ -285,6 +300,9 @@ func (UnimplementedLedgerServer) Lookup(context.Context, *LookupRequest) (*Ledge
 }
 func (UnimplementedLedgerServer) Statement(context.Context, *StatementRequest) (*StatementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Statement not implemented")
+}
+func (UnimplementedLedgerServer) Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
 }
 func (UnimplementedLedgerServer) OpenAccount(context.Context, *OpenAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenAccount not implemented")
@@ -430,6 +448,24 @@ func _Ledger_Statement_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Transfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LedgerTransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Transfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Transfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Transfer(ctx, req.(*LedgerTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_OpenAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenAccountRequest)
 	if err := dec(in); err != nil {
@@ -550,6 +586,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Statement",
 			Handler:    _Ledger_Statement_Handler,
+		},
+		{
+			MethodName: "Transfer",
+			Handler:    _Ledger_Transfer_Handler,
 		},
 		{
 			MethodName: "OpenAccount",

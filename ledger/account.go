@@ -115,13 +115,19 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 
 func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) {
 	if !h.exists() {
-		return Account{}, fmt.Errorf("%w: %s is not open", ErrNoAccount, m.Name())
+		return Account{}, m.notOpen()
 	}
-	a := Account{Closed: h.closed(), Balance: h.balance, Entries: h.seq}
-	if len(currency.Kvs) > 0 {
-		a.Currency = string(currency.Kvs[0].Value)
+	return Account{Currency: currencyIn(currency), Closed: h.closed(), Balance: h.balance, Entries: h.seq}, nil
+}
+
+func (m Merchant) notOpen() error { return fmt.Errorf("%w: %s is not open", ErrNoAccount, m.Name()) }
+
+// currencyIn reads the result of getting an account's currency.
+func currencyIn(found *client.OpResult) string {
+	if len(found.Kvs) == 0 {
+		return ""
 	}
-	return a, nil
+	return string(found.Kvs[0].Value)
 }
 
 // changeAccount runs change, and returns the state just after it, whether or not its conditions held.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -284,33 +283,4 @@ func (v move) purge(ctx context.Context, revision int64, ops ...client.Op) ([]*c
 		return nil, errRecovered
 	}
 	return result.Ops[1].Batch.Results, nil
-}
-
-// maxRounds is far more merchants than are large enough to archive.
-const maxRounds = 1 << 18
-
-// remembered has a number for each merchant with an archive. One that is stale or
-// forgotten costs a post at most one more attempt.
-type remembered struct {
-	mu sync.RWMutex
-	of map[Merchant]int64
-}
-
-func (c *remembered) get(m Merchant) int64 {
-	c.mu.RLock()
-	defer c.mu.RUnlock()
-	return c.of[m]
-}
-
-// set takes the latest word, which is lower than an earlier one after a restore.
-func (c *remembered) set(m Merchant, number int64) {
-	if c.get(m) == number {
-		return
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.of == nil || len(c.of) >= maxRounds {
-		c.of = map[Merchant]int64{}
-	}
-	c.of[m] = number
 }

@@ -183,7 +183,7 @@ func (c *calendar) dateOf(e storedEntry) Date {
 	earliest, latest := c.bounds(e.Seq)
 	date := earliest // A post that gives its own time makes that day's mark.
 	switch e.timing {
-	case timeOfCommit:
+	case timeOfCommit, timeOfLeg:
 		date = DateOf(e.Time)
 	case timeOfEarlierRelease:
 		// Unlike the entry's own time, the highest so far never goes back.

@@ -21,9 +21,7 @@ func postAsOf02(t *testing.T, l *Ledger, m Merchant, p Posting) {
 	a, err := m.newAttempt(p, p.Time)
 	check(t, err)
 	a.timing = timeOfEarlierRelease
-	b := a.batch()
-	b.Then[0] = a.fenceIfNew()
-	check(t, errorOf(l.kv.Do(t.Context(), b)))
+	check(t, errorOf(l.kv.Do(t.Context(), a.batch())))
 }
 
 func datesOf(t *testing.T, l *Ledger, m Merchant) (dates []Date) {

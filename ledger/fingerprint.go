@@ -35,7 +35,7 @@ func (f *fingerprint) add(e Entry) {
 	for _, n := range [...]int64{f.hash, e.Balance, unixMilli, int64(len(e.ID))} {
 		b = binary.BigEndian.AppendUint64(b, uint64(n))
 	}
-	sum := sha256.Sum256(append(append(b, e.ID...), e.Data...))
+	sum := sha256.Sum256(append(append(b, e.ID...), e.storedData()...))
 	f.last, f.hash = e.Seq, int64(binary.BigEndian.Uint64(sum[:]))
 }
 

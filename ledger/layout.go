@@ -108,12 +108,10 @@ func appendPadded(b []byte, n int64, width int) []byte {
 // format 1 refuses the entry, and does not take a time for an amount.
 const entryTag = "v2 "
 
-// Where the store puts three numbers into what entryTemplate returns.
+// Where the store puts two numbers into what entryTemplate returns.
 const (
 	entryBalanceOffset = len(entryTag)
 	entryLatestOffset  = entryBalanceOffset + 1
-	// entryClockOffset is past the 0 that starts a time of commit.
-	entryClockOffset = entryLatestOffset + len(" 0")
 )
 
 // timing says whose time an entry has. It is stored as the width to which TIME is padded with
@@ -123,13 +121,20 @@ type timing int
 const (
 	timeOfEarlierRelease timing = 0
 	timeOfCommit         timing = 1 + client.ClockDigits
+	// timeOfLeg is a time of commit too. It also says that the data starts with the name of a transfer.
+	timeOfLeg timing = 2 + client.ClockDigits
 	// timeOfPoster leaves a 0 in front of the last millisecond of the year 9999.
 	timeOfPoster timing = 16
 )
 
+func (t timing) isOfCommit() bool { return t == timeOfCommit || t == timeOfLeg }
+
+// clockOffset is where the store puts its clock into what entryTemplate returns.
+func (t timing) clockOffset() int { return entryLatestOffset + len(" ") + int(t) - client.ClockDigits }
+
 // timingOf takes an entry's value from the start of its TIME.
 func timingOf(value []byte) timing {
-	if width := timing(bytes.IndexByte(value, ' ')); (width == timeOfCommit || width == timeOfPoster) && value[0] == '0' {
+	if width := timing(bytes.IndexByte(value, ' ')); (width.isOfCommit() || width == timeOfPoster) && value[0] == '0' {
 		return width
 	}
 	return timeOfEarlierRelease
@@ -184,6 +189,12 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 		return storedEntry{}, m.damaged("%q is not an entry", kv.Key)
 	}
 	e.Seq, e.ID, e.Data = seq, string(rest[:idLength]), rest[idLength:]
+	if e.timing == timeOfLeg {
+		if bytes.IndexByte(e.Data, ' ') != transferNameBytes {
+			return storedEntry{}, m.damaged("%q is a leg that names no transfer", kv.Key)
+		}
+		e.Transfer, e.Data = string(e.Data[:transferNameBytes]), e.Data[transferNameBytes+1:]
+	}
 	return e, nil
 }
 
@@ -228,7 +239,7 @@ type idRecord struct {
 
 // recordOf returns the record that the post of e wrote, if e is as it was posted.
 func recordOf(e Entry) idRecord {
-	return idRecord{seq: e.Seq, balance: e.Balance, content: digestOf(e.Amount, e.Data)}
+	return idRecord{seq: e.Seq, balance: e.Balance, content: digestOf(e.Amount, e.storedData())}
 }
 
 // A check leaves a void record in the archive in place of a lost history's. It reads as the receipt of an

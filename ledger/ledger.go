@@ -27,8 +27,12 @@ import (
 // Ledger is safe for concurrent use, and any number may share a cluster.
 type Ledger struct {
 	kv client.Requester
+	// transactor is nil if New was given a Requester that has no transactions.
+	transactor client.Transactor
+	// currencies has those of the accounts that transfers have used.
+	currencies remembered[string]
 	// rounds has a round that has been copied, and checked a checkpoint.
-	rounds, checked remembered
+	rounds, checked remembered[int64]
 	// checks are those that follow a recovery, by merchant.
 	checks singleflight.Group
 	sweeps sweeps
@@ -40,10 +44,18 @@ type Ledger struct {
 	now func() time.Time
 }
 
-// New returns a ledger on kv, which the caller still closes.
+// New returns a ledger on kv, which the caller still closes. Transfers need kv to be a client.Transactor.
+//
+// Reads and posts do not wait for transfers that are under way, unless kv is a wrapper of the caller's own.
+// Such a wrapper should pass its requests to the client's Overtaking view.
 func New(kv client.Requester) *Ledger {
+	transactor, _ := kv.(client.Transactor)
+	// The view of a client that is embedded in a wrapper would bypass the wrapper.
+	if c, unwrapped := kv.(*client.Client); unwrapped {
+		kv = c.Overtaking()
+	}
 	return &Ledger{
-		kv: kv, pause: purgePause, now: time.Now,
+		kv: kv, transactor: transactor, pause: purgePause, now: time.Now,
 		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
 	}
 }

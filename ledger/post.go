@@ -47,17 +47,17 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 	if err != nil {
 		return Receipt{}, err
 	}
+	return l.post(ctx, m, a)
+}
+
+// post sends a until its ID has a first answer.
+func (l *Ledger) post(ctx context.Context, m Merchant, a attempt) (Receipt, error) {
 	upgraded := false
 	for range postAttempts {
-		// A batch cannot see the archive. So we look there first, and the batch checks
-		// that no ID has left the group which was copied too late for that look.
-		if a.copied, a.checked = l.rounds.get(m), 0; a.copied > 0 {
-			var kv *client.KeyValue
-			if kv, a.checked, err = l.archivedRecord(ctx, m, p.ID); err == nil {
-				return m.repeat(p.ID, a.content, kv)
-			} else if !errors.Is(err, ErrNotFound) {
-				return Receipt{}, err
-			}
+		if record, err := l.lookInArchive(ctx, m, &a); err != nil {
+			return Receipt{}, err
+		} else if record != nil {
+			return m.repeat(a.ID, a.content, record)
 		}
 
 		result, err := l.kv.Do(ctx, a.batch())
@@ -66,10 +66,10 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 			upgraded, err = true, l.upgrade(ctx, m)
 		case errors.Is(err, client.ErrNotInteger):
 			err = m.damaged("%q does not hold the ledger's numbers", a.head())
-		case errors.Is(err, client.ErrOverflow) && !a.overflows:
+		case errors.Is(err, client.ErrOverflow) && a.refusal == "":
 			// That undid the batch. Unless it is recorded, an earlier attempt that is
 			// still on its way could apply after the caller has been told no.
-			a.overflows, err = true, nil
+			a.refusal, err = overflowed, nil
 		case errors.Is(err, client.ErrOverflow):
 			err = l.whyNoRoom(ctx, m)
 		case err != nil:
@@ -80,10 +80,9 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
 			return a.answer(result.Ops[thenVerdict])
 		case result.FailedCondition == ifIDUnused:
-			return m.repeat(p.ID, a.content, result.Ops[elseID].Kvs[0])
-		case result.FailedCondition == ifStillChecked:
-			l.checked.set(m, 0)
+			return m.repeat(a.ID, a.content, result.Ops[elseID].Kvs[0])
 		default:
+			l.noteFailedCondition(m, &a, result)
 			err = l.learn(m, result.Ops[elseHead])
 		}
 		if err != nil {
@@ -91,6 +90,28 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 		}
 	}
 	return Receipt{}, m.archiveKeptMoving()
+}
+
+// lookInArchive returns the archive's record of a's ID, or nil. A batch cannot see the archive. So we look
+// there first, and the batch checks that no ID has left the group which was copied too late for that look.
+func (l *Ledger) lookInArchive(ctx context.Context, m Merchant, a *attempt) (record *client.KeyValue, err error) {
+	if a.copied, a.checked = l.rounds.get(m), 0; a.copied > 0 {
+		record, a.checked, err = l.archivedRecord(ctx, m, a.ID)
+	}
+	switch {
+	case errors.Is(err, ErrNotFound):
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	return record, nil
+}
+
+// noteFailedCondition forgets the check on which an attempt relied, if the group no longer has it.
+func (l *Ledger) noteFailedCondition(m Merchant, a *attempt, failed client.Result) {
+	if a.checked > 0 && failed.FailedCondition == ifStillChecked {
+		l.checked.set(m, 0)
+	}
 }
 
 // whyNoRoom explains the overflow of a batch that adds nothing to the balance.
@@ -112,9 +133,14 @@ func (m Merchant) archiveKeptMoving() error {
 func (l *Ledger) learn(m Merchant, found *client.OpResult) error {
 	h, _, err := m.parseHead(found)
 	if err == nil {
-		l.rounds.set(m, h.copied)
+		l.remember(m, h)
 	}
 	return err
+}
+
+// remember keeps what later attempts need to know of m's head.
+func (l *Ledger) remember(m Merchant, h head) {
+	l.rounds.set(m, h.copied)
 }
 
 // attempt is one sending of a post.
@@ -130,8 +156,8 @@ type attempt struct {
 	copied int64
 	// checked is the check on which that look relied, or 0.
 	checked checkpoint
-	// overflows means that the post is to be refused, since the balance cannot hold it.
-	overflows bool
+	// refusal, if it is set, is to be recorded whatever the balance is.
+	refusal refusal
 }
 
 func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
@@ -173,7 +199,7 @@ func (k keys) fenceIfNew() client.Op {
 // beforePosts is the first operation of a batch of posts. Entries that have their poster's time
 // show nothing of when they were committed, so they need the day's mark.
 func (a *attempt) beforePosts() client.Op {
-	if a.timing == timeOfCommit {
+	if a.timing != timeOfPoster {
 		return a.fenceIfNew()
 	}
 	return client.Nested(client.Batch{Then: []client.Op{a.fenceIfNew(), a.markDay(a.now)}})
@@ -184,13 +210,18 @@ func (key headAt) nonePurgedSince(copied int64) client.Condition {
 	return key.field(purgedField).Is(client.Less, copied+1)
 }
 
+// unanswered returns the conditions under which a's ID has no record, given that lookInArchive found none.
+func (a *attempt) unanswered(id string, head headAt) []client.Condition {
+	return append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...)
+}
+
 // batch lets the store decide the post, number the entry and work out the balance.
 // With nothing to read first, posts to one merchant never conflict, and pipeline.
 func (a *attempt) batch() client.Batch {
 	id, head := a.id(liveIDs, a.ID), a.head()
 	getHead := client.Get(string(head))
 	b := client.Batch{
-		If: append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...),
+		If: a.unanswered(id, head),
 		Then: []client.Op{
 			a.beforePosts(),
 			thenWritten: head.field(writtenField).Add(a.size()),
@@ -208,8 +239,8 @@ func (a *attempt) batch() client.Batch {
 // verdict writes the entry or the refusal. A decline is recorded by the same batch
 // that finds it, so no other attempt under the ID can apply afterwards.
 func (a *attempt) verdict(id string, head headAt) client.Op {
-	if a.overflows {
-		return client.Nested(client.Batch{Then: a.refuse(id, overflowed)})
+	if a.refusal != "" {
+		return client.Nested(client.Batch{Then: a.refuse(id, a.refusal)})
 	}
 	b := client.Batch{Then: a.writeEntry(id, head)}
 	if tooLow, possible := a.highestDeclined(); possible {
@@ -227,8 +258,8 @@ func (a *attempt) writeEntry(id string, head headAt, balance ...client.Bound) []
 		client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0),
 	}
 	var latest, entry client.Op
-	if a.timing == timeOfCommit {
-		latest, entry = head.field(latestField).RaiseToNow(time.Millisecond, a.now), client.PutWithClock(entries, value, entryClockOffset, numbers...)
+	if a.timing.isOfCommit() {
+		latest, entry = head.field(latestField).RaiseToNow(time.Millisecond, a.now), client.PutWithClock(entries, value, a.timing.clockOffset(), numbers...)
 	} else {
 		latest, entry = head.field(latestField).Raise(a.Time.UnixMilli()), client.Put(entries, value, numbers...)
 	}
@@ -257,8 +288,8 @@ func (p Posting) highestDeclined() (int64, bool) {
 // answer reads the result of the verdict.
 func (a *attempt) answer(verdict *client.OpResult) (Receipt, error) {
 	switch {
-	case a.overflows:
-		return Receipt{}, overflowed.err()
+	case a.refusal != "":
+		return Receipt{}, a.refusal.err()
 	case !verdict.Batch.Succeeded:
 		return Receipt{}, declined.err()
 	}

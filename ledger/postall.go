@@ -215,11 +215,14 @@ func (in *importer) noteOverflow(ctx context.Context, posts []*openPost) error {
 		return err
 	case h.closed():
 		return in.settleRepeats(ctx, posts)
-	case posts[0].overflows:
+	case posts[0].refusal != "":
 		return in.m.damaged("one of its counters cannot be raised")
 	}
 	for _, p := range posts {
-		p.alone, p.overflows = true, len(posts) == 1
+		p.alone = true
+	}
+	if len(posts) == 1 {
+		posts[0].refusal = overflowed
 	}
 	return nil
 }

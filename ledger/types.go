@@ -129,6 +129,8 @@ type Entry struct {
 	// Time is Posting.Time, in UTC. It is zero for an entry of format 1. Entries are
 	// ordered by Seq, and a later one can have an earlier time.
 	Time time.Time
+	// Transfer is the same in every leg of one transfer, and empty in a plain post.
+	Transfer string
 }
 
 // Statement is a merchant's account at one instant.

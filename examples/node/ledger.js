@@ -70,6 +70,8 @@ const merchant = (name, value) => {
   return { ...fields, numberIsZero: fields.number === 0 };
 };
 const posting = message({ id: text, amount: integer, data: optional(bytes), floor: optional(integer), unixMilli: optional(integer) });
+const leg = message({ merchant, amount: integer, floor: optional(integer) });
+const transfer = message({ id: text, legs: repeated(leg), data: optional(bytes) });
 // Each of these returns a request that is encoded exactly as it was given, or throws.
 const requests = {
   Post: message({ merchant, posting }),
@@ -81,6 +83,7 @@ const requests = {
     merchant, firstSeq: optional(integer), after: optional(text), limit: uint32,
     fromDate: optional(text), toDate: optional(text), lastSeq: optional(integer),
   }),
+  Transfer: transfer,
   OpenAccount: message({ merchant, currency: text }),
   CloseAccount: message({ merchant }),
   GetAccount: message({ merchant }),
@@ -108,6 +111,7 @@ class Ledger {
   closeAccount(merchant) { return this.call('CloseAccount', { merchant }); }
   account(merchant) { return this.call('GetAccount', { merchant }); }
   post(merchant, posting) { return this.call('Post', { merchant, posting }); }
+  async transfer(transfer) { return (await this.call('Transfer', transfer)).receipts; }
   lookup(merchant, id) { return this.call('Lookup', { merchant, id }); }
   list(merchant, limit) { return this.call('List', { merchant, limit }); }
   async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }

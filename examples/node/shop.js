@@ -44,6 +44,17 @@ async function main([region, number, ...addresses]) {
   assert.equal((await books.call('Statement', { merchant: shop, fromDate: date, toDate: date, limit: 1 })).entries[0].date, date);
   assert.equal((await books.call('Reconcile', { merchant: shop }, { hedgeMs: 5000 })).balance, receipt.balance);
 
+  const fees = { region: 'central', number: shop.number + 1 };
+  await books.openAccount(fees, 'EUR');
+  const charge = (amount, floor) => ({ id: randomUUID(), legs: [{ merchant: shop, amount: -amount, floor }, { merchant: fees, amount }] });
+  const fee = charge(30);
+  const [paid] = await books.transfer(fee);
+  assert.equal(BigInt(paid.balance), opening + 3970n);
+  assert.equal((await books.transfer(fee))[0].seq, paid.seq);
+  await assert.rejects(books.transfer(charge(1, paid.balance)), { kind: 'declined' });
+  await assert.rejects(books.transfer({ id: randomUUID(), legs: [fee.legs[0], { merchant: fees, amount: 29 }] }), { kind: 'invalid' });
+  await books.transfer(charge(-30));
+
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();
   console.log('posting');

@@ -20,6 +20,7 @@ func newLedgerCommand() *cobra.Command {
 	cmd := group("ledger", "Keep accounts: open them, move money, and check the books",
 		newLedgerOpenCommand(),
 		newLedgerPostCommand(),
+		newLedgerTransferCommand(),
 		newLedgerBalanceCommand(),
 		newLedgerStatementCommand(),
 		newLedgerImportCommand(),

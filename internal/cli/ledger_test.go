@@ -140,3 +140,17 @@ func TestAnImportChecksEverythingFirstAndCanBeRepeated(t *testing.T) {
 			out: "west/0  the ledger of west/{00000000} is damaged: 0 entries were counted, but the newest is \"west/{00000000}/e/000000000001\"\naccounts that add up: 1, entries: 2500\n"},
 	)
 }
+
+func TestATransferFromTheCommandLine(t *testing.T) {
+	serveLedger(t)
+	const pay = "ledger transfer --leg east/1=-1000 --leg west/0=1000 "
+	runSteps(t,
+		step{args: pay + "--id a", code: exitFailed, err: "west/0 is not open"},
+		step{args: "ledger open west/0 --currency EUR", out: "west/0 is open, with a balance of 0 EUR\n"},
+		step{args: pay + "--id a --leg west/1=1", code: exitUsage, err: "the legs add up to 1"},
+		step{args: pay + "--id a --floor eats/1=0", code: exitUsage, err: "eats/1 has a --floor, but no --leg"},
+		step{args: pay + "--id a --floor east/1=0", code: exitNo, err: "below the floor in east/1"},
+		step{args: pay + "--id a", code: exitNo, err: "declined"},
+		step{args: pay + "--id b --floor east/1=-1000", out: "east/1: entry 1 left a balance of -1000\nwest/0: entry 1 left a balance of 1000\n"},
+	)
+}

@@ -40,6 +40,7 @@ var kinds = []struct {
 	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrUnavailable, kind{"unavailable", codes.Unavailable}},
+	{client.ErrAborted, kind{"unavailable", codes.Unavailable}},
 	{client.ErrOverloaded, kind{"overloaded", codes.ResourceExhausted}},
 	{client.ErrDiskFull, kind{"disk-full", codes.ResourceExhausted}},
 	{client.ErrKeysLost, kind{"keys-lost", codes.DataLoss}},

@@ -16,6 +16,9 @@ func Write(engine *state.Engine, st *replica.State, req *api.Request, now clock.
 	if err != nil {
 		return nil, err
 	}
+	if t := batch.TransactionOf(req.Batch); t != nil {
+		return transact(engine, st, t, now)
+	}
 	out, err := engine.NewEvaluator(st).Evaluate(req, shape, now)
 	if err != nil {
 		return nil, err

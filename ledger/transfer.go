@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+)
+
+const (
+	// MaxLegs is the most accounts that one transfer may have.
+	MaxLegs = 100
+	// maxTransferData bounds a transfer's data times its legs, since every leg stores the data.
+	maxTransferData = 1_000_000
+)
+
+// Transfer asks for entries in several accounts, all or none.
+type Transfer struct {
+	// ID is the ID of each leg's entry, so no post or other transfer of those accounts may have it.
+	ID string
+	// Legs are 2 to MaxLegs different accounts, whose amounts add up to zero in each currency.
+	// The first account's leaseholder does the most work, so put a busy one, such as a fee account, last.
+	Legs []Leg
+	// Data is stored with every leg.
+	Data []byte
+}
+
+// Leg is one account's share of a transfer.
+type Leg struct {
+	Merchant Merchant
+	// Amount is negative for the account that pays.
+	Amount int64
+	// Floor is as in a Posting.
+	Floor *int64
+}
+
+// Transfer posts all of t's legs atomically, and returns a receipt for each. If one would break its floor or
+// overflow, it posts none and returns ErrDeclined. Every account must be open and have a currency.
+//
+// As for Post, the first answer for an ID is final. The content that a repeat must match is the data and each
+// account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
+func (l *Ledger) Transfer(ctx context.Context, t Transfer) ([]Receipt, error) {
+	s, err := l.newSettlement(t)
+	if err != nil {
+		return nil, err
+	}
+	return s.run(ctx)
+}
+
+func (t Transfer) check() error {
+	if n := len(t.Legs); n < 2 || n > MaxLegs {
+		return fmt.Errorf("%w: a transfer has 2 to %d legs, not %d", ErrInvalid, MaxLegs, n)
+	}
+	if most := maxTransferData / len(t.Legs); len(t.Data) > most {
+		return fmt.Errorf("%w: a transfer of %d legs may have %d bytes of data, not %d", ErrInvalid, len(t.Legs), most, len(t.Data))
+	}
+	var sum total
+	for i, leg := range t.Legs {
+		if slices.ContainsFunc(t.Legs[:i], func(earlier Leg) bool { return earlier.Merchant == leg.Merchant }) {
+			return fmt.Errorf("%w: %s has two legs: make them one", ErrInvalid, leg.Merchant.Name())
+		}
+		sum.add(leg.Amount)
+	}
+	if sum.Sign() != 0 {
+		return fmt.Errorf("%w: the legs add up to %v, and must add up to zero", ErrInvalid, &sum)
+	}
+	return nil
+}
+
+// total adds up amounts without wrapping round, which could make unbalanced legs seem to add up to zero.
+type total struct{ big.Int }
+
+func (t *total) add(amount int64) { t.Add(&t.Int, big.NewInt(amount)) }
+
+// transferNameBytes is the length of what name returns.
+const transferNameBytes = 2 * len(digest{})
+
+// name stands for all of t's legs, and starts the stored data of each. Without it, a transfer that shared
+// an ID and one leg with an earlier one would pass for a repeat whose other legs a recovery had lost.
+func (t Transfer) name() string {
+	lines := make([]string, len(t.Legs))
+	for i, leg := range t.Legs {
+		lines[i] = fmt.Sprintf("%v%d\n", leg.Merchant, leg.Amount)
+	}
+	slices.Sort(lines)
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s", t.ID, strings.Join(lines, "")))
+	return hex.EncodeToString(sum[:transferNameBytes/2])
+}
+
+// storedData returns the data that e's post had, which is what its digest and fingerprint cover.
+func (e Entry) storedData() []byte {
+	if e.Transfer == "" {
+		return e.Data
+	}
+	return append([]byte(e.Transfer+" "), e.Data...)
+}
