@@ -94,7 +94,7 @@ type Posting struct {
 	Amount int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
 	// With the amount, this is the content that a repeat must match.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// The lowest balance that the post may leave.
+	// The least that the post may leave available, which is the balance less any holds.
 	Floor *int64 `protobuf:"varint,4,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
 	// The entry's time. The default is the time of its commit.
 	UnixMilli     *int64 `protobuf:"varint,5,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
@@ -1278,7 +1278,10 @@ type Account struct {
 	Closed   bool   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	Balance  int64  `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	// The number of the latest entry.
-	Entries       int64 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries int64 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The sum of the open holds, and the balance less that.
+	Held          int64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	Available     int64 `protobuf:"varint,6,opt,name=available,proto3" json:"available,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,6 +1344,314 @@ func (x *Account) GetEntries() int64 {
 	return 0
 }
 
+func (x *Account) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Account) GetAvailable() int64 {
+	if x != nil {
+		return x.Available
+	}
+	return 0
+}
+
+type LedgerHoldRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// 1 to 128 bytes, unique among the merchant's holds.
+	Id string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Above zero. It is all that a repeat must match.
+	Amount int64 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	// How long the hold lasts, up to 366 days.
+	ForMillis int64 `protobuf:"varint,4,opt,name=for_millis,json=forMillis,proto3" json:"for_millis,omitempty"`
+	// The least that the hold may leave available.
+	Floor         *int64 `protobuf:"varint,5,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerHoldRequest) Reset() {
+	*x = LedgerHoldRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerHoldRequest) ProtoMessage() {}
+
+func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerHoldRequest.ProtoReflect.Descriptor instead.
+func (*LedgerHoldRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *LedgerHoldRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *LedgerHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *LedgerHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *LedgerHoldRequest) GetForMillis() int64 {
+	if x != nil {
+		return x.ForMillis
+	}
+	return 0
+}
+
+func (x *LedgerHoldRequest) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+type LedgerHoldResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "open", or for a repeat also "captured", "voided" or "expired".
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// Set while the hold is open.
+	ExpiresUnixMilli int64 `protobuf:"varint,2,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
+	// Another call placed the hold, perhaps a copy of this one at another node.
+	Repeat        bool `protobuf:"varint,3,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerHoldResponse) Reset() {
+	*x = LedgerHoldResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerHoldResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerHoldResponse) ProtoMessage() {}
+
+func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerHoldResponse.ProtoReflect.Descriptor instead.
+func (*LedgerHoldResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *LedgerHoldResponse) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *LedgerHoldResponse) GetExpiresUnixMilli() int64 {
+	if x != nil {
+		return x.ExpiresUnixMilli
+	}
+	return 0
+}
+
+func (x *LedgerHoldResponse) GetRepeat() bool {
+	if x != nil {
+		return x.Repeat
+	}
+	return false
+}
+
+type CaptureRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// The hold's ID.
+	Hold string `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	// It has a leg with a negative amount for the merchant.
+	Transfer      *LedgerTransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureRequest) Reset() {
+	*x = CaptureRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureRequest) ProtoMessage() {}
+
+func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
+func (*CaptureRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CaptureRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *CaptureRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *CaptureRequest) GetTransfer() *LedgerTransferRequest {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+type VoidRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// The hold's ID.
+	Hold          string `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidRequest) Reset() {
+	*x = VoidRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidRequest) ProtoMessage() {}
+
+func (x *VoidRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
+func (*VoidRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *VoidRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *VoidRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+type VoidResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidResponse) Reset() {
+	*x = VoidResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidResponse) ProtoMessage() {}
+
+func (x *VoidResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
+func (*VoidResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only merchants whose keys start with this, such as "east/".
@@ -1355,7 +1666,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1678,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1691,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -1415,7 +1726,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1738,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1751,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -1467,7 +1778,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1790,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1803,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -1601,12 +1912,34 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"F\n" +
 	"\x0eAccountRequest\x124\n" +
-	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"q\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"\xa3\x01\n" +
 	"\aAccount\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x03R\abalance\x12\x18\n" +
-	"\aentries\x18\x04 \x01(\x03R\aentries\"Y\n" +
+	"\aentries\x18\x04 \x01(\x03R\aentries\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x03R\x04held\x12\x1c\n" +
+	"\tavailable\x18\x06 \x01(\x03R\tavailable\"\xb5\x01\n" +
+	"\x11LedgerHoldRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"for_millis\x18\x04 \x01(\x03R\tforMillis\x12\x19\n" +
+	"\x05floor\x18\x05 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
+	"\x06_floor\"p\n" +
+	"\x12LedgerHoldResponse\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12,\n" +
+	"\x12expires_unix_milli\x18\x02 \x01(\x03R\x10expiresUnixMilli\x12\x16\n" +
+	"\x06repeat\x18\x03 \x01(\bR\x06repeat\"\x9d\x01\n" +
+	"\x0eCaptureRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\tR\x04hold\x12A\n" +
+	"\btransfer\x18\x03 \x01(\v2%.leasekeeper.v1.LedgerTransferRequestR\btransfer\"W\n" +
+	"\vVoidRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\tR\x04hold\"\x0e\n" +
+	"\fVoidResponse\"Y\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -1616,7 +1949,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance2\x9b\a\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance2\x80\t\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
@@ -1624,7 +1957,10 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04List\x12\x1b.leasekeeper.v1.ListRequest\x1a\x1c.leasekeeper.v1.ListResponse\x12D\n" +
 	"\x06Lookup\x12\x1d.leasekeeper.v1.LookupRequest\x1a\x1b.leasekeeper.v1.LedgerEntry\x12P\n" +
 	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponse\x12Y\n" +
-	"\bTransfer\x12%.leasekeeper.v1.LedgerTransferRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12J\n" +
+	"\bTransfer\x12%.leasekeeper.v1.LedgerTransferRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12M\n" +
+	"\x04Hold\x12!.leasekeeper.v1.LedgerHoldRequest\x1a\".leasekeeper.v1.LedgerHoldResponse\x12Q\n" +
+	"\aCapture\x12\x1e.leasekeeper.v1.CaptureRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12A\n" +
+	"\x04Void\x12\x1b.leasekeeper.v1.VoidRequest\x1a\x1c.leasekeeper.v1.VoidResponse\x12J\n" +
 	"\vOpenAccount\x12\".leasekeeper.v1.OpenAccountRequest\x1a\x17.leasekeeper.v1.Account\x12G\n" +
 	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12E\n" +
 	"\n" +
@@ -1644,7 +1980,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -1667,9 +2003,14 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*OpenAccountRequest)(nil),     // 18: leasekeeper.v1.OpenAccountRequest
 	(*AccountRequest)(nil),         // 19: leasekeeper.v1.AccountRequest
 	(*Account)(nil),                // 20: leasekeeper.v1.Account
-	(*ListAccountsRequest)(nil),    // 21: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 22: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 23: leasekeeper.v1.ReconcileResponse
+	(*LedgerHoldRequest)(nil),      // 21: leasekeeper.v1.LedgerHoldRequest
+	(*LedgerHoldResponse)(nil),     // 22: leasekeeper.v1.LedgerHoldResponse
+	(*CaptureRequest)(nil),         // 23: leasekeeper.v1.CaptureRequest
+	(*VoidRequest)(nil),            // 24: leasekeeper.v1.VoidRequest
+	(*VoidResponse)(nil),           // 25: leasekeeper.v1.VoidResponse
+	(*ListAccountsRequest)(nil),    // 26: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 27: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 28: leasekeeper.v1.ReconcileResponse
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -1689,36 +2030,46 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	3,  // 14: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
 	0,  // 15: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	0,  // 16: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 17: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	2,  // 18: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 19: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 20: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 21: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 22: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 23: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 24: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	18, // 25: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	19, // 26: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	19, // 27: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	21, // 28: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	19, // 29: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	3,  // 30: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 31: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 32: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 33: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 34: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 35: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 36: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	20, // 37: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	20, // 38: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	20, // 39: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	22, // 40: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	23, // 41: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	30, // [30:42] is the sub-list for method output_type
-	18, // [18:30] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	0,  // 17: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 18: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	15, // 19: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	0,  // 20: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 21: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	2,  // 22: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 23: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 24: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 25: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 26: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 27: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 28: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	21, // 29: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	23, // 30: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	24, // 31: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	18, // 32: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	19, // 33: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	19, // 34: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	26, // 35: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	19, // 36: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	3,  // 37: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 38: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 39: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 40: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 41: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 42: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 43: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	22, // 44: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	17, // 45: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	25, // 46: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	20, // 47: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	20, // 48: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	20, // 49: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	27, // 50: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	28, // 51: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	37, // [37:52] is the sub-list for method output_type
+	22, // [22:37] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -1734,13 +2085,14 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	file_leasekeeper_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

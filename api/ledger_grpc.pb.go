@@ -26,6 +26,9 @@ const (
 	Ledger_Lookup_FullMethodName       = "/leasekeeper.v1.Ledger/Lookup"
 	Ledger_Statement_FullMethodName    = "/leasekeeper.v1.Ledger/Statement"
 	Ledger_Transfer_FullMethodName     = "/leasekeeper.v1.Ledger/Transfer"
+	Ledger_Hold_FullMethodName         = "/leasekeeper.v1.Ledger/Hold"
+	Ledger_Capture_FullMethodName      = "/leasekeeper.v1.Ledger/Capture"
+	Ledger_Void_FullMethodName         = "/leasekeeper.v1.Ledger/Void"
 	Ledger_OpenAccount_FullMethodName  = "/leasekeeper.v1.Ledger/OpenAccount"
 	Ledger_CloseAccount_FullMethodName = "/leasekeeper.v1.Ledger/CloseAccount"
 	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
@@ -46,7 +49,8 @@ const (
 //
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
-//	not-found         NOT_FOUND             no entry has the ID yet
+//	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
+//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
 //	no-account        NOT_FOUND             the account has never been opened
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
@@ -78,6 +82,12 @@ type LedgerClient interface {
 	Statement(ctx context.Context, in *StatementRequest, opts ...grpc.CallOption) (*StatementResponse, error)
 	// Transfer posts all of its legs or none. Every account must be open and have a currency.
 	Transfer(ctx context.Context, in *LedgerTransferRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error)
+	// Hold reserves money until it is captured, is voided or expires. Floors apply to what is not held.
+	Hold(ctx context.Context, in *LedgerHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error)
+	// Capture is a transfer that takes at most a hold's amount, and frees the rest.
+	Capture(ctx context.Context, in *CaptureRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error)
+	// Void frees all of a hold.
+	Void(ctx context.Context, in *VoidRequest, opts ...grpc.CallOption) (*VoidResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
@@ -168,6 +178,36 @@ func (c *ledgerClient) Transfer(ctx context.Context, in *LedgerTransferRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) Hold(ctx context.Context, in *LedgerHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerHoldResponse)
+	err := c.cc.Invoke(ctx, Ledger_Hold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Capture(ctx context.Context, in *CaptureRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerTransferResponse)
+	err := c.cc.Invoke(ctx, Ledger_Capture_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Void(ctx context.Context, in *VoidRequest, opts ...grpc.CallOption) (*VoidResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VoidResponse)
+	err := c.cc.Invoke(ctx, Ledger_Void_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -231,7 +271,8 @@ func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts .
 //
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
-//	not-found         NOT_FOUND             no entry has the ID yet
+//	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
+//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
 //	no-account        NOT_FOUND             the account has never been opened
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
@@ -263,6 +304,12 @@ type LedgerServer interface {
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
 	// Transfer posts all of its legs or none. Every account must be open and have a currency.
 	Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error)
+	// Hold reserves money until it is captured, is voided or expires. Floors apply to what is not held.
+	Hold(context.Context, *LedgerHoldRequest) (*LedgerHoldResponse, error)
+	// Capture is a transfer that takes at most a hold's amount, and frees the rest.
+	Capture(context.Context, *CaptureRequest) (*LedgerTransferResponse, error)
+	// Void frees all of a hold.
+	Void(context.Context, *VoidRequest) (*VoidResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
@@ -303,6 +350,15 @@ func (UnimplementedLedgerServer) Statement(context.Context, *StatementRequest) (
 }
 func (UnimplementedLedgerServer) Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
+}
+func (UnimplementedLedgerServer) Hold(context.Context, *LedgerHoldRequest) (*LedgerHoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
+}
+func (UnimplementedLedgerServer) Capture(context.Context, *CaptureRequest) (*LedgerTransferResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Capture not implemented")
+}
+func (UnimplementedLedgerServer) Void(context.Context, *VoidRequest) (*VoidResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Void not implemented")
 }
 func (UnimplementedLedgerServer) OpenAccount(context.Context, *OpenAccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenAccount not implemented")
@@ -466,6 +522,60 @@ func _Ledger_Transfer_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LedgerHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Hold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Hold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Hold(ctx, req.(*LedgerHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Capture_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CaptureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Capture(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Capture_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Capture(ctx, req.(*CaptureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Void_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VoidRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Void(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Void_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Void(ctx, req.(*VoidRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_OpenAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenAccountRequest)
 	if err := dec(in); err != nil {
@@ -590,6 +700,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Transfer",
 			Handler:    _Ledger_Transfer_Handler,
+		},
+		{
+			MethodName: "Hold",
+			Handler:    _Ledger_Hold_Handler,
+		},
+		{
+			MethodName: "Capture",
+			Handler:    _Ledger_Capture_Handler,
+		},
+		{
+			MethodName: "Void",
+			Handler:    _Ledger_Void_Handler,
 		},
 		{
 			MethodName: "OpenAccount",

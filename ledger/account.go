@@ -41,9 +41,14 @@ type Account struct {
 	Currency string
 	Closed   bool
 	Balance  int64
+	// Held is the sum of the open holds.
+	Held int64
 	// Entries is the number of the latest entry.
 	Entries int64
 }
+
+// Available returns the amount to which floors apply.
+func (a Account) Available() int64 { return a.Balance - a.Held }
 
 // ParseMerchant reads the name of an account, such as east/42.
 func ParseMerchant(name string) (Merchant, error) {
@@ -87,16 +92,16 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 	return a, nil
 }
 
-// Close closes m's account for good, or fails with ErrNotEmpty unless its balance is 0. From then
-// on new posts get ErrClosed. It can still be read, and repeats still get their first answers.
+// Close closes m's account for good, or fails with ErrNotEmpty unless it has no balance and no hold.
+// From then on new posts get ErrClosed. It can still be read, and repeats still get their first answers.
 func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	head := m.keys().head()
 	a, err := l.changeAccount(ctx, m, client.Batch{
-		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0)},
+		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0), m.keys().funds(heldField).Is(client.Equal, 0)},
 		Then: []client.Op{head.field(writtenField).Raise(closedMark)},
 	})
 	if err == nil && !a.Closed {
-		return Account{}, fmt.Errorf("%w: %s has a balance of %d", ErrNotEmpty, m.Name(), a.Balance)
+		return Account{}, fmt.Errorf("%w: %s has a balance of %d, and %d is held", ErrNotEmpty, m.Name(), a.Balance, a.Held)
 	}
 	return a, err
 }
@@ -107,6 +112,11 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 		return Account{}, err
 	}
 	h, found, err := l.readHead(ctx, m, client.Get(m.keys().of(currencyKey)))
+	if err == nil && h.openHolds > 0 {
+		if err = l.releaseExpired(ctx, m); err == nil {
+			h, found, err = l.readHead(ctx, m, client.Get(m.keys().of(currencyKey)))
+		}
+	}
 	if err != nil {
 		return Account{}, err
 	}
@@ -117,7 +127,7 @@ func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) 
 	if !h.exists() {
 		return Account{}, m.notOpen()
 	}
-	return Account{Currency: currencyIn(currency), Closed: h.closed(), Balance: h.balance, Entries: h.seq}, nil
+	return Account{Currency: currencyIn(currency), Closed: h.closed(), Balance: h.balance, Held: h.held, Entries: h.seq}, nil
 }
 
 func (m Merchant) notOpen() error { return fmt.Errorf("%w: %s is not open", ErrNoAccount, m.Name()) }
@@ -135,12 +145,18 @@ func (l *Ledger) changeAccount(ctx context.Context, m Merchant, change client.Ba
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
+	if err := l.releaseExpired(ctx, m); err != nil {
+		return Account{}, err
+	}
 	k := m.keys()
-	results, err := l.runOnHead(ctx, m, client.Nested(change), client.Get(k.of(headKey)), client.Get(k.of(currencyKey)))
+	results, err := l.runOnHead(ctx, m, client.Nested(change), client.Get(k.of(headKey)), client.Get(k.of(currencyKey)), client.Get(k.of(fundsKey)))
 	if err != nil {
 		return Account{}, err
 	}
 	h, _, err := m.parseHead(results[1])
+	if err == nil {
+		err = m.addFunds(&h, results[3])
+	}
 	if err != nil {
 		return Account{}, err
 	}

@@ -36,6 +36,9 @@ type head struct {
 	copied, purged int64
 	// created is the revision at which the head's key was created.
 	created int64
+	// holding means that the account has had a hold. Only readHead then gives it funds, and its true written.
+	holding bool
+	funds
 }
 
 func (k keys) head() headAt { return headAt(k.of(headKey)) }
@@ -54,6 +57,7 @@ func (m Merchant) parseHead(found *client.OpResult) (h head, format1 bool, err e
 	if len(found.Kvs) > 0 {
 		h.created = found.Kvs[0].CreateRevision
 	}
+	h.holding = h.written == holdingMark
 	return h, format1, err
 }
 
@@ -87,7 +91,7 @@ func (l *Ledger) readHead(ctx context.Context, m Merchant, ops ...client.Op) (he
 // readHead is Ledger.readHead, as one of a call's reads.
 func (in *history) readHead(ctx context.Context, ops ...client.Op) (head, []*client.OpResult, error) {
 	m, k := in.m, in.m.keys()
-	gets := []client.Op{client.Get(k.of(headKey)), client.Get(k.of(seqKey)), client.Get(k.of(archivedKey))}
+	gets := []client.Op{client.Get(k.of(headKey)), client.Get(k.of(seqKey)), client.Get(k.of(archivedKey)), client.Get(k.of(fundsKey))}
 	found, err := in.read(ctx, slices.Concat(gets, ops)...)
 	if err != nil {
 		return head{}, nil, err
@@ -97,6 +101,9 @@ func (in *history) readHead(ctx context.Context, ops ...client.Op) (head, []*cli
 		_, seqErr := m.parseNumbers(found[1], &h.seq)
 		_, markErr := m.parseNumbers(found[2], &h.copied)
 		h.purged, err = h.copied, errors.Join(seqErr, markErr)
+	}
+	if err == nil {
+		err = m.addFunds(&h, found[3])
 	}
 	return h, found[len(gets):], err
 }

@@ -31,6 +31,8 @@ type Ledger struct {
 	transactor client.Transactor
 	// currencies has those of the accounts that transfers have used.
 	currencies remembered[string]
+	// holding says which accounts have had a hold.
+	holding remembered[bool]
 	// rounds has a round that has been copied, and checked a checkpoint.
 	rounds, checked remembered[int64]
 	// checks are those that follow a recovery, by merchant.
@@ -80,6 +82,26 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		return Entry{}, err
 	}
 	in := l.history(m)
+	record, err := in.recordOfID(ctx, id)
+	if err != nil {
+		return Entry{}, err
+	}
+	if record.refusal != "" {
+		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, record.refusal.err())
+	}
+	e, err := l.entry(ctx, m, record.seq)
+	if err == nil && !record.isReceiptOf(id, e.Entry) {
+		err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
+	}
+	if err != nil {
+		return Entry{}, in.unlessRebuilt(ctx, err)
+	}
+	return e.Entry, nil
+}
+
+// recordOfID returns the first answer for id in this history, or ErrNotFound.
+func (in *history) recordOfID(ctx context.Context, id string) (idRecord, error) {
+	l, m := in.l, in.m
 	h, live, err := in.readHead(ctx, client.Get(m.keys().id(liveIDs, id)), client.Get(m.keys().of(checkedKey)))
 	var kv *client.KeyValue
 	switch {
@@ -100,23 +122,9 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		}
 	}
 	if err != nil {
-		return Entry{}, err
+		return idRecord{}, err
 	}
-	record, err := m.parseIDRecord(id, kv.Value)
-	if err != nil {
-		return Entry{}, err
-	}
-	if record.refusal != "" {
-		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, record.refusal.err())
-	}
-	e, err := l.entry(ctx, m, record.seq)
-	if err == nil && !record.isReceiptOf(id, e.Entry) {
-		err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
-	}
-	if err != nil {
-		return Entry{}, in.unlessRebuilt(ctx, err)
-	}
-	return e.Entry, nil
+	return m.parseIDRecord(id, kv.Value)
 }
 
 // entry returns an entry that is known to have been posted. It cannot miss one that is being

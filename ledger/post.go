@@ -50,46 +50,62 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 	return l.post(ctx, m, a)
 }
 
-// post sends a until its ID has a first answer.
 func (l *Ledger) post(ctx context.Context, m Merchant, a attempt) (Receipt, error) {
+	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
+	case err != nil:
+		return Receipt{}, err
+	case record != nil:
+		return m.repeat(a.ID, a.content, record)
+	default:
+		return a.answer(verdict)
+	}
+}
+
+// firstAnswer sends a until its ID has been used. It returns the ID's record if an
+// earlier call did that, and otherwise the result of a's verdict.
+func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (record *client.KeyValue, verdict *client.OpResult, _ error) {
 	upgraded := false
 	for range postAttempts {
-		if record, err := l.lookInArchive(ctx, m, &a); err != nil {
-			return Receipt{}, err
-		} else if record != nil {
-			return m.repeat(a.ID, a.content, record)
+		if record, err := l.prepare(ctx, m, a); record != nil || err != nil {
+			return record, nil, err
 		}
-
 		result, err := l.kv.Do(ctx, a.batch())
 		switch {
 		case errors.Is(err, client.ErrNotInteger) && !upgraded:
 			upgraded, err = true, l.upgrade(ctx, m)
 		case errors.Is(err, client.ErrNotInteger):
 			err = m.damaged("%q does not hold the ledger's numbers", a.head())
-		case errors.Is(err, client.ErrOverflow) && a.refusal == "":
-			// That undid the batch. Unless it is recorded, an earlier attempt that is
-			// still on its way could apply after the caller has been told no.
-			a.refusal, err = overflowed, nil
 		case errors.Is(err, client.ErrOverflow):
-			err = l.whyNoRoom(ctx, m)
+			err = l.noteOverflow(ctx, m, a)
 		case err != nil:
 		case result.Succeeded:
 			if a.copied > 0 {
 				_ = l.learn(m, result.Ops[thenHead]) // The batch has just read it as a head.
 			}
 			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
-			return a.answer(result.Ops[thenVerdict])
+			return nil, result.Ops[thenVerdict], nil
 		case result.FailedCondition == ifIDUnused:
-			return m.repeat(a.ID, a.content, result.Ops[elseID].Kvs[0])
+			return result.Ops[elseID].Kvs[0], nil, nil
 		default:
-			l.noteFailedCondition(m, &a, result)
-			err = l.learn(m, result.Ops[elseHead])
+			err = l.noteStale(m, a, result)
 		}
 		if err != nil {
-			return Receipt{}, err
+			return nil, nil, err
 		}
 	}
-	return Receipt{}, m.archiveKeptMoving()
+	return nil, nil, m.archiveKeptMoving()
+}
+
+// prepare fits a to what is known of its account. It returns the archive's record of the ID, or nil.
+func (l *Ledger) prepare(ctx context.Context, m Merchant, a *attempt) (*client.KeyValue, error) {
+	a.holding = a.hold != nil || l.holding.get(m)
+	// A hold that has expired must not cause a decline, or count towards the limit.
+	if a.hold != nil || a.holding && a.Floor != nil {
+		if err := l.releaseExpired(ctx, m); err != nil {
+			return nil, err
+		}
+	}
+	return l.lookInArchive(ctx, m, a)
 }
 
 // lookInArchive returns the archive's record of a's ID, or nil. A batch cannot see the archive. So we look
@@ -114,15 +130,35 @@ func (l *Ledger) noteFailedCondition(m Merchant, a *attempt, failed client.Resul
 	}
 }
 
-// whyNoRoom explains the overflow of a batch that adds nothing to the balance.
-func (l *Ledger) whyNoRoom(ctx context.Context, m Merchant) error {
+// noteStale follows a batch that found its ID unused, but the account not as the attempt had expected.
+func (l *Ledger) noteStale(m Merchant, a *attempt, failed client.Result) error {
+	l.noteFailedCondition(m, a, failed)
+	h, _, err := m.parseHead(failed.Ops[elseHead])
+	if err != nil {
+		return err
+	}
+	if l.remember(m, h); h.closed() && failed.FailedCondition == a.ifHolding() {
+		return m.because(ErrClosed)
+	}
+	return nil
+}
+
+// noteOverflow follows a batch that an overflow has undone, in the balance or at one of the head's marks.
+func (l *Ledger) noteOverflow(ctx context.Context, m Merchant, a *attempt) error {
 	switch h, _, err := l.readHead(ctx, m); {
 	case err != nil:
 		return err
+	case h.holding && !a.holding:
+		l.remember(m, h)
+	case a.refusal == "":
+		// Unless it is recorded, an earlier attempt that is still on its way could apply after the caller has been told no.
+		a.refusal = overflowed
 	case h.closed():
 		return m.because(ErrClosed)
+	default:
+		return m.damaged("one of its counters cannot be raised")
 	}
-	return m.damaged("one of its counters cannot be raised")
+	return nil
 }
 
 func (m Merchant) archiveKeptMoving() error {
@@ -141,6 +177,7 @@ func (l *Ledger) learn(m Merchant, found *client.OpResult) error {
 // remember keeps what later attempts need to know of m's head.
 func (l *Ledger) remember(m Merchant, h head) {
 	l.rounds.set(m, h.copied)
+	l.holding.set(m, h.holding)
 }
 
 // attempt is one sending of a post.
@@ -158,6 +195,10 @@ type attempt struct {
 	checked checkpoint
 	// refusal, if it is set, is to be recorded whatever the balance is.
 	refusal refusal
+	// holding means that the batch is for a holding account, and for no other.
+	holding bool
+	// hold, if it is set, is to be placed instead of an entry.
+	hold *Hold
 }
 
 func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
@@ -188,6 +229,14 @@ func (m Merchant) checkKey(id string) error {
 // size is roughly what p adds to its key group.
 func (p Posting) size() int64 { return int64(keysOverhead + 2*len(p.ID) + len(p.Data)) }
 
+// size counts the record of a hold's end too.
+func (a *attempt) size() int64 {
+	if a.hold != nil {
+		return 2 * a.Posting.size()
+	}
+	return a.Posting.size()
+}
+
 // fenceIfNew writes the fence with a merchant's first post.
 func (k keys) fenceIfNew() client.Op {
 	return client.Nested(client.Batch{
@@ -211,9 +260,17 @@ func (key headAt) nonePurgedSince(copied int64) client.Condition {
 }
 
 // unanswered returns the conditions under which a's ID has no record, given that lookInArchive found none.
+// A batch for a holding account also tests that it is one. Any other batch overflows there.
 func (a *attempt) unanswered(id string, head headAt) []client.Condition {
-	return append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...)
+	all := append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...)
+	if a.holding {
+		all = append(all, head.isHolding())
+	}
+	return all
 }
+
+// ifHolding returns the position that the last of those conditions has, or would have.
+func (a *attempt) ifHolding() int { return ifStillChecked + len(a.stillChecked(a.checked)) }
 
 // batch lets the store decide the post, number the entry and work out the balance.
 // With nothing to read first, posts to one merchant never conflict, and pipeline.
@@ -224,7 +281,7 @@ func (a *attempt) batch() client.Batch {
 		If: a.unanswered(id, head),
 		Then: []client.Op{
 			a.beforePosts(),
-			thenWritten: head.field(writtenField).Add(a.size()),
+			thenWritten: a.written(head, a.holding).Add(a.size()),
 			thenVerdict: a.verdict(id, head),
 		},
 		Else: []client.Op{elseID: client.Get(id), elseHead: getHead},
@@ -242,9 +299,14 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	if a.refusal != "" {
 		return client.Nested(client.Batch{Then: a.refuse(id, a.refusal)})
 	}
-	b := client.Batch{Then: a.writeEntry(id, head)}
+	var b client.Batch
+	if a.hold != nil {
+		b.Then = a.placeHold(id)
+	} else if b.Then = a.writeEntry(id, head); a.holding {
+		b.Then = append(b.Then, a.funds(availableField).Add(a.Amount))
+	}
 	if tooLow, possible := a.highestDeclined(); possible {
-		b.If = []client.Condition{head.field(balanceField).Is(client.Greater, tooLow)}
+		b.If = []client.Condition{a.spendable(head, a.holding).Is(client.Greater, tooLow)}
 		b.Else = a.refuse(id, declined)
 	}
 	return client.Nested(b)

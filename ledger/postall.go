@@ -15,13 +15,15 @@ import (
 const (
 	// A post takes up to 10 of a batch's 1,024 operations.
 	postsPerBatch = 100
+	// In a holding account it takes one more.
+	holdingPostsPerBatch = 90
 	// keysPerPost bounds the keys that its operations and conditions name.
-	keysPerPost = 11
+	keysPerPost = 12
 	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
 	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
-	// last has 500 conditions on the others and 204 of its own, of the 1,024 allowed.
+	// last has 500 conditions on the others and 205 of its own, of the 1,024 allowed.
 	batchesPerWave = 6
 )
 
@@ -134,6 +136,15 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 			checked = max(checked, p.checked)
 		}
 	}
+	holding := l.holding.get(m)
+	for _, p := range posts {
+		p.holding = holding
+	}
+	if holding {
+		if err := l.releaseExpired(ctx, m); err != nil {
+			return err
+		}
+	}
 	type sent struct {
 		posts  []*openPost
 		result client.Result
@@ -213,6 +224,9 @@ func (in *importer) noteOverflow(ctx context.Context, posts []*openPost) error {
 	switch h, _, err := in.readHead(ctx); {
 	case err != nil:
 		return err
+	case h.holding && !posts[0].holding:
+		in.l.remember(in.m, h)
+		return nil
 	case h.closed():
 		return in.settleRepeats(ctx, posts)
 	case posts[0].refusal != "":
@@ -239,7 +253,11 @@ func (in *importer) settleRepeats(ctx context.Context, posts []*openPost) error 
 // firstBatch returns as many of posts as one batch takes, and at least one.
 func firstBatch(posts []*openPost) []*openPost {
 	n, size := 1, posts[0].sentSize()
-	for ; n < min(len(posts), postsPerBatch) && size+posts[n].sentSize() <= bytesPerBatch; n++ {
+	most := postsPerBatch
+	if posts[0].holding {
+		most = holdingPostsPerBatch
+	}
+	for ; n < min(len(posts), most) && size+posts[n].sentSize() <= bytesPerBatch; n++ {
 		size += posts[n].sentSize()
 	}
 	return posts[:n]
@@ -255,6 +273,9 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 	getHead := client.Get(string(head))
 	b := client.Batch{If: []client.Condition{head.nonePurgedSince(copied)}, Then: make([]client.Op, manyPosts+1), Else: []client.Op{getHead}}
 	b.If = append(b.If, k.stillChecked(checked)...)
+	if posts[0].holding {
+		b.If = append(b.If, head.isHolding())
+	}
 	for _, p := range earlier {
 		b.If = append(b.If, client.Exists(k.id(liveIDs, p.ID)))
 	}
@@ -269,7 +290,7 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 	}
 	// If any post needs the day's mark, that one's first operation serves them all.
 	timed := max(0, slices.IndexFunc(posts, func(p *openPost) bool { return p.timing == timeOfPoster }))
-	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = posts[timed].beforePosts(), head.field(writtenField).Add(size), getHead
+	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = posts[timed].beforePosts(), k.written(head, posts[0].holding).Add(size), getHead
 	b.Then[manyPosts] = client.Nested(each)
 	return b
 }

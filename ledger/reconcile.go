@@ -91,7 +91,11 @@ func (in *history) statement(ctx context.Context) (account, error) {
 	m, k := in.m, in.m.keys()
 	h, found, err := in.readHead(ctx,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
-		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)), client.Get(k.of(movedKey)))
+		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)), client.Get(k.of(movedKey)),
+		client.Scan(client.Prefix(k.of(openHolds)), client.ScanOptions{MaxKeys: checkedHolds}))
+	if err == nil {
+		err = m.checkFunds(h, found[4])
+	}
 	if err != nil {
 		return account{}, err
 	}

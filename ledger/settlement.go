@@ -12,7 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// settlement is one call of Transfer.
+// settlement is one call of Transfer or Capture.
 //
 // It first sends the transaction on what the Ledger remembers of the accounts, with conditions that test all
 // of that. Only if the store refuses does it read the accounts, to find the answer or what to send instead.
@@ -34,9 +34,11 @@ type leg struct {
 	head head
 	// answer is the first answer for the ID in this account, once one has been found or given.
 	answer *Answer
+	// capturing is the hold that pays for the leg, as of the latest read, or nil.
+	capturing *storedHold
 }
 
-func (l *Ledger) newSettlement(t Transfer) (*settlement, error) {
+func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
@@ -44,7 +46,7 @@ func (l *Ledger) newSettlement(t Transfer) (*settlement, error) {
 		return nil, err
 	}
 	s, now := &settlement{l: l}, l.now()
-	data := Entry{Transfer: t.name(), Data: t.Data}.storedData()
+	data := Entry{Transfer: t.name(holdKey), Data: t.Data}.storedData()
 	for _, given := range t.Legs {
 		a, err := given.Merchant.newAttempt(Posting{ID: t.ID, Amount: given.Amount, Floor: given.Floor, Data: data}, now)
 		if err != nil {
@@ -58,8 +60,8 @@ func (l *Ledger) newSettlement(t Transfer) (*settlement, error) {
 
 var errNoTransactor = fmt.Errorf("%w: this call needs a ledger that was given a client.Transactor", ErrInvalid)
 
-func (s *settlement) run(ctx context.Context) ([]Receipt, error) {
-	mustRead := !s.guessCurrencies()
+// run settles the transfer. mustRead says that too little is known to send it at once.
+func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) {
 	for range postAttempts {
 		sent := len(s.unanswered())
 		if err := s.findAnswers(ctx, mustRead); err != nil {
@@ -96,7 +98,7 @@ func (s *settlement) advance(ctx context.Context, read bool) error {
 	case !read:
 		return s.transact(ctx, open)
 	}
-	switch err := s.checkAccounts(open); {
+	switch err := s.checkAccounts(ctx, open); {
 	case err != nil:
 		return err
 	case s.short == nil:
@@ -157,7 +159,7 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 					return err
 				}
 			}
-			record, err := s.l.lookInArchive(ctx, g.m, &g.attempt)
+			record, err := s.l.prepare(ctx, g.m, &g.attempt)
 			if record != nil {
 				return g.found(record)
 			}
@@ -168,7 +170,14 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 }
 
 func (s *settlement) read(ctx context.Context, g *leg) error {
-	h, found, err := s.l.readHead(ctx, g.m, client.Get(g.id(liveIDs, g.ID)), client.Get(g.of(currencyKey)))
+	gets := []client.Op{client.Get(g.id(liveIDs, g.ID)), client.Get(g.of(currencyKey))}
+	if g.capturing != nil {
+		gets = append(gets, client.Get(g.id(openHolds, g.capturing.id)))
+	}
+	h, found, err := s.l.readHead(ctx, g.m, gets...)
+	if err == nil && g.capturing != nil {
+		*g.capturing, err = g.m.parseHold(g.capturing.id, found[2])
+	}
 	if err != nil {
 		return err
 	}
@@ -210,14 +219,19 @@ func (s *settlement) checkAnswers() error {
 }
 
 // checkAccounts judges the accounts of the legs that have just been read.
-func (s *settlement) checkAccounts(open []*leg) error {
+func (s *settlement) checkAccounts(ctx context.Context, open []*leg) error {
 	for _, g := range open {
 		if err := g.m.checkUsable(g.head, g.currency); err != nil {
 			return err
 		}
 	}
 	if len(open) < len(s.legs) {
-		return nil // The legs added up when they were first posted.
+		return nil // The legs added up, and any hold was open, when they were first posted.
+	}
+	for _, g := range open {
+		if g.capturing != nil {
+			return cmp.Or(s.checkSums(), s.l.checkHold(ctx, g))
+		}
 	}
 	return s.checkSums()
 }
@@ -258,6 +272,10 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 		g.answer = &Answer{Receipt: Receipt{Seq: ops[addSeq].Number, Balance: ops[addBalance].Number}}
 		s.l.currencies.set(g.m, g.currency)
 		s.l.noteWritten(g.m, ops[addWrittenOfLeg].Number, g.size())
+		if g.capturing != nil && g.capturing.amount > 0 {
+			// Nothing waits for this. If it fails, the keys go when the hold would have expired.
+			s.l.kv.Start(context.WithoutCancel(ctx), client.Batch{Then: g.deleteHold(*g.capturing)}, func(client.Result, error) {})
+		}
 	}
 	return nil
 }
@@ -305,8 +323,20 @@ func (g *leg) part() client.Part {
 	if g.Floor != nil {
 		floor = append(floor, client.AtLeast(*g.Floor))
 	}
-	return client.Part{Commuting: true, Batch: client.Batch{
-		If:   append(g.unanswered(id, head), client.Value(g.of(currencyKey), client.Equal, []byte(g.currency))),
-		Then: append(g.writeEntry(id, head, floor...), head.field(writtenField).Add(g.size())),
-	}}
+	b := client.Batch{If: append(g.unanswered(id, head), client.Value(g.of(currencyKey), client.Equal, []byte(g.currency)))}
+	written := g.written(head, g.holding).Add(g.size())
+	if !g.holding {
+		b.Then = append(g.writeEntry(id, head, floor...), written)
+		return client.Part{Batch: b, Commuting: true}
+	}
+
+	var freed int64
+	b.Then = append(g.writeEntry(id, head), written)
+	if held := g.capturing; held != nil && held.amount > 0 {
+		freed, b.If = held.amount, append(b.If, g.stillOpen(*held))
+		b.Then = append(b.Then, client.Put(g.id(openHolds, held.id), fmt.Appendf(nil, "0 %d", held.expires)))
+		b.Then = append(b.Then, g.release(*held, HoldCaptured)...)
+	}
+	b.Then = append(b.Then, g.funds(availableField).Add(g.Amount+freed, floor...))
+	return client.Part{Batch: b, Commuting: true}
 }

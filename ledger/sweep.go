@@ -108,10 +108,13 @@ func (l *Ledger) sweepIfLarge(ctx context.Context, m Merchant) error {
 func (l *Ledger) sweep(ctx context.Context, m Merchant) error {
 	k := m.keys()
 	h, _, err := l.readHead(ctx, m)
+	if err == nil && h.holding {
+		err = l.dropStaleClaim(ctx, m)
+	}
 	if err != nil {
 		return err
 	}
-	claim := client.Batch{Then: []client.Op{k.head().field(writtenField).Add(0), client.Put(k.of(sweepKey), nil, client.InValue(0, 0, 0))}}
+	claim := client.Batch{Then: []client.Op{k.written(k.head(), h.holding).Add(0), client.Put(k.of(sweepKey), nil, client.InValue(0, 0, 0))}}
 	first := claim
 	// A missing claim reads as 0.
 	first.If = []client.Condition{client.Integer(k.of(sweepKey), client.Less, max(1, h.written-l.sweeps.step))}

@@ -43,11 +43,11 @@ type Leg struct {
 // As for Post, the first answer for an ID is final. The content that a repeat must match is the data and each
 // account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
 func (l *Ledger) Transfer(ctx context.Context, t Transfer) ([]Receipt, error) {
-	s, err := l.newSettlement(t)
+	s, err := l.newSettlement(t, "")
 	if err != nil {
 		return nil, err
 	}
-	return s.run(ctx)
+	return s.run(ctx, !s.guessCurrencies())
 }
 
 func (t Transfer) check() error {
@@ -78,15 +78,15 @@ func (t *total) add(amount int64) { t.Add(&t.Int, big.NewInt(amount)) }
 // transferNameBytes is the length of what name returns.
 const transferNameBytes = 2 * len(digest{})
 
-// name stands for all of t's legs, and starts the stored data of each. Without it, a transfer that shared
-// an ID and one leg with an earlier one would pass for a repeat whose other legs a recovery had lost.
-func (t Transfer) name() string {
+// name stands for all of t's legs, and for the key of any hold that it captures. It starts the stored data of each leg. Without it, a
+// transfer that shared an ID and one leg with an earlier one would pass for a repeat whose other legs a recovery had lost.
+func (t Transfer) name(holdKey string) string {
 	lines := make([]string, len(t.Legs))
 	for i, leg := range t.Legs {
 		lines[i] = fmt.Sprintf("%v%d\n", leg.Merchant, leg.Amount)
 	}
 	slices.Sort(lines)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s", t.ID, strings.Join(lines, "")))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s%s", t.ID, strings.Join(lines, ""), holdKey))
 	return hex.EncodeToString(sum[:transferNameBytes/2])
 }
 

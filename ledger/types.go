@@ -79,6 +79,9 @@ func (m Merchant) checkID(id string) error {
 	if id == "" || len(id) > MaxIDBytes {
 		return fmt.Errorf("%w: an ID has 1 to %d bytes, not %d", ErrInvalid, MaxIDBytes, len(id))
 	}
+	if strings.HasPrefix(id, holdRecords) {
+		return fmt.Errorf("%w: an ID may not start with %q", ErrInvalid, holdRecords)
+	}
 	return m.check()
 }
 
@@ -93,8 +96,8 @@ type Posting struct {
 	// Amount is in the currency's smallest unit. A debit is negative.
 	Amount int64
 	Data   []byte
-	// Floor, if set, is the lowest balance that the post may leave. It is not
-	// part of the content: a repeat returns the first answer under any floor.
+	// Floor, if set, is the least that the post may leave available, which is the balance
+	// less any holds. It is not part of the content: a repeat returns the first answer under any floor.
 	Floor *int64
 	// Time is the entry's time, to the millisecond. Zero means the time of its commit.
 	// It is not part of the content either, and has no effect on the entry's date.

@@ -17,7 +17,7 @@ const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // No repeat can change these errors, but for keys-lost once an operator has restored the keys.
 const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost',
-  'no-account', 'closed', 'not-empty', 'currency', 'denied']);
+  'no-account', 'closed', 'not-empty', 'currency', 'hold-ended', 'denied']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // No node reads a longer request.
@@ -84,6 +84,9 @@ const requests = {
     fromDate: optional(text), toDate: optional(text), lastSeq: optional(integer),
   }),
   Transfer: transfer,
+  Hold: message({ merchant, id: text, amount: integer, forMillis: integer, floor: optional(integer) }),
+  Capture: message({ merchant, hold: text, transfer }),
+  Void: message({ merchant, hold: text }),
   OpenAccount: message({ merchant, currency: text }),
   CloseAccount: message({ merchant }),
   GetAccount: message({ merchant }),
@@ -112,6 +115,9 @@ class Ledger {
   account(merchant) { return this.call('GetAccount', { merchant }); }
   post(merchant, posting) { return this.call('Post', { merchant, posting }); }
   async transfer(transfer) { return (await this.call('Transfer', transfer)).receipts; }
+  hold(merchant, hold) { return this.call('Hold', { ...hold, merchant }); }
+  async capture(merchant, hold, transfer) { return (await this.call('Capture', { merchant, hold, transfer })).receipts; }
+  void(merchant, hold) { return this.call('Void', { merchant, hold }); }
   lookup(merchant, id) { return this.call('Lookup', { merchant, id }); }
   list(merchant, limit) { return this.call('List', { merchant, limit }); }
   async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }

@@ -53,7 +53,12 @@ async function main([region, number, ...addresses]) {
   assert.equal((await books.transfer(fee))[0].seq, paid.seq);
   await assert.rejects(books.transfer(charge(1, paid.balance)), { kind: 'declined' });
   await assert.rejects(books.transfer({ id: randomUUID(), legs: [fee.legs[0], { merchant: fees, amount: 29 }] }), { kind: 'invalid' });
-  await books.transfer(charge(-30));
+  const hold = { id: randomUUID(), amount: 500, forMillis: 60000 };
+  await books.hold(shop, hold);
+  assert.equal(BigInt((await books.account(shop)).available), opening + 3470n);
+  await books.capture(shop, hold.id, charge(70));
+  await assert.rejects(books.void(shop, hold.id), { kind: 'hold-ended' });
+  await books.transfer(charge(-100));
 
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();

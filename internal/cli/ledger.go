@@ -21,6 +21,9 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerOpenCommand(),
 		newLedgerPostCommand(),
 		newLedgerTransferCommand(),
+		newLedgerHoldCommand(),
+		newLedgerCaptureCommand(),
+		newLedgerVoidCommand(),
 		newLedgerBalanceCommand(),
 		newLedgerStatementCommand(),
 		newLedgerImportCommand(),
@@ -205,10 +208,12 @@ func newLedgerBalanceCommand() *cobra.Command {
 			Balance   int64 `json:"balance,string"`
 			Held      int64 `json:"held,string"`
 			Available int64 `json:"available,string"`
-		}{state.Balance, 0, state.Balance}, func(w io.Writer) {
+		}{state.Balance, state.Held, state.Available}, func(w io.Writer) {
 			text := money(state.Balance, state.Currency)
 			if state.Closed {
 				text += " (closed)"
+			} else if state.Held != 0 {
+				text += fmt.Sprintf(" (%d held, %d available)", state.Held, state.Available)
 			}
 			fmt.Fprintln(w, text)
 		})

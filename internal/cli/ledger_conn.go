@@ -70,7 +70,7 @@ func ledgerErrorName(err error) string {
 	return ""
 }
 
-var ledgerExits = map[string]int{"declined": exitNo, "invalid": exitUsage}
+var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "invalid": exitUsage}
 
 func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	ctx, cancel := context.WithTimeout(ctx, l.cluster.timeout)

@@ -154,3 +154,21 @@ func TestATransferFromTheCommandLine(t *testing.T) {
 		step{args: pay + "--id b --floor east/1=-1000", out: "east/1: entry 1 left a balance of -1000\nwest/0: entry 1 left a balance of 1000\n"},
 	)
 }
+
+func TestAHoldFromTheCommandLine(t *testing.T) {
+	serveLedger(t)
+	runSteps(t,
+		step{args: "ledger open west/2 --currency EUR", out: "west/2 is open, with a balance of 0 EUR\n"},
+		step{args: "ledger hold eats/1 --id a --amount 500 --for 10m", code: exitFailed, err: "eats/1 is not open"},
+		step{args: "ledger hold east/1 --id a --amount=-500 --for 10m", code: exitUsage, err: "above zero"},
+		step{args: "ledger hold east/1 --id a --amount 500 --for 10m --floor 0", code: exitNo, err: "declined"},
+		step{args: "ledger hold east/1 --id b --amount 500 --for 10m", out: "east/1: hold b is open until 2020-03-01T12:10:00Z\n"},
+		step{args: "ledger balance east/1 --json", out: `{"balance":"0","held":"500","available":"-500"}` + "\n"},
+		step{args: "ledger close east/1", code: exitFailed, err: "500 is held"},
+		step{args: "ledger capture east/1 --hold b --id c --leg west/2=501", code: exitUsage, err: "has only 500"},
+		step{args: "ledger capture east/1 --hold b --id c --leg west/2=450", out: "east/1: entry 1 left a balance of -450\nwest/2: entry 1 left a balance of 450\n"},
+		step{args: "ledger void east/1 --hold b", code: exitNo, err: "already captured"},
+		step{args: "ledger void east/1 --hold x", code: exitFailed, err: "no hold has this ID"},
+		step{args: "ledger balance east/1", out: "-450 EUR\n"},
+	)
+}

@@ -30,7 +30,7 @@ func (s *Service) GetAccount(ctx context.Context, req *api.AccountRequest) (*api
 }
 
 func account(a ledger.Account, err error) (*api.Account, error) {
-	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries}, err
+	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries, Held: a.Held, Available: a.Available()}, err
 }
 
 // ListAccounts is one page of ledger.Merchants.

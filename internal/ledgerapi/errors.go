@@ -32,6 +32,8 @@ var kinds = []struct {
 	{ledger.ErrDeclined, kind{"declined", codes.FailedPrecondition}},
 	{ledger.ErrConflict, kind{"conflict", codes.AlreadyExists}},
 	{ledger.ErrNotFound, kind{"not-found", codes.NotFound}},
+	{ledger.ErrNoHold, kind{"not-found", codes.NotFound}},
+	{ledger.ErrHoldEnded, kind{"hold-ended", codes.FailedPrecondition}},
 	{ledger.ErrNoAccount, kind{"no-account", codes.NotFound}},
 	{ledger.ErrClosed, kind{"closed", codes.FailedPrecondition}},
 	{ledger.ErrNotEmpty, kind{"not-empty", codes.FailedPrecondition}},

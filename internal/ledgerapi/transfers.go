@@ -2,6 +2,7 @@ package ledgerapi
 
 import (
 	"context"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/ledger"
@@ -15,6 +16,34 @@ func (s *Service) Transfer(ctx context.Context, req *api.LedgerTransferRequest) 
 			return nil, err
 		}
 		return transferred(s.books.Transfer(ctx, t))
+	})
+}
+
+// Hold is ledger.Hold.
+func (s *Service) Hold(ctx context.Context, req *api.LedgerHoldRequest) (*api.LedgerHoldResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerHoldResponse, error) {
+		// A time that is out of range must not wrap round to one that is allowed.
+		lasts := time.Duration(min(max(req.ForMillis, 0), ledger.MaxHoldTime.Milliseconds()+1)) * time.Millisecond
+		r, err := s.books.Hold(ctx, m, ledger.Hold{ID: req.Id, Amount: req.Amount, For: lasts, Floor: req.Floor})
+		return &api.LedgerHoldResponse{State: string(r.State), ExpiresUnixMilli: max(0, r.Expires.UnixMilli()), Repeat: r.Repeat}, err
+	})
+}
+
+// Capture is ledger.Capture.
+func (s *Service) Capture(ctx context.Context, req *api.CaptureRequest) (*api.LedgerTransferResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerTransferResponse, error) {
+		t, err := transferOf(req.Transfer)
+		if err != nil {
+			return nil, err
+		}
+		return transferred(s.books.Capture(ctx, m, req.Hold, t))
+	})
+}
+
+// Void is ledger.Void.
+func (s *Service) Void(ctx context.Context, req *api.VoidRequest) (*api.VoidResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.VoidResponse, error) {
+		return new(api.VoidResponse), s.books.Void(ctx, m, req.Hold)
 	})
 }
 

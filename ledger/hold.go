@@ -1,0 +1,179 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+const (
+	// MaxHoldTime is the longest that a hold may last.
+	MaxHoldTime = 366 * oneDay
+	// MaxOpenHolds is the most that one account may have. They stay in its key group, where that many take about 15 MB.
+	MaxOpenHolds = 100_000
+)
+
+var (
+	// ErrNoHold means that the account has never had a hold with the ID.
+	ErrNoHold = errors.New("no hold has this ID")
+	// ErrHoldEnded means that the hold has already been captured, been voided or expired. That is final.
+	ErrHoldEnded = errors.New("the hold has ended")
+)
+
+// Hold asks for money to be reserved.
+type Hold struct {
+	// ID is unique among the merchant's holds. A post or a transfer may have the same one.
+	ID string
+	// Amount is above zero. It is all that a repeat must match.
+	Amount int64
+	// For is how long the hold lasts, from a millisecond to MaxHoldTime.
+	For time.Duration
+	// Floor, if set, is the least that the hold may leave available.
+	Floor *int64
+}
+
+// HoldState is what has become of a hold.
+type HoldState string
+
+// A hold is open until it reaches exactly one of the other states.
+const (
+	HoldOpen     HoldState = "open"
+	HoldCaptured HoldState = "captured"
+	HoldVoided   HoldState = "voided"
+	HoldExpired  HoldState = "expired"
+)
+
+// HoldReceipt is the result of placing a hold.
+type HoldReceipt struct {
+	// State is HoldOpen, unless this is a repeat.
+	State HoldState
+	// Expires is by the store's clock. It is zero once the hold has ended.
+	Expires time.Time
+	// Repeat is set if an earlier call placed the hold.
+	Repeat bool
+}
+
+// Hold reserves money in m's account, which must be open and have a currency. That makes no entry and leaves the balance
+// as it is, but lowers what is available, to which every floor applies. As for Post, the first answer for an ID is final.
+//
+// From an account's first hold on, programs of release 0.2 can no longer post to it.
+func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, error) {
+	switch {
+	case h.Amount <= 0:
+		return HoldReceipt{}, fmt.Errorf("%w: a hold's amount is above zero, not %d", ErrInvalid, h.Amount)
+	case h.For < time.Millisecond || h.For > MaxHoldTime:
+		return HoldReceipt{}, fmt.Errorf("%w: a hold lasts from 1 ms to %d days, not %v", ErrInvalid, MaxHoldTime/oneDay, h.For)
+	}
+	a, err := m.newAttempt(Posting{ID: h.ID, Amount: -h.Amount, Floor: h.Floor}, l.now())
+	if err == nil && !l.holding.get(m) {
+		err = l.allowHolds(ctx, m)
+	}
+	if err != nil {
+		return HoldReceipt{}, err
+	}
+	a.ID, a.content, a.hold = holdAnswerID(h.ID), holdDigest(h.Amount, holdDeclined), &h
+	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
+	case errors.Is(err, client.ErrOutOfBounds):
+		return HoldReceipt{}, fmt.Errorf("%w: %s already has the limit of %d open holds", client.ErrOverloaded, m.Name(), MaxOpenHolds)
+	case err != nil:
+		return HoldReceipt{}, err
+	case record != nil:
+		return l.repeatHold(ctx, m, h, record)
+	case a.refusal != "" || !verdict.Batch.Succeeded:
+		return HoldReceipt{}, a.refusal.err()
+	default:
+		return HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(verdict.Batch.Results[addHoldTime].Number).UTC()}, nil
+	}
+}
+
+// repeatHold answers a hold whose ID has a record already.
+func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.KeyValue) (HoldReceipt, error) {
+	switch record, err := m.parseIDRecord(h.ID, kv.Value); {
+	case err != nil:
+		return HoldReceipt{}, err
+	case record.content == holdDigest(h.Amount, holdDeclined):
+		return HoldReceipt{}, record.refusal.err()
+	case record.content != holdDigest(h.Amount, HoldOpen):
+		return HoldReceipt{}, fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
+	}
+	switch stored, state, err := l.findHold(ctx, m, h.ID); {
+	case errors.Is(err, ErrNoHold):
+		// A recovery has lost the hold, but not the archive's record of its ID. It reserves nothing any more.
+		return HoldReceipt{State: HoldExpired, Repeat: true}, nil
+	case err != nil:
+		return HoldReceipt{}, err
+	case state != HoldOpen:
+		return HoldReceipt{State: state, Repeat: true}, nil
+	default:
+		return HoldReceipt{State: state, Expires: time.UnixMilli(stored.expires).UTC(), Repeat: true}, nil
+	}
+}
+
+// Capture is Transfer, paid for by one of m's holds. m's leg takes at most the held amount, and the same transaction
+// frees the rest. If the hold has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
+func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
+	if err := m.checkID(holdID); err != nil {
+		return nil, err
+	}
+	payer := slices.IndexFunc(t.Legs, func(leg Leg) bool { return leg.Merchant == m })
+	if payer < 0 || t.Legs[payer].Amount >= 0 {
+		return nil, fmt.Errorf("%w: a capture needs a leg with a negative amount for %s, which has the hold", ErrInvalid, m.Name())
+	}
+	s, err := l.newSettlement(t, m.keys().id(openHolds, holdID))
+	if err != nil {
+		return nil, err
+	}
+	s.legs[payer].capturing = &storedHold{id: holdID}
+	if err := l.releaseExpired(ctx, m); err != nil {
+		return nil, err
+	}
+	return s.run(ctx, true)
+}
+
+// checkHold judges the hold that a leg which has just been read is to capture.
+func (l *Ledger) checkHold(ctx context.Context, g *leg) error {
+	switch held := g.capturing; {
+	case held.amount == 0:
+		state, err := l.endOfHold(ctx, g.m, held.id)
+		if err != nil {
+			return err
+		}
+		// Since the read, the hold may have been placed, and then ended by a copy of this very capture.
+		if _, err := l.history(g.m).recordOfID(ctx, g.ID); !errors.Is(err, ErrNotFound) {
+			return cmp.Or(err, fmt.Errorf("%w: a copy of the capture came between its requests, so repeat it", client.ErrUnavailable))
+		}
+		return g.m.holdEnded(held.id, state)
+	case g.Amount < -held.amount:
+		return fmt.Errorf("%w: the leg of %s is %d, and its hold %q has only %d", ErrInvalid, g.m.Name(), g.Amount, held.id, held.amount)
+	}
+	return nil
+}
+
+// Void frees all that one of m's holds has reserved. A repeat changes nothing. If the
+// hold has been captured or has expired, it fails with ErrHoldEnded.
+func (l *Ledger) Void(ctx context.Context, m Merchant, holdID string) error {
+	if err := m.checkID(holdID); err != nil {
+		return err
+	}
+	stored, state, err := l.findHold(ctx, m, holdID)
+	if err == nil && state == HoldOpen {
+		var result client.Result
+		if result, err = l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(stored, HoldVoided)}); err != nil || result.Ops[0].Batch.Succeeded {
+			return err
+		}
+		state, err = l.endOfHold(ctx, m, holdID)
+	}
+	if err != nil || state == HoldVoided {
+		return err
+	}
+	return m.holdEnded(holdID, state)
+}
+
+func (m Merchant) holdEnded(id string, state HoldState) error {
+	return fmt.Errorf("%w: %q of %s is already %s", ErrHoldEnded, id, m.Name(), state)
+}

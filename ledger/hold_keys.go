@@ -1,0 +1,197 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// An open hold has two keys. Capture, void and expiry each end it on condition that the first still
+// has its amount, so exactly one of them does.
+const (
+	// openHolds has "AMOUNT EXPIRES". A capture cannot delete, so it leaves an amount of 0 for a moment.
+	openHolds = "}/hold/" // + ID
+	// dueHolds has the amounts in the order in which the holds expire.
+	dueHolds = "}/due/" // + EXPIRES + ID
+
+	holdAmountField, holdExpiresField, holdFields = 0, 1, 2
+
+	// expiredPerBatch holds take 10 of a batch's 1,024 operations each.
+	expiredPerBatch = 100
+)
+
+// A hold's first answer and its end must be remembered for good. Each is stored like a refused post, which also
+// uses up an ID and makes no entry. So archiving and the checks after a recovery cover them, in release 0.2 too.
+func holdAnswerID(id string) string { return holdRecords + "?" + id }
+func holdEndID(id string) string    { return holdRecords + "." + id }
+
+// holdRecords starts those IDs, and may start no post's.
+const holdRecords = "\x00hold"
+
+// holdDeclined is the first answer of a hold that was never open.
+const holdDeclined HoldState = "declined"
+
+// holdDigest is the content of one of a hold's records. That of its end has no amount.
+func holdDigest(amount int64, state HoldState) digest { return digestOf(amount, []byte(state)) }
+
+// storedHold is a hold as its keys have it. Its amount is 0 unless it is open.
+type storedHold struct {
+	id              string
+	amount, expires int64
+}
+
+func (m Merchant) parseHold(id string, found *client.OpResult) (storedHold, error) {
+	h := storedHold{id: id}
+	_, err := m.parseNumbers(found, &h.amount, &h.expires)
+	return h, err
+}
+
+func (k keys) hold(id string, index int) client.Field {
+	return client.Field{Key: k.id(openHolds, id), Index: index, Count: holdFields}
+}
+
+func (k keys) due(expires int64, id string) string {
+	return string(appendPadded([]byte(k.of(dueHolds)), expires, client.ClockDigits)) + id
+}
+
+// addHoldTime is the position in placeHold of the operation whose result is the time of expiry.
+const addHoldTime = 1
+
+// placeHold returns the operations that open a's hold. They must start their branch.
+func (a *attempt) placeHold(answerKey string) []client.Op {
+	h, due := a.hold, a.of(dueHolds)
+	expires := a.keys.hold(h.ID, holdExpiresField)
+	return []client.Op{
+		expires.RaiseToNow(time.Millisecond, a.now),
+		addHoldTime: expires.Add(h.For.Milliseconds()),
+		a.keys.hold(h.ID, holdAmountField).Add(h.Amount),
+		client.Put(due+h.ID, strconv.AppendInt(nil, h.Amount, 10), client.InKey(addHoldTime, len(due), client.ClockDigits)),
+		a.funds(availableField).Add(-h.Amount),
+		a.funds(heldField).Add(h.Amount),
+		a.funds(openHoldsField).Add(1, client.AtMost(MaxOpenHolds)),
+		client.Put(answerKey, declined.record(holdDigest(h.Amount, HoldOpen))),
+		client.Add(a.of(refusedKey), 1),
+	}
+}
+
+func (k keys) stillOpen(h storedHold) client.Condition {
+	return k.hold(h.id, holdAmountField).Is(client.Equal, h.amount)
+}
+
+// release returns the adds and puts that end a hold. The caller gives the amount back to availableField.
+func (k keys) release(h storedHold, end HoldState) []client.Op {
+	return []client.Op{
+		k.funds(heldField).Add(-h.amount),
+		k.funds(openHoldsField).Add(-1),
+		client.Put(k.id(liveIDs, holdEndID(h.id)), declined.record(holdDigest(0, end))),
+		client.Add(k.of(refusedKey), 1),
+	}
+}
+
+func (k keys) deleteHold(h storedHold) []client.Op {
+	return []client.Op{client.Delete(k.id(openHolds, h.id)), client.Delete(k.due(h.expires, h.id))}
+}
+
+// endHold returns operations that delete a hold. The first frees all of it, on condition that it is open.
+func (k keys) endHold(h storedHold, end HoldState) []client.Op {
+	free := client.Batch{If: []client.Condition{k.stillOpen(h)}, Then: append(k.release(h, end), k.funds(availableField).Add(h.amount))}
+	return slices.Concat([]client.Op{client.Nested(free)}, k.deleteHold(h))
+}
+
+// releaseExpired ends m's holds whose time is up. Every call whose answer could depend on such a hold does
+// this first, so nothing has to run on a timer. The store's clock decides: a caller whose own is fast ends no hold early.
+func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
+	k, now := m.keys(), l.now()
+	overdue := client.Span{Start: k.of(dueHolds), End: k.due(now.UnixMilli(), "")}
+	for {
+		page, err := l.kv.Scan(ctx, overdue, client.ScanOptions{MaxKeys: expiredPerBatch})
+		if err != nil || len(page.KeyValues) == 0 {
+			return err
+		}
+		var each []client.Op
+		for _, kv := range page.KeyValues {
+			h, err := m.parseDue(kv)
+			if err != nil {
+				return err
+			}
+			expired := k.hold(h.id, holdExpiresField).IsNow(client.Less, time.Millisecond, now)
+			each = append(each, client.Nested(client.Batch{If: []client.Condition{expired}, Then: k.endHold(h, HoldExpired)}))
+		}
+		result, err := l.kv.Do(ctx, client.Batch{Then: each})
+		if err != nil || len(each) < expiredPerBatch || !result.Ops[len(each)-1].Batch.Succeeded {
+			return err
+		}
+	}
+}
+
+func (m Merchant) parseDue(kv *client.KeyValue) (storedHold, error) {
+	name := m.keys().nameIn(dueHolds, kv.Key)
+	digits := min(len(name), client.ClockDigits)
+	expires, timeErr := strconv.ParseInt(name[:digits], 10, 64)
+	amount, amountErr := strconv.ParseInt(string(kv.Value), 10, 64)
+	if timeErr != nil || amountErr != nil || amount <= 0 || m.keys().due(expires, name[digits:]) != string(kv.Key) {
+		return storedHold{}, m.damaged("%q is not a hold", kv.Key)
+	}
+	return storedHold{name[digits:], amount, expires}, nil
+}
+
+// findHold returns a hold's state, or ErrNoHold.
+func (l *Ledger) findHold(ctx context.Context, m Merchant, id string) (storedHold, HoldState, error) {
+	if err := l.releaseExpired(ctx, m); err != nil {
+		return storedHold{}, "", err
+	}
+	found, err := l.get(ctx, m.keys().id(openHolds, id))
+	if err != nil {
+		return storedHold{}, "", err
+	}
+	h, err := m.parseHold(id, found.Ops[0])
+	if err != nil || h.amount > 0 {
+		return h, HoldOpen, err
+	}
+	state, err := l.endOfHold(ctx, m, id)
+	return h, state, err
+}
+
+// endOfHold returns the state of a hold that has been found not to be open, or ErrNoHold.
+func (l *Ledger) endOfHold(ctx context.Context, m Merchant, id string) (HoldState, error) {
+	record, err := l.history(m).recordOfID(ctx, holdEndID(id))
+	if errors.Is(err, ErrNotFound) {
+		return "", fmt.Errorf("%w: %q in %s", ErrNoHold, id, m.Name())
+	} else if err != nil {
+		return "", err
+	}
+	for _, state := range []HoldState{HoldCaptured, HoldVoided, HoldExpired} {
+		if record.content == holdDigest(0, state) {
+			return state, nil
+		}
+	}
+	return "", m.damaged("the end of hold %q cannot be read", id)
+}
+
+// checkedHolds is the most open holds that Reconcile adds up, since it must read them at one instant.
+const checkedHolds = 10_000
+
+// checkFunds takes a head, and a scan of the open holds at the same instant.
+func (m Merchant) checkFunds(h head, holds *client.OpResult) error {
+	if h.available+h.held != h.balance {
+		return m.damaged("%d is available and %d is held, but the balance is %d", h.available, h.held, h.balance)
+	}
+	var count, sum int64
+	for _, kv := range holds.Kvs {
+		open, err := m.parseHold("", &client.OpResult{Kvs: []*client.KeyValue{kv}})
+		if err != nil {
+			return err
+		} else if open.amount != 0 {
+			count, sum = count+1, sum+open.amount
+		}
+	}
+	if len(holds.Resume) == 0 && (count != h.openHolds || sum != h.held) {
+		return m.damaged("%d holds of %d in all were counted, but %d holds of %d are open", h.openHolds, h.held, count, sum)
+	}
+	return nil
+}
