@@ -140,7 +140,7 @@ type entriesByID map[ledger.Merchant]map[string]ledger.Entry
 
 // take removes a call's entries, and judges them. Since each call's legs add up to zero, so does all that it takes.
 func (entries entriesByID) take(c *call, asOf time.Time) error {
-	t, posted := c.transfer, 0
+	t, posted, acknowledged := c.transfer, 0, c.done() && c.answered.Before(asOf)
 	for i, leg := range t.Legs {
 		e, found := entries[leg.Merchant][t.ID]
 		if !found {
@@ -152,14 +152,14 @@ func (entries entriesByID) take(c *call, asOf time.Time) error {
 			return broken("%s asked for %d in %s, and posted %d with the data %q", c.name, leg.Amount, leg.Merchant.Name(), e.Amount, e.Data)
 		case e.Balance < floor:
 			return broken("%s left %s at %d, below its floor of %d", c.name, leg.Merchant.Name(), e.Balance, floor)
-		case c.done() && c.receipts[i] != ledger.Receipt{Seq: e.Seq, Balance: e.Balance}:
+		case acknowledged && c.receipts[i] != ledger.Receipt{Seq: e.Seq, Balance: e.Balance}:
 			return broken("%s has the receipt %+v, but is entry %d of %s, with a balance of %d", c.name, c.receipts[i], e.Seq, leg.Merchant.Name(), e.Balance)
 		}
 	}
 	switch {
 	case posted > 0 && c.refusal != nil:
 		return broken("%s was refused, and yet posted", c.name)
-	case posted < len(t.Legs) && (posted > 0 || c.done() && c.answered.Before(asOf)):
+	case posted < len(t.Legs) && (posted > 0 || acknowledged):
 		return broken("%s has been posted to only %d of its %d accounts", c.name, posted, len(t.Legs))
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
@@ -24,6 +25,7 @@ const (
 	nodes      = 9
 	userRanges = 1200
 	rate       = 1000
+	transfers  = 25
 
 	// scene is how long each state is left on show.
 	scene = 7 * time.Second
@@ -102,7 +104,11 @@ func perform(ctx context.Context, l *lab.Lab, story *story) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	story.say("All %d ranges have a lease at home. Sending %d ledger requests a second, each checked.", userRanges, rate)
+	payments, err := bank.Start(ctx, bank.Config{Merchants: c.Merchants, Regions: lab.Regions[:], Rate: transfers, Seed: rand.Uint64()}, ledger.New(store))
+	if err != nil {
+		return Result{}, err
+	}
+	story.say("All %d ranges have a lease at home. Sending %d ledger requests and %d transfers or holds a second, each checked.", userRanges, rate, transfers)
 
 	p := &performance{lab: l, cluster: c, story: story}
 	stopBoard := story.showBoard(ctx, l, traffic)
@@ -113,11 +119,13 @@ func perform(ctx context.Context, l *lab.Lab, story *story) (Result, error) {
 	}
 	story.say("Stopping the traffic, and reconciling every merchant that it touched.")
 	traffic.Stop()
-	report := traffic.Wait()
+	payments.Stop()
+	report, verdict := traffic.Wait(), payments.Settle(ctx, store, ledger.New(store))
 	if ctx.Err() != nil {
 		return Result{}, context.Cause(ctx)
 	}
 	result := judge(p.failures, p.back, report)
+	result.Promises = append(result.Promises, judgeTransfers(payments.Report(), verdict))
 	result.Kept = &Kept{Dir: l.Dir(), Addr: c.Nodes[0].Addr, Console: "http://" + c.Nodes[0].HTTP + "/"}
 	return result, nil
 }

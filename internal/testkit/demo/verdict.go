@@ -1,12 +1,14 @@
 package demo
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
@@ -69,6 +71,14 @@ func judge(failures []drill.Failure, back drill.Return, traffic workload.Report)
 		Promise{"every merchant reconciles", fmt.Sprintf("%d of %d", traffic.Reconciled, traffic.Touched), traffic.Reconciled == traffic.Touched && traffic.Unfinished == ""},
 	)
 	return r
+}
+
+func judgeTransfers(report bank.Report, verdict error) Promise {
+	const claim = "every transfer is whole, and no floor is broken"
+	if err := cmp.Or(verdict, report.Failure); err != nil {
+		return Promise{claim, err.Error(), false}
+	}
+	return Promise{claim, fmt.Sprintf("%d transfers, %d declines", report.Transfers, report.Declines), report.Transfers > 0}
 }
 
 // Err is nil if every promise held.

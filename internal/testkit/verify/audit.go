@@ -128,7 +128,7 @@ func (r *run) audit(ctx context.Context) error {
 	if v.Err() != nil {
 		r.broke(&r.tally.ledger, "at the end: %v", v.Err())
 	}
-	return err
+	return errors.Join(err, r.checkBanks(ctx, kv, time.Now()))
 }
 
 // judgeRecords judges what needs no cluster. The watch must have stopped.

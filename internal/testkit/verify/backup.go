@@ -40,11 +40,12 @@ func backupEpisode(r *round, _ strike) episode {
 		dir     = r.scratch("backup")
 		traffic *instant.Traffic
 		floor   instant.Floor
+		began   time.Time
 		rate    string
 		failure error
 	)
 	take := func(ctx context.Context) error {
-		floor = traffic.Floor()
+		floor, began = traffic.Floor(), time.Now()
 		return errors.Join(os.RemoveAll(dir), r.command(ctx, r.cluster.Addrs(), "backup", dir, "--timeout=2s", "--parallel=2", rate))
 	}
 	return episode{
@@ -79,7 +80,7 @@ func backupEpisode(r *round, _ strike) episode {
 				return err
 			}
 			defer kv.Close()
-			return r.judgeRestored(traffic.Check(ctx, kv, floor))
+			return errors.Join(r.judgeRestored(traffic.Check(ctx, kv, floor)), r.checkBanks(ctx, kv, began))
 		},
 	}
 }

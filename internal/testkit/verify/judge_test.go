@@ -15,6 +15,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/instant"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
@@ -91,6 +92,7 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			r.judgeTraffic(workload.Report{Problems: workload.Problems{Wrong: 1, WrongExamples: []string{"doubled"}}})
 			return nil
 		}},
+		{"transfers and holds", func(_ *testing.T, r *round) error { return r.judgeBank(bank.ErrBroken) }},
 		{"no traffic: system", orphan(true, true, 3001*time.Millisecond)},
 		{"no traffic: user", orphan(false, true, 10001*time.Millisecond)},
 		{"under load: system", orphan(true, false, 3001*time.Millisecond)},

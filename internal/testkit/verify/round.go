@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
@@ -26,6 +27,8 @@ type round struct {
 	groups []*group
 	damage lab.Damage
 	record Round
+	// bank is nil in a round that makes no transfers.
+	bank *bank.Bank
 	// background is work that an episode leaves running until the cluster is whole.
 	background sync.WaitGroup
 	// cleanups undo what episodes made, the last first.
@@ -77,6 +80,9 @@ func (r *round) play(ctx context.Context) error {
 	r.judgeTraffic(report)
 	if report.Unfinished != "" {
 		err = errors.Join(err, errors.New(report.Unfinished))
+	}
+	if failure == nil {
+		failure = r.settleBank(ctx)
 	}
 	// A cluster that did not recover may still have given a wrong answer.
 	return errors.Join(failure, err, r.closeGroups(ctx, r.groups))

@@ -34,7 +34,7 @@ type tally struct {
 	mu sync.Mutex
 
 	linearizable, durable, refusals, ledger, exclusive, sound findings
-	repaired, outsiders, backups                              findings
+	repaired, outsiders, backups, transfers                   findings
 	quiet, busy                                               recoveries
 	home, answered, clocks                                    timing
 
@@ -45,6 +45,7 @@ type tally struct {
 	longestSearch                           time.Duration
 	ledgerAnswers, posts, restoredSteps     int64
 	merchants, leaseChanges, sightings      int
+	moved, declined, holds                  int
 	flips, strangers, restores              int
 }
 
@@ -115,6 +116,7 @@ func (t *tally) promises() (all []Promise) {
 	add(t.durable, t.acknowledged > 0, "acknowledged writes survive, applied once", "%d traced", t.acknowledged)
 	add(t.refusals, t.refused > 0, "refused writes never happen", "%d traced", t.refused)
 	add(t.ledger, t.posts > 0, "money is conserved, each post applied once", "%d answers, %d posts, %d merchants", t.ledgerAnswers, t.posts, t.merchants)
+	add(t.transfers, t.moved > 0, "transfers and holds are whole, and keep floors", "%d transfers, %d declines, %d holds", t.moved, t.declined, t.holds)
 	timed(t.quiet.system, "no traffic: system ranges regain a lease in %.0f s", drill.SystemLimit)
 	timed(t.quiet.user, "no traffic: user ranges regain a lease in %.0f s", drill.UserLimit)
 	timed(t.busy.system, "under load: system ranges regain a lease in %.0f s", drill.SystemLimit)

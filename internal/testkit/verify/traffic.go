@@ -86,9 +86,16 @@ func (r *round) startTraffic(ctx context.Context) (t *traffic, err error) {
 	if err != nil {
 		return nil, errors.Join(err, t.close())
 	}
+	if err := r.startBank(ctx, t.clients); err != nil {
+		t.ledger.Stop()
+		return nil, errors.Join(err, t.close())
+	}
 
 	sending, stop := context.WithCancel(ctx)
 	t.stop = stop
+	if r.bank != nil {
+		t.callers.Go(func() { <-sending.Done(); r.bank.Stop() })
+	}
 	for _, g := range r.groups {
 		callers := r.callers(g, t.clients)
 		think := float64(time.Second) * float64(len(callers)*len(r.groups)) / (r.opts.Rate / 2)

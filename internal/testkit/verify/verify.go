@@ -21,6 +21,7 @@ import (
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
@@ -98,6 +99,7 @@ type run struct {
 	// posts lists every acknowledged post.
 	posts  *os.File
 	closed []closedGroup
+	banks  []*bank.Bank
 	saved  atomic.Int32
 	tally  tally
 	// telling orders writes to the story.
