@@ -259,10 +259,10 @@ func (key headAt) nonePurgedSince(copied int64) client.Condition {
 	return key.field(purgedField).Is(client.Less, copied+1)
 }
 
-// unanswered returns the conditions under which a's ID has no record, given that lookInArchive found none.
+// conditions returns those of a post or a leg: that a's ID is unused, the given one, and that any check still stands.
 // A batch for a holding account also tests that it is one. Any other batch overflows there.
-func (a *attempt) unanswered(id string, head headAt) []client.Condition {
-	all := append([]client.Condition{ifIDUnused: client.Missing(id), head.nonePurgedSince(a.copied)}, a.stillChecked(a.checked)...)
+func (a *attempt) conditions(id string, head headAt, second client.Condition) []client.Condition {
+	all := append([]client.Condition{ifIDUnused: client.Missing(id), second}, a.stillChecked(a.checked)...)
 	if a.holding {
 		all = append(all, head.isHolding())
 	}
@@ -278,7 +278,7 @@ func (a *attempt) batch() client.Batch {
 	id, head := a.id(liveIDs, a.ID), a.head()
 	getHead := client.Get(string(head))
 	b := client.Batch{
-		If: a.unanswered(id, head),
+		If: a.conditions(id, head, head.nonePurgedSince(a.copied)),
 		Then: []client.Op{
 			a.beforePosts(),
 			thenWritten: a.written(head, a.holding).Add(a.size()),

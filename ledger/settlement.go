@@ -271,6 +271,7 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 		ops := result.Parts[i].Ops
 		g.answer = &Answer{Receipt: Receipt{Seq: ops[addSeq].Number, Balance: ops[addBalance].Number}}
 		s.l.currencies.set(g.m, g.currency)
+		s.l.rounds.set(g.m, ops[readCopied].Number) // A caller that keeps up with the rounds is not turned away when one is purged.
 		s.l.noteWritten(g.m, ops[addWrittenOfLeg].Number, g.size())
 		if g.capturing != nil && g.capturing.amount > 0 {
 			// Nothing waits for this. If it fails, the keys go when the hold would have expired.
@@ -283,14 +284,14 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 // undone follows a transaction that failed, perhaps because of one of g's operations.
 func (s *settlement) undone(g *leg, failure *client.Error) error {
 	switch {
-	case errors.Is(failure, client.ErrOutOfBounds):
+	case errors.Is(failure, client.ErrOutOfBounds) && failure.Op != boundPurged:
 		s.short, s.why = g, declined
 	case errors.Is(failure, client.ErrOverflow) && failure.Op != addWrittenOfLeg:
 		s.short, s.why = g, overflowed
 	case errors.Is(failure, client.ErrNotInteger) && g.head.exists():
 		return g.m.damaged("%v", failure)
-	case errors.Is(failure, client.ErrOverflow), errors.Is(failure, client.ErrNotInteger):
-		// The account is closed, or of format 1 and so without a currency. Reading it shows which.
+	case errors.Is(failure, client.ErrOutOfBounds), errors.Is(failure, client.ErrOverflow), errors.Is(failure, client.ErrNotInteger):
+		// The account has been archived, been closed or had a hold, or it is of format 1. Reading it shows which.
 	default:
 		return failure
 	}
@@ -312,31 +313,41 @@ func (s *settlement) decline(ctx context.Context) error {
 	}
 }
 
-// addWrittenOfLeg is the position that follows the operations of writeEntry.
-const addWrittenOfLeg = 5
+// The positions in a leg that follow the operations of writeEntry.
+const (
+	addWrittenOfLeg = 5 + iota
+	boundPurged
+	readCopied
+)
 
-// part returns the leg as a commuting part. It tests nothing that other legs change, and its floor is
-// a bound, so any number of transfers can be under way in one account.
+// part returns the leg as a commuting part. A condition keeps everybody from changing what it tests, so whatever
+// changes often is limited by a bound instead. Any number of transfers can then be under way in one account.
 func (g *leg) part() client.Part {
 	id, head := g.id(liveIDs, g.ID), g.keys.head()
-	var floor []client.Bound
+	var balance, available []client.Bound
 	if g.Floor != nil {
-		floor = append(floor, client.AtLeast(*g.Floor))
+		balance = append(balance, client.AtLeast(*g.Floor))
 	}
-	b := client.Batch{If: append(g.unanswered(id, head), client.Value(g.of(currencyKey), client.Equal, []byte(g.currency)))}
-	written := g.written(head, g.holding).Add(g.size())
-	if !g.holding {
-		b.Then = append(g.writeEntry(id, head, floor...), written)
-		return client.Part{Batch: b, Commuting: true}
+	if g.holding {
+		balance, available = nil, balance
 	}
-
+	currency := client.Value(g.of(currencyKey), client.Equal, []byte(g.currency))
+	b := client.Batch{
+		If: g.conditions(id, head, currency),
+		Then: append(g.writeEntry(id, head, balance...),
+			g.written(head, g.holding).Add(g.size()),
+			// This is nonePurgedSince. As a condition, it would make a purge wait for every leg, and new legs for the purge.
+			head.field(purgedField).Add(0, client.AtMost(g.copied)),
+			head.field(copiedField).Add(0)),
+	}
 	var freed int64
-	b.Then = append(g.writeEntry(id, head), written)
 	if held := g.capturing; held != nil && held.amount > 0 {
 		freed, b.If = held.amount, append(b.If, g.stillOpen(*held))
 		b.Then = append(b.Then, client.Put(g.id(openHolds, held.id), fmt.Appendf(nil, "0 %d", held.expires)))
 		b.Then = append(b.Then, g.release(*held, HoldCaptured)...)
 	}
-	b.Then = append(b.Then, g.funds(availableField).Add(g.Amount+freed, floor...))
+	if g.holding {
+		b.Then = append(b.Then, g.funds(availableField).Add(g.Amount+freed, available...))
+	}
 	return client.Part{Batch: b, Commuting: true}
 }
