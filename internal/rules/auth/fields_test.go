@@ -24,6 +24,7 @@ var (
 		// These are values and IDs, which are stored under keys that are checked.
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
+		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
