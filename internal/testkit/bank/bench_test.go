@@ -73,7 +73,7 @@ func BenchmarkFeeAccount(b *testing.B) {
 	for second := range slices.Chunk(waits, *benchRate) {
 		worst = append(worst, slices.Max(second).Milliseconds())
 	}
-	b.Log("the worst wait of each second, in ms:", worst)
+	fmt.Println("the worst wait of each second, in ms:", worst)
 	slices.Sort(waits)
 	for unit, share := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
 		b.ReportMetric(waits[int(share*float64(count-1))].Seconds()*1000, unit)
