@@ -68,7 +68,8 @@ func BenchmarkFeeAccount(b *testing.B) {
 		})
 	}
 	calls.Wait()
-	b.ReportMetric(float64(count)/time.Since(began).Seconds(), "transfers/s")
+	errs = slices.DeleteFunc(errs, func(err error) bool { return err == nil })
+	fmt.Printf("%.0f transfers a second, and %d failed\n", float64(count-len(errs))/time.Since(began).Seconds(), len(errs))
 	var worst []int64
 	for second := range slices.Chunk(waits, *benchRate) {
 		worst = append(worst, slices.Max(second).Milliseconds())
