@@ -120,13 +120,14 @@ func seesChange(test *api.Condition, was, now batch.Record) bool {
 	return true
 }
 
-// MayOvertake reports whether a batch may make the given writes over data while the commuting
-// parts in open have yet to be resolved. It may unless one of those could then fail, or relies
+// MayOvertake reports whether a batch may make the given writes over data while a group's
+// commuting parts have yet to be resolved. It may unless one of those could then fail, or relies
 // on something that it changes.
-func MayOvertake(open []*Record, data batch.View, writes iter.Seq2[[]byte, batch.Record]) (bool, error) {
+func (t *Table) MayOvertake(group []byte, data batch.View, writes iter.Seq2[[]byte, batch.Record]) (bool, error) {
+	open, crowd := t.OpenIn(group), t.crowds[string(group)]
 	for key, now := range writes {
 		write := &api.Put{Key: key}
-		if !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(write) }) {
+		if crowd != nil && !crowd.uses(key) || !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(write) }) {
 			continue
 		}
 		was, err := data.Get(key)

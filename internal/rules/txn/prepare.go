@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
-// maxOpen bounds the open parts of one group, since each prepare is compared with them all.
+// maxOpen bounds the open parts of one group, since a prepare may be compared with them all.
 // It is enough for 8,000 transactions a second that each last a quarter of a second.
 const maxOpen = 2048
 
@@ -62,6 +62,9 @@ func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err er
 		}
 		return found[string(key)]
 	}
+	if s.crowd != nil && !r.locked() && !s.crowd.disturbs(r.footprint, exists) {
+		return nil, err
+	}
 	for _, other := range open {
 		if r.locked() || other.locked() || r.footprint.disturbs(other.footprint, exists) || other.footprint.disturbs(r.footprint, exists) {
 			rivals = append(rivals, other)
@@ -78,7 +81,7 @@ func (s *stepper) reserve(r *Record, open []*Record) (Decision, error) {
 		if err != nil {
 			return Decision{}, err
 		}
-		if escrowAt(open, mine.field).admits(mine, value) {
+		if s.crowd != nil && s.crowd.admits(mine, value) || escrowAt(open, mine.field).admits(mine, value) {
 			continue
 		}
 		if rivals := addingTo(open, mine.field); len(rivals) > 0 {

@@ -70,7 +70,7 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 	if step.Verb == api.Verb_VERB_FORGET {
 		return t.forget(step), nil
 	}
-	s := stepper{Step: step, Holder: h, id: id, data: data}
+	s := stepper{Step: step, Holder: h, id: id, data: data, crowd: t.crowds[string(step.Group)]}
 	record := t.Find(step.Group, id)
 	switch {
 	case record != nil && record.Digest != step.Digest:
@@ -121,6 +121,8 @@ type stepper struct {
 	Holder
 	id   ID
 	data Data
+	// crowd is nil unless the group has many open parts.
+	crowd *crowd
 }
 
 func (s *stepper) vote(standing api.Standing, at clock.Timestamp) *api.Vote {

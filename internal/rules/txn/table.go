@@ -12,6 +12,8 @@ type Table struct {
 	records map[recordKey]*Record
 	// open has each group's open parts, in the order in which they were added.
 	open map[string][]*Record
+	// crowds sums up the open parts of each group that has many.
+	crowds map[string]*crowd
 }
 
 type recordKey struct {
@@ -49,7 +51,7 @@ func (t *Table) Apply(d *Decision) (released *Record) {
 // Put adds r, and returns the record that it replaces, or nil.
 func (t *Table) Put(r *Record) (old *Record) {
 	if t.records == nil {
-		t.records, t.open = map[recordKey]*Record{}, map[string][]*Record{}
+		t.records, t.open, t.crowds = map[recordKey]*Record{}, map[string][]*Record{}, map[string]*crowd{}
 	}
 	if old = t.Find(r.Group, r.ID); old != nil {
 		t.remove(old)
@@ -57,6 +59,9 @@ func (t *Table) Put(r *Record) (old *Record) {
 	group := string(r.Group)
 	if t.records[recordKey{group, r.ID}] = r; r.Open() {
 		t.open[group] = append(t.open[group], r)
+		if c := crowdWith(t.crowds[group], t.open[group]); c != t.crowds[group] {
+			t.crowds[group] = c
+		}
 	}
 	return old
 }
@@ -68,6 +73,7 @@ func (t *Table) remove(r *Record) {
 	case !r.Open():
 	case len(open) == 1:
 		delete(t.open, group)
+		delete(t.crowds, group)
 	default:
 		i := slices.Index(open, r)
 		t.open[group] = slices.Delete(open, i, i+1)

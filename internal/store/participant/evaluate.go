@@ -69,7 +69,7 @@ func (l *Locks) takeTurn(e *state.Evaluator, req *api.Request, shape batch.Shape
 	if step != nil {
 		out, rivals, err = l.step(e, req, now)
 	} else {
-		out, err = overtake(e, l.table.OpenIn(claim.Group()), req, shape, now)
+		out, err = l.overtake(e, claim.Group(), req, shape, now)
 	}
 	if errors.Is(err, errContended) {
 		return out, &Conflict{locks: l, req: req, claim: claim, contended: true, rivals: rivals}
@@ -102,12 +102,12 @@ func (l *Locks) step(e *state.Evaluator, req *api.Request, now clock.Wall) (_ st
 	return out, nil, nil
 }
 
-// overtake evaluates a batch beside the given commuting parts, if there are any.
-func overtake(e *state.Evaluator, open []*txn.Record, req *api.Request, shape batch.Shape, now clock.Wall) (state.Evaluation, error) {
-	if len(open) > 0 {
+// overtake evaluates a batch beside its group's commuting parts, if there are any.
+func (l *Locks) overtake(e *state.Evaluator, group []byte, req *api.Request, shape batch.Shape, now clock.Wall) (state.Evaluation, error) {
+	if len(l.table.OpenIn(group)) > 0 {
 		defer func() { e.Permit = nil }()
 		e.Permit = func(before batch.View, writes iter.Seq2[[]byte, batch.Record]) error {
-			may, err := txn.MayOvertake(open, before, writes)
+			may, err := l.table.MayOvertake(group, before, writes)
 			if err == nil && !may {
 				return errContended
 			}

@@ -1,0 +1,90 @@
+package txn
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// crowdMember draws a commuting part with one or two items, so that a clash has a single cause.
+func crowdMember(dice *rand.Rand) *footprint {
+	key := func() []byte { return []byte([]string{"g}a", "g}a1", "g}b"}[dice.IntN(3)]) }
+	number := func() *int64 {
+		return []*int64{nil, nil, nil, new(dice.Int64N(9) - 4), new(int64(math.MaxInt64 - 2))}[dice.IntN(5)]
+	}
+	b := new(api.Batch)
+	for range 1 + dice.IntN(2) {
+		fields := 1 + dice.Uint32N(2)
+		switch dice.IntN(5) {
+		case 0:
+			b.Conditions = append(b.Conditions, &api.Condition{Key: key(), Target: api.Target(dice.IntN(5)), Number: dice.Int64N(2), Field: dice.Uint32N(fields), Fields: fields})
+		case 1:
+			put := &api.Put{Key: key()}
+			if dice.IntN(2) == 0 {
+				put.KeySplices = []*api.Splice{{Offset: 3}}
+			}
+			b.ThenOps = append(b.ThenOps, &api.Op{Op: &api.Op_Put{Put: put}})
+		default:
+			add := &api.Add{Key: key(), Delta: dice.Int64N(5) - 2, Field: dice.Uint32N(fields), Fields: fields, Min: number(), Max: number(), RaiseTo: number()}
+			b.ThenOps = append(b.ThenOps, &api.Op{Op: &api.Op_Add{Add: add}})
+		}
+	}
+	return footprintOf(&api.Part{Batch: b, Commuting: true})
+}
+
+func TestACrowdAgreesWithComparingEachPart(t *testing.T) {
+	admitted := 0
+	for seed := range uint64(100_000) {
+		dice, c := rand.New(rand.NewPCG(seed, 0)), &crowd{keys: map[string]keyUse{}, fields: map[field]fieldUse{}}
+		exists := func(key []byte) bool { return len(key) == 3 }
+		var open []*Record
+		for range 1 + dice.IntN(4) {
+			open = append(open, &Record{footprint: crowdMember(dice)})
+			c.add(open[len(open)-1].footprint)
+		}
+		f := crowdMember(dice)
+		want := slices.ContainsFunc(open, func(r *Record) bool { return f.disturbs(r.footprint, exists) || r.footprint.disturbs(f, exists) })
+		if got := c.disturbs(f, exists); got != want {
+			t.Fatalf("seed %d: the crowd says %v of a conflict", seed, got)
+		}
+		for _, s := range f.sums {
+			if value := dice.Int64N(9) - 4; c.admits(s, value) {
+				if admitted++; !escrowAt(open, s.field).admits(s, value) {
+					t.Fatalf("seed %d: the crowd admits a sum that escrow does not", seed)
+				}
+			}
+		}
+	}
+	if admitted == 0 {
+		t.Error("the crowd admitted nothing")
+	}
+}
+
+func TestACrowdCoversEveryOpenPartAndStaysSmall(t *testing.T) {
+	var table Table
+	dice, group := rand.New(rand.NewPCG(1, 0)), []byte("g}")
+	for n := range 20_000 {
+		// The number of open parts swells and shrinks, through zero and through crowdedFrom.
+		if open := table.OpenIn(group); len(open) > 0 && dice.IntN(10) < 3+5*(n/200%2) {
+			table.Apply(&Decision{Drop: []*Record{open[dice.IntN(len(open))]}})
+			continue
+		}
+		r := &Record{Group: group, Standing: Prepared, footprint: &footprint{puts: []*api.Put{{Key: fmt.Appendf(nil, "g}%d", n)}}}}
+		r.ID[0], r.ID[1] = byte(n), byte(n>>8)
+		table.Put(r)
+		c, open := table.crowds[string(group)], table.OpenIn(group)
+		if c == nil && len(open) < crowdedFrom {
+			continue
+		}
+		if c == nil || c.size > 3*len(open) || slices.ContainsFunc(open, func(r *Record) bool { return !c.disturbs(r.footprint, nil) }) {
+			t.Fatalf("at step %d, with %d open parts, the crowd is %+v", n, len(open), c)
+		}
+	}
+	if table.Apply(&Decision{Drop: slices.Clone(table.OpenIn(group))}); len(table.crowds) > 0 {
+		t.Error("a crowd outlasts its parts")
+	}
+}
