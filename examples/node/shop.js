@@ -8,6 +8,26 @@ const assert = require('node:assert/strict');
 const { randomUUID } = require('node:crypto');
 const { Ledger } = require('./ledger');
 
+// chargeFees makes a transfer and captures a hold, and then pays both back.
+async function chargeFees(books, buyer) {
+  const fees = { region: 'central', number: buyer.number };
+  await books.openAccount(fees, 'EUR');
+  const opening = BigInt((await books.openAccount(buyer, 'EUR')).balance);
+  const charge = (amount, floor) => ({ id: randomUUID(), legs: [{ merchant: buyer, amount: -amount, floor }, { merchant: fees, amount }] });
+  const fee = charge(30);
+  const [paid] = await books.transfer(fee);
+  assert.equal(BigInt(paid.balance), opening - 30n);
+  assert.equal((await books.transfer(fee))[0].seq, paid.seq);
+  await assert.rejects(books.transfer(charge(1, paid.balance)), { kind: 'declined' });
+  await assert.rejects(books.transfer({ id: randomUUID(), legs: [fee.legs[0], { merchant: fees, amount: 29 }] }), { kind: 'invalid' });
+  const hold = { id: randomUUID(), amount: 500, forMillis: 60000 };
+  await books.hold(buyer, hold);
+  assert.equal(BigInt((await books.account(buyer)).available), opening - 530n);
+  await books.capture(buyer, hold.id, charge(70));
+  await assert.rejects(books.void(buyer, hold.id), { kind: 'hold-ended' });
+  await books.transfer(charge(-100));
+}
+
 async function main([region, number, ...addresses]) {
   assert(addresses.length > 0, 'usage: node shop.js REGION NUMBER HOST:PORT...');
   const books = new Ledger(addresses);
@@ -43,22 +63,7 @@ async function main([region, number, ...addresses]) {
   const { date } = page.entries[0];
   assert.equal((await books.call('Statement', { merchant: shop, fromDate: date, toDate: date, limit: 1 })).entries[0].date, date);
   assert.equal((await books.call('Reconcile', { merchant: shop }, { hedgeMs: 5000 })).balance, receipt.balance);
-
-  const fees = { region: 'central', number: shop.number + 1 };
-  await books.openAccount(fees, 'EUR');
-  const charge = (amount, floor) => ({ id: randomUUID(), legs: [{ merchant: shop, amount: -amount, floor }, { merchant: fees, amount }] });
-  const fee = charge(30);
-  const [paid] = await books.transfer(fee);
-  assert.equal(BigInt(paid.balance), opening + 3970n);
-  assert.equal((await books.transfer(fee))[0].seq, paid.seq);
-  await assert.rejects(books.transfer(charge(1, paid.balance)), { kind: 'declined' });
-  await assert.rejects(books.transfer({ id: randomUUID(), legs: [fee.legs[0], { merchant: fees, amount: 29 }] }), { kind: 'invalid' });
-  const hold = { id: randomUUID(), amount: 500, forMillis: 60000 };
-  await books.hold(shop, hold);
-  assert.equal(BigInt((await books.account(shop)).available), opening + 3470n);
-  await books.capture(shop, hold.id, charge(70));
-  await assert.rejects(books.void(shop, hold.id), { kind: 'hold-ended' });
-  await books.transfer(charge(-100));
+  await chargeFees(books, { region, number: shop.number + 1 });
 
   let open = true, posts = 0, worstWaitMs = 0;
   process.stdin.on('end', () => { open = false; }).resume();
