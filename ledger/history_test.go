@@ -150,8 +150,8 @@ func TestNoPostOfAnImportGoesAheadOfLostOnes(t *testing.T) {
 			test.prepare(c)
 			kept := len(c.group.writes)
 			c.before = func(req *api.Request) {
-				// The archiving that an upgrade starts reads the head with other keys, and is not counted.
-				if ops := req.Batch.ThenOps; len(ops) == 1 || ops[0].GetGet() == nil {
+				// The archiving that an upgrade starts never reads the head alone, and is not counted.
+				if ops := req.Batch.ThenOps; ops[0].GetGet() == nil || len(ops) == 1 && string(ops[0].GetGet().Key) == shop.keys().of(headKey) {
 					if sent++; sent == at {
 						c.recover(&c.group, kept)
 					}
