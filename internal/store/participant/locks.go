@@ -56,8 +56,10 @@ func (s *Set) NewLocks(mayHaveRecords bool, now func() clock.Wall) *Locks {
 	return l
 }
 
-// FirstStep returns a write that changes nothing.
-func FirstStep() *api.Request { return txn.Request(txn.ID{}, &api.Step{Verb: api.Verb_VERB_FORGET}) }
+// FirstStep returns a write that changes nothing, and so suits any range.
+func FirstStep() *api.Request {
+	return txn.Request(txn.ID{}, &api.Step{Verb: api.Verb_VERB_FORGET, Group: []byte("}")})
+}
 
 // Stored says that the engine has the evaluations up to the given number.
 func (l *Locks) Stored(number uint64) {

@@ -68,6 +68,12 @@ var commands = map[string]func(s *script, args []string){
 
 	// traffic N sets the random operations a second.
 	"traffic": (*script).traffic,
+	// pay GROUP GROUP... starts a transaction that locks those groups, which the first one's holder drives. Its caller never retries.
+	// unlocked within=TIME reads the others, and says whether all have answered by then.
+	"pay":      (*script).pay,
+	"unlocked": (*script).unlocked,
+	// bank N sets the random transactions and other operations on accounts a second.
+	"bank": func(s *script, args []string) { s.bank.begin(number(args[0]), 6) },
 	// get GROUP and put GROUP VALUE retry, unless at=NODE makes one attempt there.
 	// With wait=no, it is left to answers to wait. With stamp=no, a read has no stamp.
 	"get":     func(s *script, args []string) { s.call(get, 0, args) },

@@ -1,0 +1,74 @@
+package txn_test
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+var plant = flag.Bool("plant", false, "plant bugs one at a time, and require a test to catch each, which takes minutes")
+
+// These are the arguments of the tests that are to catch the bugs.
+const (
+	byModel      = "./rules/txn -failfast -run Model -walks 20000"
+	byLocks      = "./store/participant"
+	bySimulation = "./testkit/sim -run Scripts/txn -script-seeds 3"
+)
+
+var plantedBugs = []struct{ name, file, right, wrong, caught string }{
+	{"a commit needs only one vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byModel},
+	{"records are forgotten while a part is open", "rules/txn/poll.go", "p.all(heardFinished):", "p.some&heardCommitted != 0 && p.all(heardFinished|heardPrepared) || p.all(heardFinished):", byModel},
+	{"parts are settled without a fence", "rules/txn/poll.go", "doubtful && p.all(heardStopped)", "doubtful && p.all(heardStopped|heardPrepared)", byModel},
+	{"the commit time is the last vote's", "rules/txn/poll.go", "max(p.time, clock.Timestamp(vote.Time))", "clock.Timestamp(vote.Time)", byModel},
+	{"a refusal is not logged", "rules/txn/step.go", "vote.Error = why\n\treturn Decision{Vote: vote, Remember: true}", "vote.Error = why\n\treturn Decision{Vote: vote}", byModel},
+	{"an ID that is too old is taken for new", "rules/txn/step.go", "memory.TooOld || ", "", byModel},
+	{"a committed part keeps no record", "rules/txn/step.go", "Save: &done}", "Drop: []*Record{r}}", byModel},
+	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", " || id.UnixMilli() < h.trustedFrom()", "", byModel},
+	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byModel},
+	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byModel},
+	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byModel},
+	{"nothing is escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byModel},
+	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},
+	{"a read does not look again", "store/participant/read.go", "conflict == nil && l.cameAndWent(r, &claim)", "false", byLocks},
+	{"a prepare passes the queue", "rules/txn/queue.go", "if p.holdsBack(c) {", "if false {", byLocks},
+	{"a write overtakes whatever it changes", "store/participant/evaluate.go", "err == nil && !may", "err == nil && !may && false", byLocks},
+	{"a new holder loads no locks", "store/serve/pipeline.go", "NewLocks(st.Parts > 0,", "NewLocks(false,", bySimulation},
+	{"a split's right half forgets its parts", "rules/replica/apply.go", "half.Born = s.Head", "half.Born, half.Parts = s.Head, 0", bySimulation},
+	{"no holder finishes a transaction", "store/participant/set.go", "w.due != unset && w.due <= now", "false", bySimulation},
+	{"a commit is sent without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", bySimulation},
+}
+
+func TestPlantedBugsAreCaught(t *testing.T) {
+	if !*plant {
+		t.Skip("run with -plant")
+	}
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			t.Parallel()
+			path, err := filepath.Abs("../../" + bug.file)
+			check(err)
+			source, err := os.ReadFile(path)
+			if check(err); !strings.Contains(string(source), bug.right) {
+				t.Fatalf("%s no longer has %q", bug.file, bug.right)
+			}
+			spoiled, overlay := filepath.Join(t.TempDir(), "spoiled.go"), filepath.Join(t.TempDir(), "overlay.json")
+			replacing, err := json.Marshal(map[string]map[string]string{"Replace": {path: spoiled}})
+			check(err)
+			check(os.WriteFile(overlay, replacing, 0o600))
+			check(os.WriteFile(spoiled, []byte(strings.Replace(string(source), bug.right, bug.wrong, 1)), 0o600))
+
+			cmd := exec.CommandContext(t.Context(), "go", append([]string{"test", "-vet=off", "-overlay", overlay}, strings.Fields(bug.caught)...)...)
+			cmd.Dir = "../.."
+			out, _ := cmd.CombinedOutput()
+			_, failure, caught := strings.Cut(string(out), "--- FAIL")
+			if !caught {
+				t.Fatalf("no test failed:\n%s", out)
+			}
+			t.Log(failure[max(len(failure)-400, 0):])
+		})
+	}
+}
