@@ -40,8 +40,8 @@ func backupEpisode(r *round, _ strike) episode {
 		dir     = r.scratch("backup")
 		traffic *instant.Traffic
 		floor   instant.Floor
-		began   time.Time
 		rate    string
+		began   time.Time
 		failure error
 	)
 	take := func(ctx context.Context) error {
@@ -80,7 +80,7 @@ func backupEpisode(r *round, _ strike) episode {
 				return err
 			}
 			defer kv.Close()
-			return errors.Join(r.judgeRestored(traffic.Check(ctx, kv, floor)), r.checkBanks(ctx, kv, began))
+			return errors.Join(r.judgeRestored(traffic.Check(ctx, kv, floor)), r.checkBanks(ctx, kv, began), r.judgeRestoredTransactions(ctx, kv, began))
 		},
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/bank"
+	"tallybrook.example/leasekeeper/internal/testkit/books"
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/instant"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
@@ -85,6 +86,11 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			}
 			_, err := os.Stat(filepath.Join(r.dir, "history-1.html"))
 			return err
+		}},
+		{"serializable", func(_ *testing.T, r *round) error {
+			r.transactions = books.New([]string{"a}"})
+			r.judgeBooks([][]*client.KeyValue{{{Key: []byte("a}head"), Value: []byte("0 5 0")}}})
+			return nil
 		}},
 		{"acknowledged writes", wrote(checker.Done, 0)},
 		{"refused writes", wrote(checker.Refused, 1)},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/testkit/bank"
+	"tallybrook.example/leasekeeper/internal/testkit/books"
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
@@ -29,6 +30,8 @@ type round struct {
 	record Round
 	// bank is nil in a round that makes no transfers.
 	bank *bank.Bank
+	// transactions is nil if the round has none.
+	transactions *books.Books
 	// background is work that an episode leaves running until the cluster is whole.
 	background sync.WaitGroup
 	// cleanups undo what episodes made, the last first.
@@ -83,6 +86,7 @@ func (r *round) play(ctx context.Context) error {
 	}
 	if failure == nil {
 		failure = r.settleBank(ctx)
+		err = errors.Join(err, r.judgeTransactions(ctx))
 	}
 	// A cluster that did not recover may still have given a wrong answer.
 	return errors.Join(failure, err, r.closeGroups(ctx, r.groups))

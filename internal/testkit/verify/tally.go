@@ -38,6 +38,10 @@ type tally struct {
 	quiet, busy                                               recoveries
 	home, answered, clocks                                    timing
 
+	// serializable is about the transactions on plain keys, of which transacted were acknowledged.
+	serializable findings
+	transacted   int
+
 	rounds []Round
 	kinds  map[Kind]int
 
@@ -113,6 +117,7 @@ func (t *tally) promises() (all []Promise) {
 	}
 	add(t.exclusive, t.leaseChanges > 0, "no two nodes serve a range at once", "%d lease changes, %d sightings", t.leaseChanges, t.sightings)
 	add(t.linearizable, t.answers > 0, "every history is linearizable", "%d answers, %d unknown writes, longest search %v", t.answers, t.unknown, seconds(t.longestSearch))
+	add(t.serializable, t.transacted > 0, "transactions are whole and strictly serializable", "%d acknowledged", t.transacted)
 	add(t.durable, t.acknowledged > 0, "acknowledged writes survive, applied once", "%d traced", t.acknowledged)
 	add(t.refusals, t.refused > 0, "refused writes never happen", "%d traced", t.refused)
 	add(t.ledger, t.posts > 0, "money is conserved, each post applied once", "%d answers, %d posts, %d merchants", t.ledgerAnswers, t.posts, t.merchants)

@@ -96,6 +96,11 @@ func (r *round) startTraffic(ctx context.Context) (t *traffic, err error) {
 	if r.bank != nil {
 		t.callers.Go(func() { <-sending.Done(); r.bank.Stop() })
 	}
+	stopTransactions := r.startTransactions(ctx, t.clients)
+	t.callers.Go(func() {
+		<-sending.Done()
+		stopTransactions()
+	})
 	for _, g := range r.groups {
 		callers := r.callers(g, t.clients)
 		think := float64(time.Second) * float64(len(callers)*len(r.groups)) / (r.opts.Rate / 2)
