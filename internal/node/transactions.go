@@ -35,6 +35,9 @@ func (m *member) sendStep(req *api.Request, done func(*api.Response)) {
 }
 
 func (m *member) tendTransactions(ctx context.Context) {
+	m.web.ShowTransactions(func() (transact.Counters, participant.Census) {
+		return m.transactions.Counters(), m.store.Server.Locks.Census()
+	})
 	for system.Pause(ctx, participant.TendEvery) {
 		m.store.Server.Locks.Tend(m.cfg.Clock.Now().Mono)
 		m.transactions.Flush()

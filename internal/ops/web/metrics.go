@@ -24,6 +24,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	collectPromises(out, &s, timings)
 	collectDamage(out, &s, &scrubbed)
 	collectSizes(out, &s.Sizes)
+	c.collectTransactions(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}

@@ -44,6 +44,8 @@ type Server struct {
 	ledger atomic.Pointer[http.Handler]
 
 	registry *prometheus.Registry
+
+	transactions atomic.Pointer[Transactions]
 }
 
 // stage has a store, or says why there is none.
