@@ -12,7 +12,7 @@ const smallRequest = 256
 var spareArenas struct{ small, large sync.Pool }
 
 // arena holds the messages of one request, and then of another once that has been answered. The
-// generated decoder makes about fifty allocations for a post, and each costs cache misses and then
+// generated decoder makes over seventy allocations for a post, and each costs cache misses and then
 // a share of a garbage collection.
 //
 // Keys and values are not in the arena, and are never overwritten. So whoever serves the request

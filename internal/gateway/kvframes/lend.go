@@ -21,20 +21,50 @@ var errNoRoom = errors.New("the session has no room")
 type lentStream struct {
 	*framed.Loan
 	stream *serverStream
-	frame  requestFrame
 	// left has the requests that were decoded, and for which the session then had no room.
 	left []*api.Request
 }
 
 // Drive implements session.Drivable.
-func (s *serverStream) Drive(ends session.Ends) { s.ends = ends }
+func (s *serverStream) Drive(ends session.Ends) error {
+	for s.ends = ends; ; {
+		left, err := s.lend()
+		if len(left) > 0 {
+			err = ends.Session.Send(&api.Requests{Requests: left})
+		} else if err == nil {
+			err = s.takeOne()
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// takeOne waits for a frame, and then for the session to have room for it.
+func (s *serverStream) takeOne() error {
+	body, err := s.awaitMessage()
+	if err == nil {
+		err = s.decode(body)
+	}
+	if err != nil {
+		return err
+	}
+	defer s.frame.reset()
+	return s.ends.Session.SendIn(&s.frame.Requests, s.frame.memory)
+}
+
+// decode fills the stream's frame with the requests that the session does not refuse unread.
+func (s *serverStream) decode(body []byte) error {
+	if err := s.frame.decode(s.ends.Session.Shed(body)); err != nil {
+		return err
+	}
+	s.ends.Name(&s.frame.Requests)
+	return nil
+}
 
 // lend leaves the stream to the driver for as long as nothing has to wait. It returns any requests
 // that the driver had decoded by then, and could not queue.
 func (s *serverStream) lend() (left []*api.Request, err error) {
-	if s.ends.Session == nil {
-		return nil, nil
-	}
 	loan := s.in.conn.NewLoan(s.driver, driver.Client)
 	if loan == nil {
 		return nil, nil
@@ -49,7 +79,7 @@ func (s *serverStream) lend() (left []*api.Request, err error) {
 }
 
 func (l *lentStream) Take() (size, requests int, err error) {
-	s, frame := l.stream, &l.frame.Requests
+	s, frame := l.stream, &l.stream.frame.Requests
 	if s.ends.Session.Full() {
 		return 0, 0, errNoRoom
 	}
@@ -60,16 +90,15 @@ func (l *lentStream) Take() (size, requests int, err error) {
 	case err != nil || k != kindMessage:
 		return 0, 0, s.hangUp()
 	}
-	if err := l.frame.decode(s.ends.Session.Shed(body)); err != nil {
+	if err := s.decode(body); err != nil {
 		return 0, 0, err
 	}
-	s.ends.Name(frame)
-	requests = s.ends.Session.Queue(frame, l.frame.memory)
+	requests = s.ends.Session.Queue(frame, s.frame.memory)
 	if l.Wake(); requests < len(frame.Requests) {
 		l.left = frame.Requests[requests:]
 		return len(body), requests, errNoRoom
 	}
-	l.frame.reset()
+	s.frame.reset()
 	return len(body), requests, nil
 }
 

@@ -15,14 +15,20 @@ import (
 // maxArenaRequest fits nearly every post, and bounds the parts that an arena is grown to.
 const maxArenaRequest = 4 << 10
 
-// requestFrame is a decoded frame of requests. memory has the arena of each, or nil, and may end early.
+// keptRequests bounds the lists that a stream keeps between frames, since a node may have ten thousand streams.
+const keptRequests = 256
+
+// requestFrame is a decoded frame of requests.
 type requestFrame struct {
 	api.Requests
-	memory []session.Memory
+	memory session.Memories
 }
 
-// decode fills an empty frame from at most longestLentFrame bytes, and keeps none of data's memory.
+// decode fills an empty frame, and keeps none of data's memory.
 func (r *requestFrame) decode(data []byte) error {
+	if len(data) > longestLentFrame {
+		return rpc.Decode(data, &r.Requests) // It must limit the parts of the whole frame.
+	}
 	for len(data) > 0 {
 		f := fields{rest: data}
 		if !f.next() || f.tag != -1 {
@@ -41,6 +47,9 @@ func (r *requestFrame) decode(data []byte) error {
 }
 
 func (r *requestFrame) reset() {
+	if cap(r.Requests.Requests) > keptRequests {
+		r.Requests.Requests, r.memory = nil, nil
+	}
 	clear(r.Requests.Requests)
 	clear(r.memory)
 	r.Requests, r.memory = api.Requests{Requests: r.Requests.Requests[:0]}, r.memory[:0]

@@ -85,7 +85,7 @@ func FuzzRequestsDecodeAsTheGeneratedCodeDoes(f *testing.F) {
 	f.Add(encoded(f, &api.Requests{Requests: []*api.Request{ordinary(f), {Forward: true}, {}}, SampleClock: true}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if len(data) > longestLentFrame {
-			t.Skip()
+			t.Skip("the generated decoder has no limits")
 		}
 		var want api.Requests
 		wantErr := want.UnmarshalVT(data)

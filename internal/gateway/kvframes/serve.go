@@ -101,8 +101,9 @@ type serverStream struct {
 	in  receiver
 
 	driver *driver.Driver
-	// ends is zero unless the server lets the stream be lent.
-	ends session.Ends
+	// ends and frame are for Drive. frame is empty between two frames.
+	ends  session.Ends
+	frame requestFrame
 	// offering means that the driver is sending. The session lets only one goroutine send at a time.
 	offering bool
 }
@@ -116,24 +117,23 @@ func (s *serverStream) Send(frame *api.Responses) error {
 	return send(s.in.conn, messageHead, frame)
 }
 
+// Recv is for a server that does not call Drive.
 func (s *serverStream) Recv() (*api.Requests, error) {
+	body, err := s.awaitMessage()
+	if err != nil {
+		return nil, err
+	}
 	frame := new(api.Requests)
-	return frame, s.RecvMsg(&rpc.Sifted{Message: frame, Sift: func(all []byte) []byte { return all }})
+	return frame, rpc.Decode(body, frame)
 }
 
-// RecvMsg takes an *rpc.Sifted whose message is an *api.Requests. It never returns io.EOF.
-// That would say that the client still awaits its responses, and it has gone.
-func (s *serverStream) RecvMsg(into any) error {
-	sifted := into.(*rpc.Sifted)
-	if left, err := s.lend(); len(left) > 0 || err != nil {
-		sifted.Message.(*api.Requests).Requests = left
-		return err
-	}
+// awaitMessage never returns io.EOF. That would say that the client still awaits its responses, and it has gone.
+func (s *serverStream) awaitMessage() ([]byte, error) {
 	k, body, err := s.in.nextWithin(streamWait)
 	if err != nil || k != kindMessage {
-		return s.hangUp()
+		return nil, s.hangUp()
 	}
-	return sifted.Decode(body)
+	return body, nil
 }
 
 // hangUp follows a failure to receive. A Send may be waiting for a client that will never read.

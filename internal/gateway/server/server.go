@@ -215,7 +215,8 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 		return stream.Send(frame)
 	}
 	if drivable, ok := stream.(session.Drivable); ok {
-		drivable.Drive(session.Ends{Session: run, Name: name, Send: send})
+		go func() { stop(drivable.Drive(session.Ends{Session: run, Name: name, Send: send})) }()
+		return pump(run.Recv, send)
 	}
 	sifted := &rpc.Sifted{Sift: run.Shed}
 	receive := func() (*api.Requests, error) {

@@ -7,8 +7,9 @@ import (
 
 // Drivable is a stream that can move its frames to and from its session by itself, on a node's driver.
 type Drivable interface {
-	// Drive is called once, before the stream is used.
-	Drive(Ends)
+	// Drive is called in place of the stream's Recv. It passes every frame to the session, and
+	// returns why it has stopped. Another goroutine must meanwhile send what Session.Recv returns.
+	Drive(Ends) error
 }
 
 // Ends are what a stream's server does with each frame. Neither function may wait for anything but the stream.
@@ -66,15 +67,25 @@ func (s *Session) Full() bool {
 
 // Memory holds a request's messages, though not its keys and values.
 type Memory interface {
-	// Free is called once the request has succeeded, and lets another request have the memory. It is not
-	// called after a failure, since the store can fail a request that it has yet to finish with.
+	// Free lets another request have the memory. It is called once the request has succeeded, or
+	// admission has refused it. After any other failure the memory is left to the collector.
 	Free()
+}
+
+// Memories has the Memory of each of a frame's requests, or nil. It may be shorter than the frame.
+type Memories []Memory
+
+func (m Memories) of(request int) Memory {
+	if request < len(m) {
+		return m[request]
+	}
+	return nil
 }
 
 // Queue is Send for a diverted session. It stops where Send would wait, and returns how many of
 // the frame's requests it has taken. It wakes no worker, so the caller must see to it that the
-// controller's RunQueued or Start follows, and then Flush. memory has that of each request, as far as it goes.
-func (s *Session) Queue(frame *api.Requests, memory []Memory) (taken int) {
+// controller's RunQueued or Start follows, and then Flush.
+func (s *Session) Queue(frame *api.Requests, memory Memories) (taken int) {
 	s.noteFrame(frame)
 	now := s.client.Now()
 	s.mu.Lock()
@@ -84,11 +95,7 @@ func (s *Session) Queue(frame *api.Requests, memory []Memory) (taken int) {
 		s.beats.lastFrame = monotonic()
 	}
 	for ; taken < len(frame.Requests) && !s.full(); taken++ {
-		var own Memory
-		if taken < len(memory) {
-			own = memory[taken]
-		}
-		s.accept(frame.Requests[taken], own, now)
+		s.accept(frame.Requests[taken], memory.of(taken), now)
 	}
 	return taken
 }

@@ -32,7 +32,11 @@ func newJob(s *Session, req *api.Request, memory Memory) *job {
 	return j
 }
 
-func (j *job) free() {
+// free also frees the request's memory if the store is known to have finished with it.
+func (j *job) free(storeIsDone bool) {
+	if storeIsDone && j.memory != nil {
+		j.memory.Free()
+	}
 	*j = job{done: j.done}
 	spareJobs.Put(j)
 }
@@ -50,7 +54,7 @@ func (j *job) Run() {
 }
 
 // Refuse implements admission.Job.
-func (j *job) Refuse(why *admission.Refusal) { j.answer(j.session.controller.Refuse(why)) }
+func (j *job) Refuse(why *admission.Refusal) { j.finish(j.session.controller.Refuse(why), true) }
 
 // served takes the store's answer.
 func (j *job) served(resp *api.Response) {
@@ -65,20 +69,19 @@ func (j *job) served(resp *api.Response) {
 	j.answer(resp)
 }
 
-func (j *job) answer(resp *api.Response) {
+// answer allows for the store's failing a request that it has yet to finish with, such as a write whose outcome is unknown.
+func (j *job) answer(resp *api.Response) { j.finish(resp, resp.Error == nil) }
+
+func (j *job) finish(resp *api.Response, storeIsDone bool) {
 	s, size := j.session, resp.SizeVT()
 	if j.req.Space == api.Space_SPACE_USER && !j.ticket.HasRoom(size) {
 		resp = s.controller.DropResult(j.req.Id != nil)
 		size = resp.SizeVT()
 	}
-	succeeded := resp.Error == nil
 	s.mu.Lock()
 	s.requests--
 	s.respond(j.req, resp, size)
 	s.mu.Unlock()
 	j.ticket.Finish(size)
-	if succeeded && j.memory != nil {
-		j.memory.Free()
-	}
-	j.free()
+	j.free(storeIsDone)
 }

@@ -87,7 +87,10 @@ func (s *Session) end() {
 
 // Send takes a frame of requests. It waits only while so many responses are
 // unread that even a refusal has no room.
-func (s *Session) Send(frame *api.Requests) error {
+func (s *Session) Send(frame *api.Requests) error { return s.SendIn(frame, nil) }
+
+// SendIn is Send for requests whose memory can be used again.
+func (s *Session) SendIn(frame *api.Requests, memory Memories) error {
 	if s.noteFrame(frame); len(frame.Requests) == 0 {
 		signal(s.replies.ready)
 	}
@@ -95,14 +98,14 @@ func (s *Session) Send(frame *api.Requests) error {
 	defer s.client.Start()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, req := range frame.Requests {
+	for i, req := range frame.Requests {
 		if s.full() {
 			if err := s.awaitRoom(); err != nil {
 				return err
 			}
 			now = s.client.Now()
 		}
-		if !s.accept(req, nil, now) {
+		if !s.accept(req, memory.of(i), now) {
 			signal(s.replies.ready)
 		}
 	}
@@ -148,7 +151,7 @@ func (s *Session) admit(req *api.Request, memory Memory, now clock.Mono) *api.Re
 	}
 	j := newJob(s, req, memory)
 	if refused := s.client.Add(&j.ticket, j, req, now); refused != nil {
-		j.free()
+		j.free(true)
 		return s.controller.Refuse(refused)
 	}
 	s.requests++
