@@ -3,7 +3,7 @@
 // that it has been lent, stores what the loop has committed, runs the requests that have come,
 // starts a turn of the store's loop if one is due, and answers.
 //
-// Three rules keep that from costing anything but half a millisecond's wait:
+// Three rules keep that from costing more than a tick's wait:
 //
 //   - No step holds up the others for long. Requests and commits can wait on the disk. A watchdog
 //     then starts a new driver, which goes on with the pass. The old one finishes its step as any
@@ -26,7 +26,7 @@ import (
 
 const (
 	// tick is the time from one pass to the next while the driver lets work gather.
-	tick = 500 * time.Microsecond
+	tick = 250 * time.Microsecond
 	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.
 	stepBudget = time.Millisecond
 )
@@ -168,7 +168,7 @@ func (d *Driver) drive() {
 // read begins a pass. Peers have a budget of their own, so that no crowd of clients delays them.
 func (d *Driver) read() {
 	d.counts.passes.Add(1)
-	d.began, d.watchdog.set = clock.Monotonic(), false
+	d.began = clock.Monotonic()
 	d.sources.eachEvent(d.poller.events(), func(s *Source) {
 		s.arrived = true
 		d.readsOf(s).add(&s.reading)

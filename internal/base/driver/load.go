@@ -80,7 +80,7 @@ func busiest(clients []*Source, share float64) []*Source {
 const (
 	// Work gathers for a tick from startGathering frames a second, and until there are fewer than
 	// stopGathering. Below that, ticks would cost more than waking for each frame does.
-	startGathering, stopGathering = 1500, 1000
+	startGathering, stopGathering = 2000, 1500
 	// promptFor is how long the driver answers at once after it has found that gathering slows its callers.
 	promptFor = 2 * time.Second
 )

@@ -3,11 +3,13 @@ package driver
 import (
 	"sync/atomic"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// patience is how long a pass may take before a new driver goes on with it. It is longer than
-// a tick, so that each pass puts the alarm off before it rings, and no thread wakes for it.
-const patience = 2 * time.Millisecond
+// patience is how long a pass may take before a new driver goes on with it. Passes keep putting the
+// alarm off, so that no thread wakes for it. They add alarmSlack, so that most of them need not.
+const patience, alarmSlack = 2 * time.Millisecond, time.Millisecond
 
 // watchdog replaces a driver that is held up. It goes by time alone, so it needs to know
 // nothing of where a step can wait: a table's read, a lock and a write stall all look the same.
@@ -21,8 +23,8 @@ type watchdog struct {
 
 	// risks numbers the calls to risk, so that a former driver cannot end a later one's.
 	risks uint64
-	// set means that this pass has set the alarm, and ticking that it has not been cancelled since.
-	set, ticking bool
+	// ringsAt is zero while the alarm is not set.
+	ringsAt clock.Mono
 }
 
 // risk runs a job that may take long, and reports whether the caller still drives. If not, it must
@@ -41,17 +43,17 @@ func (d *Driver) risk(job func()) (drives bool) {
 	return w.risked.CompareAndSwap(mine, 0)
 }
 
-// setAlarm does so once in a pass.
+// setAlarm sees to it that the alarm rings, though not before this pass has used up the watchdog's patience.
 func (d *Driver) setAlarm() {
-	if w := &d.watchdog; !w.set {
-		w.set, w.ticking = true, true
-		d.poller.setAlarm(patience)
+	if w := &d.watchdog; w.ringsAt < d.began.Add(patience) {
+		w.ringsAt = d.began.Add(patience + alarmSlack)
+		d.poller.setAlarm(patience + alarmSlack)
 	}
 }
 
 func (d *Driver) cancelAlarm() {
-	if w := &d.watchdog; w.ticking {
-		w.ticking = false
+	if w := &d.watchdog; w.ringsAt != 0 {
+		w.ringsAt = 0
 		d.poller.setAlarm(0)
 	}
 }
