@@ -1,7 +1,7 @@
 // Package store runs one node's replicas: their Raft groups, their leases and
 // the requests that they serve.
 //
-// One goroutine, the loop, owns all of that and never waits on a disk. It hands
+// The loop owns all of that, on one goroutine at a time, and never waits on a disk. It hands
 // disk work to workers, and everything reaches it through queues, so a
 // simulator that supplies the clock, the workers and the network can replay it
 // from a seed. Only reads and the evaluation of writes go round the loop, on a
