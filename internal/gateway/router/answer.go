@@ -58,13 +58,19 @@ func (r *Router) served(a *attempt, resp *api.Response, now clock.Mono) {
 		hint = a.call.follow(resp.Routes)
 	}
 	if hint != nil {
+		if hint.Holder != holder && hint.Holder != 0 {
+			if former := r.destination(hint.Holder); former.suspect {
+				former.replaced = now
+			}
+		}
 		hint.Set(holder, now)
 	}
 	if holder == a.dest.node || holder == 0 {
+		a.dest.served = now
 		return
 	}
 	dest := r.destination(holder)
-	if !dest.suspect {
+	if dest.served = now; !dest.suspect {
 		return
 	}
 	if a.dest.node != r.cfg.Node {

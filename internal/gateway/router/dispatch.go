@@ -39,8 +39,7 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 		holder, confirmed = c.redirect, now
 	}
 	if holder != 0 && holder != c.avoid {
-		// A node that has been away since it was confirmed has probably lost its leases.
-		if dest := r.destination(holder); r.heard(dest, now) && confirmed >= dest.back && c.mayTry(dest, now) {
+		if dest := r.destination(holder); r.heard(dest, now) && dest.stillHolds(confirmed) && c.mayTry(dest, now) {
 			if neighbour := r.standIn(c, dest, now); neighbour != nil {
 				r.send(c, neighbour, nil, unrouted, now)
 			} else if via := r.around(c, rt, dest, now); via != nil {

@@ -25,6 +25,18 @@ type liveness struct {
 	suspect    bool
 	lost, back clock.Mono
 	probed     clock.Mono
+	// served is when it last gave a result as a holder, by whatever path. replaced is when
+	// another node last did so in its place while it was suspect.
+	served, replaced clock.Mono
+}
+
+// stillHolds reports whether the node probably has a lease that it had at the given time.
+//
+// One that has been away since has probably lost it, unless it is serving again and was not seen
+// to be replaced. Then it was only slow. Going round it once for each of its ranges would add to
+// the load that made it so.
+func (l *liveness) stillHolds(confirmed clock.Mono) bool {
+	return confirmed >= l.back || l.served > l.back && confirmed >= l.replaced
 }
 
 // expect makes the node owe a frame, unless it does already.
