@@ -161,7 +161,7 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 	t := q.remove(f)
 	switch k {
 	case read, write:
-		q.writeFirst = k == read
+		q.writeFirst, t.delayed = k == read, now.Sub(t.since) > longQueue
 	case longRead, longWrite:
 		q.longWriteFirst, t.hasSlot = k == longRead, true
 		q.longRunning++

@@ -16,6 +16,10 @@ const (
 
 	// signalAt is how many bytes of responses are worth sending although more will follow.
 	signalAt = 256 << 10
+	// Clients that take turns on a full node each get their answers one by one, and a frame for
+	// each would cost as much as the requests. So the answer to a request that has queued for
+	// longQueue, with more behind it, waits for the frame that its client is sent in any case.
+	longQueue = WindowTime / 2
 )
 
 // ErrLong stops a request that has used up the allowance of its class. Lengthen comes next.
@@ -46,6 +50,8 @@ type Ticket struct {
 	hasSlot bool
 	// ran means that it has been evaluated since it last started.
 	ran bool
+	// delayed means that it waited longQueue for its last turn.
+	delayed bool
 
 	// since is when it was queued, or when a write started.
 	since clock.Mono
@@ -191,7 +197,8 @@ func (t *Ticket) requeue(k, turn class) {
 }
 
 // Finish ends the ticket of a request whose response, of the given encoded size, is ready to
-// be sent. The client is charged its ResponseCost, and signalled within a millisecond.
+// be sent. The client is charged its ResponseCost, and signalled within a millisecond
+// unless it has a backlog. So it must also look for responses now and then by itself.
 func (t *Ticket) Finish(size int) { t.finish(int64(ResponseCost(size))) }
 
 func (t *Ticket) finish(cost int64) {
@@ -213,6 +220,9 @@ func (t *Ticket) finish(cost int64) {
 		}
 	}
 	t.occupy(0, cost)
+	if t.delayed && cl.waiting > 0 && cl.unread.Load() < signalAt {
+		return
+	}
 	// The answers to one frame of requests should share a frame, which costs more than they do.
 	cl.owed = true
 	if cl.waiting == 0 || cl.unread.Load() >= signalAt || !c.signalSoon(cl) {
