@@ -41,9 +41,8 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 const (
 	// A round that ends starvedRound late had more work than longer rounds can save.
 	starvedRound = 20 * time.Millisecond
-	// With more threads than cores the loop can be on time while its frames or its
-	// applier wait this long.
-	starvedFrames, starvedApplier = 150 * time.Millisecond, 300 * time.Millisecond
+	// With more threads than cores the loop can be on time while its applier waits this long.
+	starvedApplier = 300 * time.Millisecond
 )
 
 // EndRound follows a round that ended late by so much. The next begins within idle.
@@ -53,7 +52,7 @@ func (s *Service) EndRound(late, idle time.Duration) {
 	// Rounds that have grown tell a queue for the CPU from a slow network or disk,
 	// which holding reads back would not help.
 	short := s.loop.ShortOfCPU()
-	queued := short && (s.peers.Self.Lag.Latest > starvedFrames || s.applier.Wait(now) > starvedApplier)
+	queued := short && s.applier.Wait(now) > starvedApplier
 	s.loop.Admission.EndRound(admission.Round{Ended: now, Next: idle + s.loop.Pulse.Round, KeptUp: late <= starvedRound && !queued, ShortOfCPU: short})
 }
 
