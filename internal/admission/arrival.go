@@ -44,7 +44,7 @@ func (a *Arrival) Claim(bytes int) bool {
 	defer a.memory.arrivals.mu.Unlock()
 	a.release()
 	pool, limit, spare := a.memory.pool(want)
-	if pool.total >= pool.limitFor(a.caller, limit, spare) {
+	if pool.total >= pool.limitFor(a.caller, limit, spare) && !pool.entitled(a.caller, want) {
 		return false
 	}
 	pool.add(a.caller, want)

@@ -1,13 +1,11 @@
 package admission
 
 import (
-	"errors"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func from(caller uint32, req *api.Request) *api.Request {
@@ -69,15 +67,21 @@ func TestACallerThatFillsItsMemoryLeavesRoomForAnother(t *testing.T) {
 }
 
 func TestManyCallersThatFillTheirMemoryLeaveRoomForAnother(t *testing.T) {
-	const floods = 16
-	n := newNode(t, 1<<20)
-	for id := range CallerID(floods) {
-		for new(n.Arrive(id)).Claim(100) {
+	for _, c := range []struct {
+		budget int64
+		floods CallerID
+		calls  int
+	}{{1 << 20, 16, 1}, {minBudget, 8, 16}, {minBudget, 1000, 1}} {
+		n := newNode(t, c.budget)
+		call := func(id CallerID) bool { return new(n.Arrive(id)).Claim(100) && n.Reserve(id, CallOverhead) == nil }
+		for id := range c.floods {
+			for new(n.Arrive(id)).Claim(100) || n.Reserve(id, CallOverhead) == nil {
+			}
+		}
+		for i := range c.calls {
+			if !call(c.floods) {
+				t.Fatalf("%+v: a caller with %d calls open was refused", c, i)
+			}
 		}
 	}
-	var err error
-	if !new(n.Arrive(floods)).Claim(100) {
-		err = errors.New("a caller that holds no memory was refused")
-	}
-	known.Failure(t, "many-greedy-connections", err)
 }

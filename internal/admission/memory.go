@@ -169,7 +169,7 @@ func (c *Controller) Reserve(caller CallerID, size int) *Refusal {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.memory.requests+int64(size) > c.memory.reserved.limitFor(caller, limit, c.memory.half/8) {
+	if c.memory.requests+int64(size) > c.memory.reserved.limitFor(caller, limit, c.memory.half/8) && !c.memory.reserved.entitled(caller, int64(size)) {
 		return refusal
 	}
 	c.memory.reserved.add(caller, int64(size))

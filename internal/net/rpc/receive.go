@@ -68,12 +68,10 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 		return errCompressed
 	case size > MaxMessage:
 		return badRequest(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
-	case !claim(size):
-		return ErrNoRoom
 	}
-	data, err := stream.Read(size)
+	data, err := readClaiming(stream, size, claim)
 	if err != nil {
-		return unreadable(err)
+		return err
 	}
 	buf := data.MaterializeToBuffer(buffers)
 	data.Free()
@@ -98,6 +96,32 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 		return malformed(err)
 	}
 	return nil
+}
+
+// firstClaim is the most that is claimed on the word of a request's length alone.
+const firstClaim = 32 << 10
+
+// readClaiming reads a request in pieces that double. A caller that announces a large one and
+// never sends it then takes next to no memory from the others.
+func readClaiming(stream callStream, size int, claim func(bytes int) bool) (data mem.BufferSlice, err error) {
+	for read := 0; read < size; {
+		length := min(size-read, max(read, firstClaim))
+		if !claim(length) {
+			data.Free()
+			return nil, ErrNoRoom
+		}
+		piece, err := stream.Read(length)
+		if err != nil {
+			data.Free()
+			return nil, unreadable(err)
+		}
+		if read += length; data == nil {
+			data = piece
+		} else {
+			data = append(data, piece...)
+		}
+	}
+	return data, nil
 }
 
 func malformed(err error) error {
