@@ -60,6 +60,7 @@ type Driver struct {
 	// forgets has a step for each group with records to forget, and forgetting finds it.
 	forgets    []*api.Step
 	forgetting map[string]*api.Step
+	intake     intake
 	counters   Counters
 }
 
@@ -70,7 +71,7 @@ type identity struct {
 
 // New returns a driver, whose Flush the caller must call a few times a second.
 func New(cfg Config) *Driver {
-	return &Driver{cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}}
+	return &Driver{cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{}}
 }
 
 // Run runs a request whose batch is a transaction. It calls done once, perhaps before it returns.
@@ -79,8 +80,12 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		done(&api.Response{Error: refusal})
 		return
 	}
+	given, now := batch.TransactionOf(req.Batch), d.cfg.Now()
+	if refusal := d.admit(given, now); refusal != nil {
+		done(&api.Response{Error: refusal})
+		return
+	}
 	// Steps may still be in flight when the caller has its answer, so they get a copy of the parts.
-	given := batch.TransactionOf(req.Batch)
 	var t api.Transaction
 	content, err := (&api.Transaction{Parts: given.Parts}).MarshalVT()
 	if err != nil || t.UnmarshalVT(content) != nil {
@@ -89,6 +94,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups)
 	r.caller, r.answer = &api.Request{Caller: req.Caller, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
+	r.began = now
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
@@ -113,6 +119,18 @@ func (d *Driver) check(req *api.Request) *api.Error {
 	case req.Id.UnixMilli > now+lifetime:
 		return &api.Error{Code: api.Code_CODE_INVALID, IdUnixMilli: now, Message: "the request ID is from the future: make IDs from the cluster's time"}
 	}
+	return nil
+}
+
+// admit counts t's prepares as sent, unless one of its groups is too busy.
+func (d *Driver) admit(t *api.Transaction, now clock.Wall) *api.Error {
+	groups, _ := batch.Groups(t) // It has passed the check.
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if group := d.intake.busy(groups, now); group != nil {
+		return &api.Error{Code: api.Code_CODE_OVERLOADED, Message: fmt.Sprintf("too many transactions are waiting for key group %q", group)}
+	}
+	d.intake.sent(groups, now)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -14,6 +15,8 @@ type run struct {
 	identity
 	// caller has what the steps take over from the caller's request. It is nil if a leaseholder asked for the run.
 	caller *api.Request
+	// began is when the caller's prepares were counted in the driver's intake.
+	began clock.Wall
 
 	mu    sync.Mutex
 	poll  txn.Poll
@@ -48,6 +51,11 @@ func (d *Driver) newRun(who identity, groups [][]byte) *run {
 }
 
 func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
+	if asked == api.Verb_VERB_PREPARE {
+		r.driver.mu.Lock()
+		r.driver.intake.answered(r.parts[i].group, r.began)
+		r.driver.mu.Unlock()
+	}
 	r.mu.Lock()
 	r.awaited--
 	if p := &r.parts[i]; resp.Vote == nil {
