@@ -196,7 +196,7 @@ func tableOfCalls() map[string][]attempt {
 	const v1, etcd = "leasekeeper.v1.", "etcdserverpb."
 	add(v1+"KV", "Do Stream", kvAttempts()...)
 	add(v1+"KV", "Locate", attempt{readers, empty})
-	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll OpenAccount CloseAccount"} {
+	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
 		for method := range strings.FieldsSeq(methods) {
 			request := methodOf("/" + v1 + "Ledger/" + method).Input()
 			add(v1+"Ledger", method, eastAndWest(allowed, func(r string) proto.Message { return naming(newMessage(request), r) })...)
