@@ -114,13 +114,25 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, pace *
 		spared = 0
 	}
 	v := move{Ledger: l, m: m, first: oldest, last: last, pace: pace, asOf: asOf, checking: checking}
-	if err := v.ids(ctx, spared); err != nil {
-		return 0, err
-	}
-	if err := v.entries(ctx); err != nil {
+	if err := v.all(ctx, spared); err != nil {
 		return 0, err
 	}
 	return last, nil
+}
+
+// all moves the IDs and the entries, neither of which depends on where the other is. A round of IDs is a dozen round
+// trips, so a sweep moves the entries meanwhile. They are most of the bytes, and posts are adding to them.
+func (v move) all(ctx context.Context, spared int64) error {
+	if v.pace != nil {
+		var both errgroup.Group
+		both.Go(func() error { return v.ids(ctx, spared) })
+		both.Go(func() error { return v.entries(ctx) })
+		return both.Wait()
+	}
+	if err := v.ids(ctx, spared); err != nil {
+		return err
+	}
+	return v.entries(ctx)
 }
 
 // ids moves the IDs of the entries up to last, and all but spared of the refused

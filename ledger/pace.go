@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,14 +27,16 @@ const (
 	smallPage, largePage = 128 << 10, 4 << 20
 )
 
-// pace spaces out the requests of a sweep. A nil pace sets no limit.
+// pace spaces out the requests of a sweep. It is safe for concurrent use, and a nil pace sets no limit.
 type pace struct {
 	// step is sweeps.step.
 	step int64
 	// written is the latest known count of the merchant's bytes written, and moved is about how many
-	// of them have left the group. Any goroutine may set them.
+	// of them have left the group.
 	written, moved atomic.Int64
-	// next is when the next write may be sent. It belongs to the goroutine that sweeps.
+
+	mu sync.Mutex
+	// next is when the next write may be sent.
 	next time.Time
 }
 
@@ -49,12 +52,15 @@ func (p *pace) wait(cost int) {
 	if p == nil {
 		return
 	}
+	p.mu.Lock()
 	// A sleep can end a millisecond or two late. Only that much lost time is made up for.
 	if earliest := time.Now().Add(-2 * time.Millisecond); p.next.Before(earliest) {
 		p.next = earliest
 	}
-	time.Sleep(time.Until(p.next))
-	p.next = p.next.Add(time.Duration(float64(cost) / p.perSecond() * float64(time.Second)))
+	due := p.next
+	p.next = due.Add(time.Duration(float64(cost) / p.perSecond() * float64(time.Second)))
+	p.mu.Unlock()
+	time.Sleep(time.Until(due))
 }
 
 // pageBytes returns how much to read next, if the last read took the given time. A distant sweeper

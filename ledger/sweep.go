@@ -28,7 +28,7 @@ const (
 	// renewEvery is well under the time that a step takes, after which a claim has lapsed.
 	renewEvery = 500 * time.Millisecond
 
-	// runningSweeps bounds a Ledger's memory, at about 30 MB each. Past maxSweeps waiting,
+	// runningSweeps bounds a Ledger's memory, at about 45 MB each. Past maxSweeps waiting,
 	// a merchant is left to its next step.
 	runningSweeps, maxSweeps = 4, 4096
 )
@@ -123,6 +123,9 @@ func (l *Ledger) sweep(ctx context.Context, m Merchant) error {
 	}
 
 	pace := &pace{step: l.sweeps.step}
+	if h.purged > 0 {
+		pace.moved.Store(h.written - l.sweeps.step) // Before a merchant's first sweep, nothing has left.
+	}
 	var renewing sync.WaitGroup
 	done := make(chan struct{})
 	renewing.Go(func() {
@@ -147,7 +150,6 @@ func (l *Ledger) sweep(ctx context.Context, m Merchant) error {
 
 func (l *Ledger) catchUp(ctx context.Context, m Merchant, written int64, pace *pace) error {
 	newest := client.ScanOptions{Reverse: true, MaxKeys: keepEntries, MaxBytes: keepBytes}
-	pace.moved.Store(written - l.sweeps.step)
 	for {
 		pace.written.Store(written)
 		kept, err := l.kv.Scan(ctx, m.keys().entries(liveEntries, 1, maxSeq), newest)
