@@ -5,6 +5,9 @@
 **How it shows.** Archiving an entry took 0.504 of the nodes' CPU for posting it, against a limit of 0.5. Other runs on a busy machine gave 0.43 to 0.46.
 
 **Cause.** Not proved. The share was 0.32 to 0.43 before [a fix for restores](archive-round-after-restore.md#the-cost) added one small write to each round,
-which seems too little to explain the rise. That fix keeps a post from applying twice, so it stays. Nothing was tried, since only speed is at stake.
+which seems too little to explain the rise. That fix keeps a post from applying twice, so it stays.
+
+With [paced sweeps](../paced-sweeps.md), twenty runs on a busy machine gave 0.34 to 0.55, and three were over the limit. In a profile, no part was above a fifth: applying, the log, flushes,
+and the page faults of young processes. Those runs also made huge pages, which took 9% and which a node now starts only after a busy minute.
 
 **Test.** That assertion of `TestArchivingIsQuickAndCheap`, marked as `archiving-cost`.

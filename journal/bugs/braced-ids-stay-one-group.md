@@ -22,7 +22,12 @@ now gets an error. To deny a payment is worse than a large range, so the change 
 No other layout can avoid that. For the released `Lookup` to fail or be right, one of its two keys must exist, and each is in a group that grows
 with the IDs. Making an exception to the rule for key groups was not tried: it would break a promise to every program, for the sake of one.
 
-The first fix becomes sound in a release that no longer has to work beside the package of format 1.
+Nodes now refuse 0.1's client, but 0.2's package has the same problem and a worse one. It looks only under `~id/`, so it would post such an ID a second time.
+Two ways to stop it were considered, and neither was built:
+
+- A seventh number in the head gives 0.2's package a clear error. But that stops all of its calls for the merchant, those of 0.2's nodes too, so it must be an operator's step.
+  Every batch of the new package would also have to know each merchant's count of fields.
+- A mark in the high bits of `PURGED` stops only its posts. Its `Lookup` would still deny a payment.
 
 ## Test
 
