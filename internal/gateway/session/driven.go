@@ -43,9 +43,8 @@ func (s *Session) Divert(out Outlet) {
 	s.outlet.Store(nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.beats.due = s.beats.due || s.requests > 0; s.beats.due || s.replies.queue.len() > 0 {
-		signal(s.replies.ready)
-	}
+	s.beats.due = s.beats.due || s.requests > 0
+	signal(s.replies.ready) // The outlet may have been woken for something that it never sent.
 	s.startBeats()
 }
 
