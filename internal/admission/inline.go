@@ -4,8 +4,9 @@ import "time"
 
 // RunQueued makes the caller a worker for a moment, which saves waking one. It runs at most so
 // many requests, in their usual order, and starts none once budget has passed. The workers get
-// whatever is left. Like a worker, the caller may have to wait on the disk.
-func (c *Controller) RunQueued(most int, budget time.Duration) {
+// whatever is left, and it reports whether there is any. Like a worker,
+// the caller may have to wait on the disk.
+func (c *Controller) RunQueued(most int, budget time.Duration) (left bool) {
 	now := c.now()
 	ends := now.Add(budget)
 	c.mu.Lock()
@@ -29,6 +30,7 @@ func (c *Controller) RunQueued(most int, budget time.Duration) {
 		c.rest()
 	}
 	c.dispatch()
+	return c.queues.waiting > 0
 }
 
 // Start sets workers to the requests that are queued.

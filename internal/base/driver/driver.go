@@ -10,6 +10,7 @@
 //     worker would, and ends.
 //   - Each step has a budget, and what is left waits for the next pass or goes to workers.
 //   - A driver that needs most of a core hands its busiest clients back to their own goroutines.
+//     While the node has a standing queue of requests it hands back all, since no thread then sleeps.
 //
 // Sockets can be lent only on Linux. Elsewhere the driver only keeps the loop's time and runs its commits.
 package driver
@@ -34,8 +35,8 @@ const (
 // Requests is the queue in which sources leave the requests that they have read.
 type Requests interface {
 	// RunQueued runs at most so many on the caller's goroutine, for about budget, and sets
-	// workers to the rest. It may wait on the disk.
-	RunQueued(most int, budget time.Duration)
+	// workers to the rest. It reports whether any were left, and may wait on the disk.
+	RunQueued(most int, budget time.Duration) (left bool)
 	// Start sets workers to all of them. It must not block.
 	Start()
 }
@@ -203,7 +204,11 @@ func (d *Driver) runRequests() (drives bool) {
 		return true
 	}
 	defer d.inRequests.Store(false)
-	return d.risk(func() { d.requests.RunQueued(count, stepBudget) })
+	left := false
+	if drives = d.risk(func() { left = d.requests.RunQueued(count, stepBudget) }); drives && left {
+		d.load.backlogged += count
+	}
+	return drives
 }
 
 func (d *Driver) runCommit() (drives bool) {

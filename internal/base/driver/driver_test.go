@@ -62,7 +62,10 @@ func (n *node) Turn() (time.Duration, error) {
 func (n *node) Woken() bool                               { return len(n.mail) > 0 }
 func (n *node) EndRound(_, _ time.Duration) time.Duration { return 50 * time.Microsecond }
 
-func (n *node) RunQueued(int, time.Duration) { n.drain(func(f func()) { f() }) }
+func (n *node) RunQueued(int, time.Duration) bool {
+	n.drain(func(f func()) { f() })
+	return false
+}
 
 func (n *node) Start() {
 	n.drain(func(f func()) {

@@ -13,6 +13,8 @@ const (
 	// A driver that works for more than tooBusy of its time hands clients back, since requests
 	// would begin to queue behind each other. It aims for hasRoom, and takes new ones only below that.
 	tooBusy, hasRoom = 0.75, 0.6
+	// The node's queue stands if it was left with requests after standingShare of at least leastStanding.
+	standingShare, leastStanding = 0.9, 200
 	// longestPass is what the budgets add up to. A longer pass was waiting for a core, which
 	// more goroutines would not help.
 	longestPass = 4*stepBudget + patience
@@ -23,6 +25,8 @@ type load struct {
 	since            clock.Mono
 	worked           time.Duration
 	frames, requests int
+	// backlogged counts the requests of passes that ended with some still queued.
+	backlogged int
 	// clients lists those whose weight is above zero.
 	clients []*Source
 }
@@ -48,9 +52,10 @@ func (d *Driver) review(now clock.Mono) {
 	}
 	seconds, busy := length.Seconds(), float64(l.worked)/float64(length)
 	d.rhythm.review(now, rates{float64(l.frames) / seconds, float64(l.requests) / seconds})
-	d.sources.refusesClients.Store(busy > hasRoom)
-	if busy > tooBusy {
-		for _, s := range busiest(l.clients, 1-hasRoom/busy) {
+	excess := l.excess(busy)
+	d.sources.refusesClients.Store(busy > hasRoom || excess > 0)
+	if excess > 0 {
+		for _, s := range busiest(l.clients, excess) {
 			d.counts.handedBack.Add(1)
 			s.shed.Store(true)
 			s.Release()
@@ -61,6 +66,17 @@ func (d *Driver) review(now clock.Mono) {
 	}
 	clear(l.clients)
 	*l = load{since: now, clients: l.clients[:0]}
+}
+
+// excess returns the share of its clients' work that a driver should hand back.
+func (l *load) excess(busy float64) float64 {
+	switch {
+	case l.requests >= leastStanding && float64(l.backlogged) >= standingShare*float64(l.requests):
+		return 1
+	case busy > tooBusy:
+		return 1 - hasRoom/busy
+	}
+	return 0
 }
 
 // busiest sorts the clients, and returns the fewest that make up a share of their weight.

@@ -45,6 +45,24 @@ func TestWhenWorkGathers(t *testing.T) {
 	}
 }
 
+func TestHowMuchIsHandedBack(t *testing.T) {
+	for _, c := range []struct {
+		name       string
+		load       load
+		busy, want float64
+	}{
+		{"a driver that keeps up", load{requests: 1000, backlogged: 100}, tooBusy, 0},
+		{"one that never rests", load{requests: 1000, backlogged: 100}, 1, 1 - hasRoom},
+		{"a standing queue", load{requests: 1000, backlogged: 900}, 0.3, 1},
+		{"a burst", load{requests: 1000, backlogged: 899}, 0.3, 0},
+		{"a few long requests, which always go to workers", load{requests: 5, backlogged: 5}, 0.1, 0},
+	} {
+		if got := c.load.excess(c.busy); got != c.want {
+			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
+		}
+	}
+}
+
 func TestAStepThatRunsOutOfTimeStarvesNobody(t *testing.T) {
 	var a agenda
 	for fd := range 3 {

@@ -41,5 +41,5 @@ type idle struct{}
 func (idle) Turn() (time.Duration, error)              { return 100 * time.Millisecond, nil }
 func (idle) Woken() bool                               { return false }
 func (idle) EndRound(_, _ time.Duration) time.Duration { return time.Millisecond }
-func (idle) RunQueued(int, time.Duration)              {}
+func (idle) RunQueued(int, time.Duration) bool         { return false }
 func (idle) Start()                                    {}
