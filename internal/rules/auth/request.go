@@ -18,6 +18,10 @@ func (c *Caller) MaySend(b *api.Batch) (deletes []keys.Span, _ error) {
 	if err := w.batch(b); err != nil {
 		return nil, err
 	}
+	if w.restricted && !w.namesKey {
+		// The first range would answer it, and give away its revision.
+		return nil, w.key(Read, nil, nil)
+	}
 	return w.deletes, nil
 }
 
@@ -25,6 +29,7 @@ func (c *Caller) MaySend(b *api.Batch) (deletes []keys.Span, _ error) {
 type walk struct {
 	caller     *Caller
 	restricted bool
+	namesKey   bool
 	deletes    []keys.Span
 }
 
@@ -61,7 +66,7 @@ func (w *walk) op(op *api.Op) error {
 	case *api.Op_Get:
 		return w.key(Read, op.Get.GetKey(), op.Get.GetKeySplices())
 	case *api.Op_Scan:
-		return w.span(Read, keys.Span{Start: op.Scan.GetStart(), End: op.Scan.GetEnd()})
+		return w.scan(op.Scan)
 	case *api.Op_Put:
 		return w.key(Write, op.Put.GetKey(), op.Put.GetKeySplices())
 	case *api.Op_Add:
@@ -92,7 +97,20 @@ func (w *walk) op(op *api.Op) error {
 	return fmt.Errorf("permission denied: only nodes may send an operation of the kind %T", op.GetOp())
 }
 
+func (w *walk) scan(scan *api.Scan) error {
+	span := keys.Span{Start: scan.GetStart(), End: scan.GetEnd()}
+	if err := w.span(Read, span); err != nil {
+		return err
+	}
+	// A reverse scan is answered by the range at its end, which may be anywhere if the span has no keys.
+	if w.restricted && scan.GetReverse() && !w.caller.Rights.hasEnd(Read, span) {
+		return w.caller.lacks(Read, fmt.Sprintf("the keys just below %.200q", span.End))
+	}
+	return nil
+}
+
 func (w *walk) key(right Right, key []byte, splices []*api.Splice) error {
+	w.namesKey = true
 	if !w.restricted {
 		return nil
 	}
@@ -113,6 +131,7 @@ func (w *walk) key(right Right, key []byte, splices []*api.Splice) error {
 }
 
 func (w *walk) span(right Right, span keys.Span) error {
+	w.namesKey = true
 	if !w.restricted || w.caller.Rights.hasSpan(right, span) {
 		return nil
 	}

@@ -75,10 +75,16 @@ func (r *Rights) hasKey(right Right, key []byte) bool {
 	return found
 }
 
-// hasSpan judges a span that has no keys by its start, by which it is still routed and answered.
+// hasSpan judges a span that has no keys by its start, since the range that has that key still answers.
 func (r *Rights) hasSpan(right Right, span keys.Span) bool {
 	granted, found := r.keysWith(right).Find(span.Start)
 	return found && (!span.Contains(span.Start) || granted.ContainsBefore(span.End))
+}
+
+// hasEnd reports whether the grant that has a span's start also has the keys just below its end.
+func (r *Rights) hasEnd(right Right, span keys.Span) bool {
+	granted, found := r.keysWith(right).Find(span.Start)
+	return found && granted.ContainsBefore(span.End)
 }
 
 // hasPrefix is hasSpan for the keys that start with prefix, without allocating their span. A
