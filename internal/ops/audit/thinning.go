@@ -19,10 +19,17 @@ const maxCallers = 1024
 type allowance struct{ burst, refill int }
 
 // A caller that is refused all day writes three records a period, or about 8 MB. One that
-// deletes ten spans a second on each node has them all written.
+// deletes ten spans a second on each node has them all written. A burst of span deletes fits in one
+// file together with the copies of two other nodes' bursts.
 var allowances = map[Kind]allowance{
-	Command: {10_000, 1000}, Query: {200, 10}, SpanDelete: {10_000, 100}, GroupDelete: {10_000, 100}, Refusal: {200, 1},
+	Command: {10_000, 1000}, Query: {200, 10}, SpanDelete: {4000, 100}, GroupDelete: {10_000, 100}, Refusal: {200, 1},
 }
+
+// textPerRecord is how many bytes of a caller's text count as one more record.
+const textPerRecord = 128
+
+// cost returns how much of an allowance r uses. Files are bounded in bytes, so a long record costs more.
+func cost(r Record) int { return 1 + (len(r.Action)+len(r.Detail)+len(r.Error))/textPerRecord }
 
 const (
 	manyActions = "(various)"
@@ -60,7 +67,7 @@ func (t *thinning) admit(r Record) bool {
 			caller, r.Who, r.Key = "", "", ""
 		}
 		if t.spent[caller] < t.allowance.burst {
-			t.spent[caller]++
+			t.spent[caller] += cost(r)
 			t.counted[same] = &Record{}
 			return true
 		}

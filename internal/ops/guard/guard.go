@@ -23,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/ops/traffic"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // maxKnown bounds the connections whose callers are remembered. It is twice the gRPC connections that a node takes.
@@ -140,6 +141,9 @@ func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) error {
 	if err != nil {
 		return g.refused(who, "request", err)
 	}
+	if len(deletes) == 0 || malformed(req) {
+		return nil
+	}
 	for _, span := range deletes {
 		kind := audit.SpanDelete
 		if !span.Contains(span.Start) || keys.GroupSpan(span.Start).Covers(span) {
@@ -148,6 +152,13 @@ func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) error {
 		g.log.Count(recordOf(kind, who, "delete", auth.Brief(span), nil))
 	}
 	return nil
+}
+
+// malformed reports whether the store is sure to refuse req, which must then not be recorded as a
+// delete. It leaves out the fields that a router may drop, since the request could pass without them.
+func malformed(req *api.Request) bool {
+	_, err := batch.Check(&api.Request{Batch: req.Batch, Id: req.Id})
+	return err != nil
 }
 
 // CheckLookup says why a caller may not ask where keys are, or returns nil.
