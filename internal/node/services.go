@@ -70,7 +70,10 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
 		Guard: m.guard, Signer: m.signer(),
 	})
-	forNodes := server.New(server.Config{Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known, System: true})
+	forNodes := server.New(server.Config{
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known,
+		System: true, Version: m.version,
+	})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
 	local.OnConfirm = m.confirm

@@ -17,6 +17,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -55,6 +56,8 @@ type Config struct {
 	// System allows requests for the system space. Only the instance that other
 	// nodes talk to sets it.
 	System bool
+	// Version says when that instance may take the steps of transactions.
+	Version *version.Gate
 	// Closed, if set, says why users must be kept out for now, or "" if they need not.
 	Closed func() string
 	// Guard, if set, keeps each user within its rights.
@@ -91,7 +94,7 @@ func (s *Server) Admission() *admission.Controller { return s.controller }
 // request for keys passes here, whichever API it came by.
 func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
 	if s.cfg.System {
-		return nil
+		return s.forbidEarlyStep(req)
 	}
 	var denied error
 	if s.cfg.Guard != nil {
@@ -115,6 +118,19 @@ func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
 	}
 	if why := s.cfg.Closed(); why != "" {
 		return session.Refusal(api.Code_CODE_UNAVAILABLE, why)
+	}
+	return nil
+}
+
+// forbidEarlyStep refuses a transaction's step while the cluster may have nodes of release 0.2. Those
+// pass on the fields of an operation that they do not know, so the step could be a client's.
+// A true step comes only after the upgrade, and is retried until this node has heard of that.
+func (s *Server) forbidEarlyStep(req *api.Request) *api.Response {
+	if batch.StepOf(req.Batch) == nil {
+		return nil
+	}
+	if err := s.cfg.Version.Require(version.Transactions); err != nil {
+		return session.Refusal(api.Code_CODE_UNAVAILABLE, err.Error())
 	}
 	return nil
 }
