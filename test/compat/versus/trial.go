@@ -28,6 +28,7 @@ var contenders = []contender{
 	{"etcd", "etcd", cluster.Etcd, etcdClient},
 	{"compat", "ours, etcd's client", cluster.Leasekeeper, etcdClient},
 	{"native", "ours, our client", cluster.Leasekeeper, ourClient},
+	{"service", "ours, the service", cluster.Leasekeeper, ledgerService},
 }
 
 func contendersNamed(flags []string) ([]contender, error) {
