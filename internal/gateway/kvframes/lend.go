@@ -2,6 +2,7 @@ package kvframes
 
 import (
 	"errors"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -93,12 +94,12 @@ func (l *lentStream) Take() (size, requests int, err error) {
 	if err := s.decode(body); err != nil {
 		return 0, 0, err
 	}
+	defer s.frame.reset()
 	requests = s.ends.Session.Queue(frame, s.frame.memory)
 	if l.Wake(); requests < len(frame.Requests) {
-		l.left = frame.Requests[requests:]
+		l.left = slices.Clone(frame.Requests[requests:])
 		return len(body), requests, errNoRoom
 	}
-	s.frame.reset()
 	return len(body), requests, nil
 }
 
