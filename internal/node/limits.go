@@ -35,9 +35,11 @@ type limits struct {
 
 // shareFiles gives clients and tables a quarter each, and HTTP a sixteenth. The endpoint
 // holds at most half as many connections again as it has clients. That leaves five
-// sixteenths for peers, the log and snapshots.
+// sixteenths for peers, the log and snapshots. Their need does not grow with the limit,
+// so clients get a second quarter of the files beyond the first 8,192.
 func shareFiles(files int) limits {
-	return limits{clients: min(files/4, transport.DefaultMaxClients), http: min(files/16, maxHTTP), tables: min(files/4, maxTables)}
+	clients := files/4 + max(files-8192, 0)/4
+	return limits{clients: min(clients, transport.DefaultMaxClients), http: min(files/16, maxHTTP), tables: min(files/4, maxTables)}
 }
 
 func (p *process) fitLimits() error {

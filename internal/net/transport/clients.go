@@ -27,6 +27,9 @@ const (
 	refusalTime  = time.Second
 	// maxCalls bounds one connection's open calls. gRPC makes further ones wait.
 	maxCalls = 4096
+	// Clients that are turned away dial again, so a full node would do little but search for closed
+	// connections. After a search it rests for restPerConn each, about twenty times what that took.
+	restPerConn = 2 * time.Microsecond
 )
 
 // connCount counts open connections. It looks for closed ones only when it seems
@@ -34,6 +37,8 @@ const (
 type connCount struct {
 	mu    sync.Mutex
 	conns []socket
+	// searchAfter is when a node that seems full may next look for closed connections.
+	searchAfter time.Time
 }
 
 // add reports whether there was room for conn.
@@ -55,14 +60,24 @@ func (c *connCount) hasRoom(limit int) bool {
 
 // under needs the lock.
 func (c *connCount) under(limit int) bool {
-	if len(c.conns) >= limit {
-		c.conns = slices.DeleteFunc(c.conns, func(conn socket) bool { return rpc.IsClosed(conn) })
+	if len(c.conns) >= limit && !time.Now().Before(c.searchAfter) {
+		c.search()
 	}
 	return len(c.conns) < limit
 }
 
+// search needs the lock.
+func (c *connCount) search() {
+	c.conns = slices.DeleteFunc(c.conns, func(conn socket) bool { return rpc.IsClosed(conn) })
+	c.searchAfter = time.Now().Add(time.Duration(len(c.conns)) * restPerConn)
+}
+
 // prune forgets the connections that have been closed, which count includes until then.
-func (c *connCount) prune() { c.hasRoom(0) }
+func (c *connCount) prune() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.search()
+}
 
 func (c *connCount) count() int {
 	c.mu.Lock()
