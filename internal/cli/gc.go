@@ -73,3 +73,16 @@ func gcPercent(allocated, live, headroom uint64) int {
 	percent := int(100 * min(allocated*uint64(gcEvery/gcSample), headroom) / max(live, 4<<20))
 	return max(percent/gcStep, 1) * gcStep
 }
+
+// newBusyCheck returns a function that reports whether the process has been busy since its last call.
+// It goes by allocations: 4 MiB a second is a few hundred requests, and far more than an idle node needs.
+func newBusyCheck() func() bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	allocated, asked := uint64(0), time.Now()
+	return func() bool {
+		metrics.Read(samples)
+		perSecond := float64(samples[0].Value.Uint64()-allocated) / time.Since(asked).Seconds()
+		allocated, asked = samples[0].Value.Uint64(), time.Now()
+		return perSecond >= 4<<20
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/memory"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/node"
@@ -64,6 +65,7 @@ current, or after 'node confirm'.`,
 			if os.Getenv("GOGC") == "" {
 				go paceGC(cmd.Context(), uint64(headroom))
 			}
+			go memory.UseHugePages(cmd.Context(), newBusyCheck())
 			if os.Getenv("GOMAXPROCS") == "" {
 				addThreads()
 			}
