@@ -20,7 +20,7 @@ within a quarter of each other say nothing. No answer was wrong.
 | A cache of entries | Narrow | 0.86 | 10,014, 15,011 | **7,493** |
 | **The cache, and shared reads** | Free | 1.19 | 43, 41 | 0 |
 
-The last design was sent 16 MB a second in all, with the archiver's reads. [Separate connections](attempts/lists-on-their-own-connections.patch)
+The client was sent 125 MB a second with no cache, 76 with the cache alone, and 16 with shared reads too. That includes the archiver's reads. [Separate connections](attempts/lists-on-their-own-connections.patch)
 only move the bytes, and need as many connections as the lists have outgrown.
 
 **The wrong guess was that a cache is enough.** With two posts between two lists, it seemed that a list would read three entries. But a list reads
@@ -40,4 +40,7 @@ A condition on the cached entry's revision would save sending that entry. It was
 
 ## What it does not help
 
-With 48 clients, each lists the merchant every 20 ms, by when 100 entries are new. Little is cached or shared, but each connection then carries only 2 MB a second.
+With 48 clients, each lists the merchant every 20 ms, by when 100 entries are new. Little is cached or shared, and the holder still sent 97 to 105 MB a second, against 125 with no cache.
+But each connection then carries only 2 MB a second.
+
+On `day`'s Zipf traffic the bytes sent for a request fell by 7% with one client and 11% with 48. Those are single runs of 5 s, on an overloaded machine, while most merchants had few entries.

@@ -16,7 +16,7 @@ region let 175 posts a second take the group past 150 MiB. It also worked in bur
 
 With the first two and the overlap of deletes, those 175 posts a second took the group to 24 MiB, which is where sweeps begin. But in one run at a load average of about 150,
 `TestABusyMerchantsGroupStaysSmallThroughFaults` saw 90 MB. The entries were still waiting for the IDs, and the first sweep began too gently. Both were
-then changed. `TestADistantSweepKeepsUpWithLargeEntries` posts 10 MB a second on a simulated clock, and the old code passes 64 MB after 7 s of it.
+then changed, and three runs on quiet cores saw 9 to 29 MB. `TestADistantSweepKeepsUpWithLargeEntries` posts 10 MB a second on a simulated clock, and the old code passes 64 MB after 7 s of it.
 
 ## The holder's CPU
 
