@@ -436,6 +436,9 @@ func TestAStoppedReplicaCastsDoubtOnOtherRangesOnlyWhereDisksAreTrusted(t *testi
 		c.await("the split", func() bool { return n.Replicas.Get(theRange+1) != nil })
 		n.Lifecycle.StopForked(n.Replicas.Get(theRange))
 		c.await("the replica to stop", func() bool { return n.Monitor.Status().Forked == 1 })
+		c.advance(time.Second)
+		n.loop.TrustDisk = false // What counts is how the node ran when the replica stopped.
+		c.boot(n, c.image(n))
 		if got := n.Lifecycle.SendsDoubted(n.Replicas.Get(theRange + 1)); got != trusted {
 			t.Errorf("with trusted disks %t, the other range's snapshots are doubted: %t", trusted, got)
 		}

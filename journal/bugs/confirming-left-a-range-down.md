@@ -9,3 +9,4 @@ Each failure followed a lost disk and a correct `node confirm`. No write was los
 | Three live voters elected nobody | The only log that could win had noted a voter as taking no entries. Without that voter it saw no quorum to ask the operator's word for, and only a leader could have learned that the voter had recovered | A candidate also uses the word when it could not be elected at all without it | `bug_straggler_reboots` |
 
 The first guess for the first row was that the replica should not have stopped at all. It should: it cannot tell whether the operator was right.
+The first fix asked whether disks are trusted now. A review found that a restart without `--trust-disk` would then hide a real fork, so the stopped replica records the answer.

@@ -63,10 +63,8 @@ func (s *Service) Doubted(r *replicas.Replica) bool {
 // Where no disk is trusted there are no forks. A replica stops there only because it has a write that a new
 // recovery epoch lacks, and that says nothing of the node's other ranges.
 func (s *Service) SendsDoubted(r *replicas.Replica) bool {
-	trusted := s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 	return s.Doubted(r) || slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
-		mayHaveForked := trusted || m.State.Roll == proof.Roll{} // That roll is from before an upgrade was final.
-		return stopped(&m) && mayHaveForked && !r.State.Desc.Overrides(m.State.Desc)
+		return stopped(&m) && !m.State.Roll.Strict && !r.State.Desc.Overrides(m.State.Desc)
 	})
 }
 
@@ -240,6 +238,10 @@ func (s *Service) disown(r *replicas.Replica) {
 		left := r.State
 		left.Desc = new(*desc)
 		left.Desc.Replicas = nil
+		// The remnant's roll records whether any disk was trusted, since that can change at a restart.
+		// The zero Roll is from before an upgrade was final.
+		trusted := s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
+		left.Roll.Strict = !trusted && left.Roll != proof.Roll{}
 		s.keepRemnant(left)
 		s.applier.Edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.Leftovers.logs[r.Group.Key()] = 0
