@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -312,7 +313,7 @@ func (*node) Admission() *admission.Controller { return admission.New(admission.
 
 func (n *node) Serve(req *api.Request, _ *admission.Ticket, done func(*api.Response)) {
 	n.cluster.mu.Lock()
-	n.seen = append(n.seen, req)
+	n.seen = append(n.seen, proto.CloneOf(req)) // The server uses its memory again.
 	intercept := n.intercept
 	n.cluster.mu.Unlock()
 	if intercept == nil {
