@@ -98,11 +98,11 @@ groups:
           summary: "The p99 of writes on {{ $labels.instance }} is over 100 ms."
 
       - alert: LeasekeeperOverloaded
-        expr: rate(leasekeeper_overloads_total[1m]) > 0
+        expr: rate(leasekeeper_overloads_total[1m]) > 0 or rate(leasekeeper_delayed_requests_total[1m]) > 100
         for: 3m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} refuses requests because it has too much to do."
+          summary: "{{ $labels.instance }} refuses or delays requests because it has too much to do."
 
   - name: leasekeeper-data
     rules:

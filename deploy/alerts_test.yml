@@ -248,12 +248,16 @@ tests:
     input_series:
       - {series: 'leasekeeper_overloads_total{instance="a"}', values: '0+50x20'}
       - {series: 'leasekeeper_overloads_total{instance="burst"}', values: '0x18 50 50'}
+      - {series: 'leasekeeper_delayed_requests_total{instance="full"}', values: '0+30000x20'}
+      - {series: 'leasekeeper_delayed_requests_total{instance="hiccups"}', values: '0+500x20'}
     alert_rule_test:
       - eval_time: 10m
         alertname: LeasekeeperOverloaded
         exp_alerts:
           - exp_labels: {severity: page, instance: a}
-            exp_annotations: {summary: "a refuses requests because it has too much to do."}
+            exp_annotations: {summary: "a refuses or delays requests because it has too much to do."}
+          - exp_labels: {severity: page, instance: full}
+            exp_annotations: {summary: "full refuses or delays requests because it has too much to do."}
 
   - name: a restart is not an outage
     interval: 1m

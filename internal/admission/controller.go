@@ -36,8 +36,8 @@ type Controller struct {
 	clock   clock.Clock
 	memory  memory
 	windows windows
-	// refusals and slices only rise.
-	refusals, slices atomic.Uint64
+	// refusals, delays and slices only rise.
+	refusals, delays, slices atomic.Uint64
 
 	// mu guards the rest, and every Client and Ticket. It is never held while a Job runs.
 	mu      sync.Mutex
@@ -81,6 +81,10 @@ func (c *Controller) Close() {
 
 // Refusals counts the requests that have been refused for load.
 func (c *Controller) Refusals() uint64 { return c.refusals.Load() }
+
+// Delays counts the quick requests that have queued for 100 ms or more. Callers that keep their
+// windows are seldom refused, so this is how an overload shows.
+func (c *Controller) Delays() uint64 { return c.delays.Load() }
 
 // Slices counts the slices of work that unfinished requests have reported. While it rises
 // the disk is answering, however long one request takes.

@@ -162,6 +162,9 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 	switch k {
 	case read, write:
 		q.writeFirst, t.delayed = k == read, now.Sub(t.since) > longQueue
+		if t.delayed {
+			c.delays.Add(1)
+		}
 	case longRead, longWrite:
 		q.longWriteFirst, t.hasSlot = k == longRead, true
 		q.longRunning++

@@ -40,6 +40,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("held_reads", "Reads that had no stamp that counted, and waited for a peer's clock.", s.HeldReads)
 	counter("writes", "Writes taken as holder.", s.Writes)
 	counter("overloads", "Requests refused because the node had too much to do.", s.Overloads)
+	counter("delayed_requests", "Requests that waited over 100 ms for their turn.", s.Delays)
 	counter("lease_waits", "Requests that were parked until a range had a holder.", s.Waits)
 	counter("splits", "Range splits.", s.Splits)
 	counter("checkpoints", "Flushes of the state that let the log be cut.", s.Checkpoints)

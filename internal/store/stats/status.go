@@ -88,7 +88,7 @@ type Counters struct {
 	RenewalEntries                                     uint64
 	Acquisitions, Moves, BalancingMoves, FailedMoves   uint64
 	Campaigns, StepDowns                               uint64
-	Reads, Writes, Overloads                           uint64
+	Reads, Writes, Overloads, Delays                   uint64
 	Splits, Checkpoints                                uint64
 	SnapshotsSent, FailedSnapshots, SnapshotsInstalled uint64
 	Frames, FrameBytes, BadFrames                      uint64
