@@ -230,7 +230,10 @@ type Batch struct {
 	// Do not wait for the commuting parts of unfinished transactions, unless the batch
 	// would change what one of them relies on. The batch still sees every transaction
 	// that has been acknowledged. It counts only in the outermost batch of a request.
-	Overtake      bool `protobuf:"varint,5,opt,name=overtake,proto3" json:"overtake,omitempty"`
+	Overtake bool `protobuf:"varint,5,opt,name=overtake,proto3" json:"overtake,omitempty"`
+	// A read waits for no transaction. Only a restore sets this, since the transactions that it
+	// has loaded cannot finish before it does. Clients may not.
+	IgnoreLocks   bool `protobuf:"varint,115,opt,name=ignore_locks,json=ignoreLocks,proto3" json:"ignore_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,13 @@ func (x *Batch) GetConditionsFirst() bool {
 func (x *Batch) GetOvertake() bool {
 	if x != nil {
 		return x.Overtake
+	}
+	return false
+}
+
+func (x *Batch) GetIgnoreLocks() bool {
+	if x != nil {
+		return x.IgnoreLocks
 	}
 	return false
 }
@@ -2277,7 +2287,7 @@ var File_leasekeeper_v1_batch_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\xe7\x01\n" +
+	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\x8a\x02\n" +
 	"\x05Batch\x129\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x19.leasekeeper.v1.ConditionR\n" +
@@ -2285,7 +2295,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\bthen_ops\x18\x02 \x03(\v2\x12.leasekeeper.v1.OpR\athenOps\x12-\n" +
 	"\belse_ops\x18\x03 \x03(\v2\x12.leasekeeper.v1.OpR\aelseOps\x12)\n" +
 	"\x10conditions_first\x18\x04 \x01(\bR\x0fconditionsFirst\x12\x1a\n" +
-	"\bovertake\x18\x05 \x01(\bR\bovertake\"\x96\x02\n" +
+	"\bovertake\x18\x05 \x01(\bR\bovertake\x12!\n" +
+	"\fignore_locks\x18s \x01(\bR\vignoreLocks\"\x96\x02\n" +
 	"\tCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12.\n" +

@@ -4,6 +4,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -79,9 +80,11 @@ func TestARestoredClusterFinishesTheTransactionsThatWereOpen(t *testing.T) {
 	t.Parallel()
 	c := newEstate(t, 5, identityRanges)
 	b, stop := c.moveMoney(t)
+	// The last range takes ten seconds to restore at the rate below.
+	check(t, c.connect(t).Put(c.ctx, "west/~ballast", make([]byte, 500_000)))
 	var dir string
 	var loss books.Loss
-	for parts := int64(0); parts == 0; t.Logf("the backup has %d parts of transactions", parts) {
+	for parts := int64(0); parts < 15; t.Logf("the backup has %d parts of transactions", parts) {
 		dir, loss.Since = t.TempDir(), b.Now()
 		c.begin(t, "backup", dir).finish(t)
 		for _, piece := range readManifest(t, dir).Pieces {
@@ -90,7 +93,19 @@ func TestARestoredClusterFinishesTheTransactionsThatWereOpen(t *testing.T) {
 	}
 	stop()
 	c.loseEverything(t)
-	c.begin(t, "restore", dir, "--nodes=5").finish(t)
+	// The second restore must not wait for the locks of the parts that the first has loaded.
+	killed := c.begin(t, "restore", dir, "--nodes=5", "--rate=50kB")
+	c.within(t, settleTimeout, func(context.Context) error {
+		if c.metric(t, "open_parts", c.Nodes...) == 0 {
+			return errors.New("no open part has been loaded")
+		}
+		return nil
+	})
+	check(t, killed.Process.Kill())
+	if killed.Wait() == nil {
+		t.Fatal("the restore was over before it was killed")
+	}
+	c.begin(t, "restore", dir).finish(t)
 	check(t, b.JudgeAfter(loss, c.readBooks(t, b)))
 	c.tryTxnCommand(t)
 }

@@ -105,6 +105,8 @@ func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
 		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
 	case batch.Imported(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may import keys")
+	case req.Batch.GetIgnoreLocks():
+		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may ignore locks")
 	case batch.StepOf(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only nodes may send the steps of a transaction")
 	case denied != nil:

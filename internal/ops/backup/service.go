@@ -169,7 +169,7 @@ func (s *Service) FinishRestore(ctx context.Context, req *api.FinishRestoreReque
 }
 
 func (s *Service) run(ctx context.Context, op *api.Op) (*api.OpResult, error) {
-	resp, err := s.node.Do(ctx, &api.Request{Batch: &api.Batch{ThenOps: []*api.Op{op}}})
+	resp, err := s.node.Do(ctx, &api.Request{Batch: &api.Batch{ThenOps: []*api.Op{op}, IgnoreLocks: true}})
 	if err != nil {
 		return nil, coded(err)
 	}

@@ -247,6 +247,9 @@ func (m *model) strike(r *modelRange) {
 		m.survivor = m.ranges[0].clone()
 		for _, i := range m.random.Perm(len(m.inFlight)) {
 			if req := m.inFlight[i].req; m.rangeOf(req) == m.ranges[0] {
+				if step := batch.StepOf(req.Batch); m.random.IntN(2) == 0 {
+					req = txn.Request(txn.IDOf(req.Id), &api.Step{Verb: api.Verb_VERB_INQUIRE, Group: step.Group, Digest: step.Digest})
+				}
 				m.survivor.step(req) // No other replica ever has this entry.
 				break
 			}

@@ -14,7 +14,9 @@ var plant = flag.Bool("plant", false, "plant bugs one at a time, and require a t
 
 // These are the arguments of the tests that are to catch the bugs.
 const (
-	byModel      = "./rules/txn -failfast -run Model -walks 20000"
+	byModel      = "./rules/txn -run Model/messages -walks 5000"
+	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
+	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
 	byLocks      = "./store/participant"
 	bySimulation = "./testkit/sim -run Scripts/txn -script-seeds 3"
 )
@@ -22,15 +24,15 @@ const (
 var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a commit needs only one vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byModel},
 	{"records are forgotten while a part is open", "rules/txn/poll.go", "p.all(heardFinished):", "p.some&heardCommitted != 0 && p.all(heardFinished|heardPrepared) || p.all(heardFinished):", byModel},
-	{"parts are settled without a fence", "rules/txn/poll.go", "doubtful && p.all(heardStopped)", "doubtful && p.all(heardStopped|heardPrepared)", byModel},
+	{"parts are settled without a fence", "rules/txn/poll.go", "doubtful && p.all(heardStopped)", "doubtful && p.all(heardStopped|heardPrepared)", byRecovery},
 	{"the commit time is the last vote's", "rules/txn/poll.go", "max(p.time, clock.Timestamp(vote.Time))", "clock.Timestamp(vote.Time)", byModel},
 	{"a refusal is not logged", "rules/txn/step.go", "vote.Error = why\n\treturn Decision{Vote: vote, Remember: true}", "vote.Error = why\n\treturn Decision{Vote: vote}", byModel},
-	{"an ID that is too old is taken for new", "rules/txn/step.go", "memory.TooOld || ", "", byModel},
-	{"a committed part keeps no record", "rules/txn/step.go", "Save: &done}", "Drop: []*Record{r}}", byModel},
-	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", " || id.UnixMilli() < h.trustedFrom()", "", byModel},
-	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byModel},
-	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byModel},
-	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byModel},
+	{"an ID that is too old is taken for new", "rules/txn/step.go", "memory.TooOld || ", "", byAgeing},
+	{"a committed part keeps no record", "rules/txn/step.go", "Save: &done}", "Drop: []*Record{r}}", byAgeing},
+	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", " || id.UnixMilli() < h.trustedFrom()", "", byRecovery},
+	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byRecovery},
+	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byRecovery},
+	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byRecovery},
 	{"nothing is escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byModel},
 	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},
 	{"a read does not look again", "store/participant/read.go", "conflict == nil && l.cameAndWent(r, &claim)", "false", byLocks},

@@ -25,7 +25,7 @@ type Claim struct {
 // at the given time. It reports false for a request that no lock holds up.
 func ClaimOf(req *api.Request, shape batch.Shape, nowUnixMilli int64) (Claim, bool) {
 	b := req.Batch
-	if batch.Resolves(b) || batch.Imported(b) != nil || len(shape.Key) == 0 && !shape.Spans {
+	if batch.Resolves(b) || batch.Imported(b) != nil || b.IgnoreLocks && !shape.Writes || len(shape.Key) == 0 && !shape.Spans {
 		return Claim{}, false
 	}
 	if step := batch.StepOf(b); step != nil {
