@@ -69,6 +69,7 @@ func TestAnEntryIsDatedByItsCommit(t *testing.T) {
 
 // The store's clock goes back as well as forward, and posters of both releases give any time.
 func TestADayThatIsOverNeverChanges(t *testing.T) {
+	t.Parallel()
 	s, ctx := newOneRange(t), t.Context()
 	l, m := New(s.kv), shop
 	rapid.Check(t, func(r *rapid.T) {

@@ -171,6 +171,7 @@ func (s market) step(m Merchant, call func(l *Ledger, stop func()) error) *stepp
 // This runs the real calls in every order of their requests, up to the first that returns. A transaction is one
 // step, since the store's own model shows that it is atomic.
 func TestExactlyOneOfCaptureVoidAndExpiryWins(t *testing.T) {
+	t.Parallel()
 	s, ctx := newMarket(t), t.Context()
 	l, wins := s.ledger(nil), map[HoldState]int{}
 	for number, untried := uint32(100), [][]int{nil}; len(untried) > 0; number++ {
