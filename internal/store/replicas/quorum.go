@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
@@ -18,6 +19,9 @@ type quorum struct {
 	members []ranges.ReplicaID
 	// trip is the round trip to the last of them.
 	trip time.Duration
+	// relayed means that followers pass a failed leader's last entries to each other. Without that the
+	// nearest, which is the likely successor, would lose its election for want of an entry that another had.
+	relayed bool
 }
 
 // haste says how soon a write must reach a follower that is trip away.
@@ -25,9 +29,9 @@ func (q *quorum) haste(follower ranges.ReplicaID, trip time.Duration) consensus.
 	switch {
 	case len(q.members) == 0:
 		return consensus.Urgent
+	case q.relayed && trip+2*peer.Soon+loop.MinRound < q.trip:
+		return consensus.Soon // Its answer will still be here before the one that the commit waits for.
 	case slices.Contains(q.members, follower):
-		// The nearest has time in hand, but it is the likely successor, and would lose its
-		// election if the leader died with an entry that only the others had.
 		return consensus.Urgent
 	case trip <= q.trip+peer.Soon+loop.MinRound:
 		return consensus.Soon // It stands in for a member that is slow or has failed.
@@ -47,7 +51,7 @@ func (r *Replica) chooseQuorum() {
 	}
 	slices.SortFunc(near, func(a, b ranges.ReplicaID) int { return cmp.Compare(trip(a), trip(b)) })
 	if needed := len(desc.Replicas) / 2; needed > 0 && needed <= len(near) {
-		f.quorum = quorum{near[:needed], trip(near[needed-1])}
+		f.quorum = quorum{near[:needed], trip(near[needed-1]), r.Set.Loop.Version.Allows(version.RelayedEntries)}
 	} else {
 		f.quorum = quorum{members: near[:0]}
 	}
