@@ -92,18 +92,21 @@ type Urgency struct {
 	Lapses clock.Mono
 	// Rank is as in Decision.
 	Rank int
-	Load int
+	// Awaited is Range.HasCallers.
+	Awaited bool
+	Load    int
 }
 
 // Compare puts system ranges first. Then come renewals, those about to lapse
-// first; then missing leases, those that are this node's to take first and then the
-// busiest; then moves.
+// first; then missing leases, those that are this node's to take first, then those
+// with callers and then the busiest; then moves.
 func (u Urgency) Compare(other Urgency) int {
 	return cmp.Or(
 		compareBool(other.System, u.System),
 		cmp.Compare(u.Action, other.Action),
 		cmp.Compare(u.Lapses, other.Lapses),
 		cmp.Compare(u.Rank, other.Rank),
+		compareBool(other.Awaited, u.Awaited),
 		cmp.Compare(other.Load, u.Load),
 	)
 }

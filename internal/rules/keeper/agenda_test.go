@@ -52,7 +52,7 @@ func TestUrgency(t *testing.T) {
 	order := []Urgency{
 		{System: true, Action: Renew}, {System: true, Action: Move},
 		{Action: Revive}, {Action: Renew, Lapses: 1}, {Action: Renew, Lapses: 2, Load: 99},
-		{Action: Acquire, Load: 99}, {Action: Acquire}, {Action: Campaign, Load: 99}, {Action: Move, Load: 99},
+		{Action: Acquire, Load: 99}, {Action: Acquire}, {Action: Campaign, Awaited: true, Load: 1}, {Action: Campaign, Load: 3}, {Action: Move, Load: 99},
 	}
 	for i, first := range order {
 		for _, second := range order[i+1:] {

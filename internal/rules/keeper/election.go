@@ -73,7 +73,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 // last report of their failed holder. A thousand elections at once would all end late, so the ranges
 // that nobody is waiting for leave the survivors' CPU to those that somebody is.
 func spreadOfElections(r *Range, holder health.Work) time.Duration {
-	if r.Awaited || r.Load >= AwaitedLoad || r.Desc.System() {
+	if r.HasCallers() || r.Desc.System() {
 		return 0
 	}
 	// A holder that had few requests leaves few ranges to make way for.

@@ -79,6 +79,9 @@ type Range struct {
 	CaughtUp func(ranges.ReplicaID) bool
 }
 
+// HasCallers reports whether a request is waiting for the range to have a holder, or probably is somewhere.
+func (r *Range) HasCallers() bool { return r.Awaited || r.Load >= AwaitedLoad }
+
 // grace is Timing.Grace, with time for slow disks.
 func (r *Range) grace() time.Duration { return TimingOf(r.Desc).Grace + syncTime(r.Pace) }
 

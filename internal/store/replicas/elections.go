@@ -28,9 +28,9 @@ const (
 type elections struct {
 	// left is the rest of this beat's allowance.
 	allowance, left int
-	// queue has the replicas that were refused a campaign. They cost nothing there,
-	// whereas deciding for thousands again on each beat would take most of a core.
-	queue []*Replica
+	// queues have the replicas that were refused a campaign. They cost nothing there, whereas
+	// deciding for thousands again on each beat would take most of a core. The first has those with callers.
+	queues [2][]*Replica
 }
 
 // refill starts a beat. A node that is out of touch keeps to the first allowance: most
@@ -72,9 +72,13 @@ func (s *Set) outOfTouch() bool {
 	return 2*count > len(s.Peers.Links)
 }
 
-func (e *elections) wait(r *Replica) {
-	if !r.Keeping.queued {
-		r.Keeping.queued, e.queue = true, append(e.queue, r)
+func (e *elections) wait(r *Replica, awaited bool) {
+	i := 1
+	if awaited {
+		i = 0
+	}
+	if !r.Keeping.queued[i] {
+		r.Keeping.queued[i], e.queues[i] = true, append(e.queues[i], r)
 	}
 }
 
@@ -82,19 +86,22 @@ func (e *elections) wait(r *Replica) {
 // at as many of those that wait.
 func (e *elections) release() int {
 	room := min(e.left, electionsPerTurn)
-	released := e.queue[:min(room, len(e.queue))]
-	for _, r := range released {
-		r.Keeping.queued = false
-		r.Poke()
+	left := room
+	for i, queue := range e.queues {
+		released := queue[:min(left, len(queue))]
+		for _, r := range released {
+			r.Keeping.queued[i] = false
+			r.Poke()
+		}
+		clear(released)
+		e.queues[i], left = queue[len(released):], left-len(released)
 	}
-	clear(released)
-	e.queue = e.queue[len(released):]
 	return room
 }
 
 // due returns when to release more, if that is before the next beat.
 func (e *elections) due(now clock.Mono) clock.Mono {
-	if len(e.queue) > 0 && e.left > 0 {
+	if len(e.queues[0])+len(e.queues[1]) > 0 && e.left > 0 {
 		return now.Add(loop.MinRound)
 	}
 	return clock.Never

@@ -45,12 +45,14 @@ func (r *Replica) hear(changes []peer.Change) {
 		member, shared := r.State.Desc.On(c.Node)
 		switch {
 		case !shared && r.stranger.Node != c.Node:
+		case r.Holding() && !r.Set.Peers.Reaches(c.Node) && !c.Returned && r.Serving() && r.HearsQuorum():
+			// It can do without that peer, and the peer's own ranges are waiting for this turn to end.
 		case r.Tenure != nil:
 			r.Poke()
 			if shared && c.Returned {
 				r.repair(member.ID)
 			}
-		case !c.Turned || r.Keeping.queued:
+		case !c.Turned || r.Keeping.queued != [2]bool{}:
 		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
 			r.Poke()
 		}

@@ -54,8 +54,8 @@ type Keeping struct {
 	sentTo        ranges.ReplicaID
 	movesResumeAt clock.Mono
 	heldVote      *heldVote
-	// queued means that it is in elections.queue.
-	queued bool
+	// queued says which of elections.queues it is in.
+	queued [2]bool
 	// load counts a holder's requests, and a follower's writes.
 	load balance.Meter
 	// succession is from the latest extension that has applied.
@@ -107,7 +107,7 @@ func (s *Set) Review() {
 			r.releaseVote()
 			facts := r.facts()
 			d := keeper.Decide(facts, plan.nodes, now)
-			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Load: facts.Load}
+			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Awaited: facts.HasCallers(), Load: facts.Load}
 			if d.Action == keeper.Renew {
 				urgency.Lapses = facts.Lapses
 			}
@@ -115,14 +115,14 @@ func (s *Set) Review() {
 		}
 		slices.SortStableFunc(plan.due, func(a, b decided) int { return a.urgency.Compare(b.urgency) })
 		for _, next := range plan.due {
-			next.replica.carryOut(next.decision)
+			next.replica.carryOut(next.decision, next.urgency.Awaited)
 		}
 		clear(plan.due)
 		plan.due = plan.due[:0]
 	}
 }
 
-func (r *Replica) carryOut(d keeper.Decision) {
+func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	s, now := r.Set, r.Set.Loop.Now.Mono
 	if d.Action == keeper.Move {
 		// The moves before it have changed the nodes' shares.
@@ -132,7 +132,7 @@ func (r *Replica) carryOut(d keeper.Decision) {
 		d.Next = s.Loop.Pulse.Next
 		if d.Action == keeper.Campaign {
 			d.Next = clock.Never
-			s.elections.wait(r)
+			s.elections.wait(r, awaited && d.Rank == 0)
 		}
 		d.Action = keeper.Wait
 	}
