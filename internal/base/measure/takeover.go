@@ -79,7 +79,7 @@ type takenRange struct {
 }
 
 // Add takes one that has ended, of a range with the given requests a second. waited is how long its
-// oldest request had been parked. The slowest is chosen by that first, since quiet ranges are put off on purpose.
+// oldest request had been parked. The slowest is chosen by that first, since ranges with no callers go last on purpose.
 func (all *Takeovers) Add(t Takeover, id ranges.ID, load int, waited time.Duration) {
 	taken := takenRange{t, id, load, waited}
 	if all.count == 0 {

@@ -16,7 +16,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	// vacant is when the range was left without a working leader.
 	var vacant clock.Mono
 	var reason Reason
-	var spread time.Duration
+	var storm time.Duration
 	switch leader := nodes(r.Leader.Node); {
 	case !r.Self.Votes():
 		return wait(Learning, clock.Never)
@@ -24,7 +24,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		vacant, reason = r.Since, NoLeader
 	case leader.Condition < health.Healthy:
 		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
-		spread = spreadOfElections(r, leader.Work)
+		storm = StormTime(r.Desc, leader.Work)
 	default:
 		// This catches a single stuck range on a node whose heartbeats are fine.
 		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
@@ -59,25 +59,13 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return wait(reason, clock.Never)
 	}
 	ahead, first := rank(r, nodes)
-	// Every follower works out the same share of the spread, so their turns stay in order. While nobody
-	// waits, those ahead are also given longer, since they are more likely to be busy than unable.
-	const shares = 1 << 10
-	vacant = vacant.Add(spread*time.Duration(shuffle(r.Desc.ID, 0)>>32%shares)/shares + time.Duration(min(ahead, 1))*spread/4)
+	if ahead > 0 {
+		vacant = vacant.Add(storm / 4) // The first in line is more likely to be busy than unable.
+	}
 	if turn := max(vacant, r.restraint()).Add(time.Duration(ahead) * stagger); now < turn {
 		return Decision{Reason: reason, Target: first, Next: turn}
 	}
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
-}
-
-// spreadOfElections returns over how long the elections of ranges like this one are spread, given the
-// last report of their failed holder. A thousand elections at once would all end late, so the ranges
-// that nobody is waiting for leave the survivors' CPU to those that somebody is.
-func spreadOfElections(r *Range, holder health.Work) time.Duration {
-	if r.HasCallers() || r.Desc.System() {
-		return 0
-	}
-	// A holder that had few requests leaves few ranges to make way for.
-	return min(time.Duration(min(holder.Leases, holder.Load))*electionSpacing, maxSpread)
 }
 
 // Suspected reports whether a leader that has been quiet for so long may be about to be replaced.

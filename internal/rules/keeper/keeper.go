@@ -49,7 +49,7 @@ type Range struct {
 	Heir ranges.ReplicaID
 	// Heirs campaign next. The holder chose them for their room.
 	Heirs lease.Heirs
-	// Awaited means that a request has come here since the leader was last heard.
+	// Awaited means that requests are waiting here for the range to have a holder.
 	Awaited bool
 	// Restraint is the earliest time for this replica's next campaign.
 	Restraint clock.Mono
@@ -80,7 +80,7 @@ type Range struct {
 }
 
 // HasCallers reports whether a request is waiting for the range to have a holder, or probably is somewhere.
-func (r *Range) HasCallers() bool { return r.Awaited || r.Load >= AwaitedLoad }
+func (r *Range) HasCallers() bool { return r.Awaited || r.Load >= awaitedLoad }
 
 // grace is Timing.Grace, with time for slow disks.
 func (r *Range) grace() time.Duration { return TimingOf(r.Desc).Grace + syncTime(r.Pace) }

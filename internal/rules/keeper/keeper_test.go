@@ -230,40 +230,27 @@ func TestFollowersKnowWhoIsFirstInLine(t *testing.T) {
 	}
 }
 
-func TestQuietRangesMakeWayForAwaitedOnes(t *testing.T) {
-	// turns returns when two followers campaign for a range of a busy node that has just been missed.
-	turns := func(id ranges.ID, change func(*scene)) (waits [2]time.Duration) {
-		for i, self := range []int{2, 5} {
+func TestFirstInLineIsGivenLongerInAStorm(t *testing.T) {
+	for _, c := range []struct {
+		name  string
+		space api.Space
+		work  health.Work
+		want  time.Duration
+	}{
+		{"a busy holder", api.Space_SPACE_USER, health.Work{Leases: 5000, Load: 5000}, longestStorm / 4},
+		{"an idle one", api.Space_SPACE_USER, health.Work{Leases: 5000}, 0},
+		{"one with four leases", api.Space_SPACE_USER, health.Work{Leases: 4, Load: 5000}, stormShare},
+		{"a system range", api.Space_SPACE_SYSTEM, health.Work{Leases: 5000, Load: 5000}, 0},
+	} {
+		decide := func(self int) Decision {
 			s := newScene(self, 1)
-			s.Desc.ID, s.nodes[1].Work = id, health.Work{Leases: 5000, Load: 5000}
+			s.Desc.Space, s.nodes[1].Work = c.space, c.work
 			s.quiet(health.Silence, 1)
-			change(s)
-			if d := s.decide(now); d.Action != Campaign {
-				waits[i] = d.Next.Sub(now)
-			}
+			return s.decide(now)
 		}
-		return waits
-	}
-	var tenths [10]int
-	for id := range ranges.ID(1000) {
-		waits := turns(id, func(*scene) {})
-		if waits[0] >= maxSpread || waits[1]-waits[0] != 3*stagger+maxSpread/4 {
-			t.Fatalf("range %d: the first and last followers wait %v", id, waits)
+		if first, last := decide(2), decide(5); first.Action != Campaign || last.Next != now.Add(3*stagger+c.want) {
+			t.Errorf("%s: the first decides %+v, and the last waits %v", c.name, first, last.Next.Sub(now))
 		}
-		tenths[waits[0]*10/maxSpread]++
-		for name, change := range map[string]func(*scene){
-			"a request waits":     func(s *scene) { s.Awaited = true },
-			"the range is busy":   func(s *scene) { s.Load = AwaitedLoad },
-			"it is the system's":  func(s *scene) { s.Desc.Space = api.Space_SPACE_SYSTEM },
-			"the holder was idle": func(s *scene) { s.nodes[1].Work.Load = 0 },
-		} {
-			if wait := turns(id, change)[0]; wait != 0 {
-				t.Fatalf("%s, and range %d waits %v", name, id, wait)
-			}
-		}
-	}
-	if slices.Max(tenths[:]) > 150 {
-		t.Errorf("the elections in each tenth of the time are %v", tenths)
 	}
 }
 

@@ -55,11 +55,10 @@ const (
 	ElectionTime = 400 * time.Millisecond
 	maxBackoff   = 3200 * time.Millisecond
 
-	// A range with AwaitedLoad requests a second probably has a caller by the time that its holder is
-	// missed. The others' elections are spread out, electionSpacing apart, over at most maxSpread.
-	AwaitedLoad     = 4
-	electionSpacing = 750 * time.Microsecond
-	maxSpread       = time.Second
+	// A range with awaitedLoad requests a second probably has a caller by the time that its holder is missed.
+	awaitedLoad = 4
+	// On cores that requests keep busy, each election in a storm holds the others up by about this much.
+	stormShare, longestStorm = 750 * time.Microsecond, time.Second
 
 	askEvery   = 250 * time.Millisecond
 	retryEvery = 500 * time.Millisecond
@@ -70,6 +69,17 @@ const (
 func Backoff(attempts int, share float64) time.Duration {
 	base := min(ElectionTime<<min(attempts/2, 8), maxBackoff)
 	return base + time.Duration(share*float64(base)/2)
+}
+
+// StormTime returns how much longer than usual a range's election may take, when all the leases of a
+// node with the given work change hands at once. A replica that took a slow election for a lost one would
+// start another, which ends the first and slows all the rest. A system range goes ahead of the storm.
+func StormTime(desc *ranges.Descriptor, holder health.Work) time.Duration {
+	if desc.System() {
+		return 0
+	}
+	// With few requests, the survivors have all their CPU for elections.
+	return min(time.Duration(max(min(holder.Leases, holder.Load), 0))*stormShare, longestStorm)
 }
 
 // MoveTime returns how long a holder waits for a target to take over before it

@@ -109,7 +109,7 @@ func (e *elections) due(now clock.Mono) clock.Mono {
 
 func (r *Replica) campaign(rank int) {
 	s, k := r.Set, &r.Keeping
-	k.Restraint = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + s.Peers.Self.Lag.Patience())
+	k.Restraint = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + r.electionPatience())
 	k.Campaigns++
 	r.watchGap()
 	r.gap.Campaigns++
@@ -139,9 +139,18 @@ func (r *Replica) noteRival(m *consensus.Message) {
 	}
 }
 
+// electionPatience is added to the time that an election is given.
+func (r *Replica) electionPatience() time.Duration {
+	patience := r.Set.Peers.Self.Lag.Patience()
+	if holder := r.Set.Peers.Node(r.Subject().Node); keeper.Suspected(holder.Quiet) {
+		return max(patience, keeper.StormTime(r.State.Desc, holder.Work))
+	}
+	return patience
+}
+
 // HoldBack gives an election that is under way time to finish.
 func (r *Replica) HoldBack() {
-	r.Keeping.Restraint = max(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.Set.Peers.Self.Lag.Patience()))
+	r.Keeping.Restraint = max(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionPatience()))
 	r.Keeping.heldBackAt = r.Set.Loop.Now.Mono
 }
 

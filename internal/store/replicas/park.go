@@ -27,6 +27,9 @@ func (r *Replica) park(q serve.Request) {
 	if q.Deadline == 0 {
 		q.Deadline = s.Loop.Now.Mono.Add(serve.MaxPark)
 		r.Door.Requests.Add(1)
+		if len(r.parked) == 0 && r.Keeping.queued != [2]bool{} {
+			r.Poke() // Its campaign now goes ahead of those that nobody is waiting for.
+		}
 	}
 	switch {
 	case s.Loop.Now.Mono >= q.Deadline || !r.HearsQuorum():

@@ -39,8 +39,6 @@ type Keeping struct {
 	Reason keeper.Reason
 	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
 	firstInLine ranges.ReplicaID
-	// awaited means that a request has come since the leader fell silent.
-	awaited bool
 	// Campaigns counts those since a leader was last known, and Restraint is the
 	// earliest time for the next.
 	Campaigns int
@@ -137,7 +135,6 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 		d.Action = keeper.Wait
 	}
 	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
-	r.Keeping.awaited = d.Reason == keeper.LeaderSilent && (r.Keeping.awaited || len(r.parked) > 0)
 	if r.Tenure == nil && r.Keeping.Campaigns == 0 {
 		r.Keeping.firstInLine = d.Target.ID
 	}
@@ -202,7 +199,7 @@ func (r *Replica) facts() *keeper.Range {
 		logged := r.loggedLease()
 		facts.Promised, facts.Outdated = max(logged.until, r.carriedUntil()), r.Group.Outdated()
 		facts.Heir, facts.Heirs = logged.target, logged.Heirs
-		facts.Load, facts.Awaited = max(facts.Load, int(logged.Load), len(r.parked)), r.Keeping.awaited || len(r.parked) > 0
+		facts.Load, facts.Awaited = max(facts.Load, int(logged.Load), len(r.parked)), len(r.parked) > 0
 		if r.Keeping.reclaiming {
 			facts.Heir = r.Self
 		}
@@ -227,6 +224,10 @@ func (r *Replica) facts() *keeper.Range {
 		facts.RenewAt, facts.Unservable = s.Loop.Now.Mono, !t.vouchers.Majority(r.State.Desc, s.Loop.Now)
 	}
 	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = max(t.serveUntil.Mono.Add(lease.Stasis), r.carriedUntil()), t.acquiredAt, t.moveDeadline
+	if t.Phase == keeper.Moving && s.Peers.Reaches(r.Member(r.Keeping.sentTo).Node) {
+		// A target that is only slow would still campaign, and depose the holder that had taken the lease back.
+		facts.MoveDeadline = t.moveDeadline.Add(keeper.StormTime(r.State.Desc, s.Peers.Node(s.Loop.Node).Work) / 2)
+	}
 	facts.Busy, facts.CaughtUp = t.ChangingRange, r.MayTakeOver
 	return facts
 }

@@ -5,7 +5,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
@@ -37,10 +36,6 @@ func (s *Set) Route(q serve.Request) {
 		return
 	}
 
-	if k := &r.Keeping; k.Reason == keeper.LeaderSilent && !k.awaited {
-		k.awaited = true
-		r.Poke() // Its election no longer makes way for others.
-	}
 	// The leader is the holder or soon will be, so a request waits best there.
 	if leader, ok := r.LeaderElsewhere(); ok {
 		resp := serve.Refusal(api.Code_CODE_NOT_HOLDER, e.Desc, fmt.Sprintf("range %d is served by node %d: retry there", e.Desc.ID, leader.Node))

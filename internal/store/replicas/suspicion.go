@@ -40,7 +40,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 			r.Group.Relay(leader.LatestAt.Add(-unevenFor))
 		}
 		// A new holder serves nothing until its engine has the writes on its shelf.
-		if r.Keeping.succession.Load >= keeper.AwaitedLoad && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
+		if r.Keeping.succession.Load > 0 && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
 			r.Cursor.Unshelve()
 		}
 	}
