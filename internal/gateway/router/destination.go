@@ -101,7 +101,6 @@ func (r *Router) tend(dest *destination, now clock.Mono, paused bool) {
 	if dest.suspect {
 		dest.queue = slices.DeleteFunc(dest.queue, dest.settled) // nothing else may be draining it
 	}
-	dest.windows.tidy(now)
 }
 
 // unanswered counts the pending attempts that the node has, or is about to be sent.

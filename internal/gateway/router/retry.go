@@ -97,7 +97,9 @@ func (r *Router) sweep() {
 	}
 	// Room also comes without a frame, as calls end and refusals are forgotten.
 	for _, dest := range r.destinations {
-		r.release(dest, now)
+		if r.release(dest, now); s.left == 0 {
+			dest.windows.tidy(now)
+		}
 	}
 	if s.left > 0 {
 		end := monotonic()
