@@ -25,6 +25,9 @@ On five node processes, a lone caller counted 1,300 keys through one node, besid
 **Cost.** Five bytes in each request between nodes. Small calls take a lock when they arrive, and may hold an eighth more memory.
 
 **Tests.** `TestACallDoesNotWaitBehindAnotherConnectionsFlood` and `TestOnlyANodeMayNameARequestsCaller` in `internal/gateway/server`,
-`caller_test.go` in `internal/admission`, and `TestANodeHoldsBackOnlyTheCallersThatAreBeingRefused` in `internal/gateway/router`.
+`caller_test.go` in `internal/admission`, and `TestEachCallerOfANodeHasItsOwnWindow` in `internal/gateway/router`.
 
-**Still open.** Enough flooding connections fill the spare room too. No fix was tried. `TestManyCallersThatFillTheirMemoryLeaveRoomForAnother` is marked `many-greedy-connections`.
+**Many connections.** At first the spare room went to whoever came first, so a few flooding connections filled that too. Now each takes at most a fifth
+of what is left of it, as a switch's ports share its buffer, and each may always have one small call. A request is also charged as its bytes arrive, in pieces
+that double from 32 KiB, so a length that is announced and never sent takes next to nothing. `TestManyCallersThatFillTheirMemoryLeaveRoomForAnother` has up to 1,000 floods.
+A caller that really sends most of several huge requests, and then stalls, still keeps other large calls out until it disconnects.
