@@ -31,3 +31,4 @@ since the work took a tenth of the nodes' CPU in tests of a few seconds.
 These runs started after 4 s of load, and not a minute, so that the collapsing fell inside them.
 
 `TestHundredsOfLargePutsInFlight` passed 20 runs of 20. The holder of one merchant at its limit took 45.3 µs a request, against 48.7 in a cluster that ran beside it without huge pages.
+On `day`, with two clusters sharing nine cores at 12,000 requests a second each, a request took 265 µs against 295, and a balance's p99 was 24 ms against 29. Each is one pair of runs.
