@@ -35,5 +35,22 @@ changed by a quarter from one minute to the next, so two clusters ran side by si
 **Archiving is not nearly free.** Its third of a core has no large part. Each post reads the archive first, and each entry and ID is evaluated,
 logged, sent to four followers, applied and compacted a second time. Only a format that copies no entry would remove most of that, and release 0.2's package could not read it.
 
+## Together
+
+These are three alternating runs of 12 s, after 11 s of load, with three clusters side by side on a 32-core virtual machine whose host withheld up to a fifth of the holder's cores.
+"After" also has the driver and the client's window, and is too short for huge pages. No answer was wrong.
+
+| Holder's cores, and clients | | Cores used | p99 of balances, ms | Of lists | Of posts | Failed |
+|---|---|---|---|---|---|---|
+| 2, 1 | Before | 1.63, 1.77, 1.80 | 58, 161, 106 | 60, 486, 201 | 284, 1,512, 866 | 0 |
+| | After | 1.48, 1.55, 1.48 | 72, 53, 32 | 74, 57, 36 | 368, 245, 327 | 0 |
+| 4, 1 | Before | 1.74, 2.02, 2.04 | 26, 32, 26 | 29, 34, 28 | 252, 302, 287 | 0 |
+| | After | 1.64, 1.70, 1.68 | 33, 22, 19 | 37, 27, 25 | 260, 302, 323 | 0 |
+| 2, 48 | Before | 1.90, 1.86, 1.91 | 3,352, 2,537, 1,527 | 7,356, 8,626, 4,990 | 3,352, 2,274, 1,939 | 140, 1, 0 |
+| | After | 1.87, 1.90, 1.91 | 501, 472, 376 | 511, 482, 379 | 901, 1,215, 808 | 0 |
+
+**The target of one core inside the p99 budgets is missed.** Every run had a lease acquired, and the one that was looked into had a split. The archive's newest entries sort just before its
+IDs, so while those are few, each split gives them to a new range, and posts probably wait for its first lease. Giving a new range its parent's lease is the next thing to try for posts.
+
 Not built: keeping a lookup's iterator from one request to the next, which the profile puts at 3% at most; and sharing reads of the
 balance as lists do, which would help only a merchant with few clients, and would add a wait to the call with the tightest budget.
