@@ -248,6 +248,9 @@ func (in *Incoming) makeRoom() {
 	}
 	s.release(desc, in.Births)
 	for _, e := range s.replicas.Overlapping(desc) {
+		if e.Replica.Tenure != nil {
+			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
+		}
 		if e.Desc.ID != desc.ID {
 			// It keeps its log and votes, and is absent until its own range sends a snapshot.
 			in.displaced = e.Replica
