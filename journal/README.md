@@ -32,6 +32,8 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [key-groups](key-groups.md) | Atomic batches within a key group, in place of transactions |
 | [nested-conditions](nested-conditions.md) | When a nested batch's conditions are tested |
 | [one-loop](one-loop.md) | One event loop for every range on a node |
+| [splitting-the-store](splitting-the-store.md) | Twelve packages in place of one type, checked by unchanged traces |
+| [transactions](transactions.md) | Where parts are stored, why every answer takes two phases, the queue of waiters, and timestamps |
 | [rounds](rounds.md) | Syncing and sending in rounds, to save CPU |
 | [plain-frames](plain-frames.md) | Taking frames between nodes off gRPC |
 | [bad-links](bad-links.md) | Large entries, silent connections, dead name servers, and turning clients away |
@@ -88,6 +90,10 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [client-routing](client-routing.md) | How the client finds a new holder, and what a request costs it |
 | [ledger-format](ledger-format.md) | Final declines, one key for a merchant's counters, and shutting out old copies of the package |
 | [ledger-bounded-group](ledger-bounded-group.md) | History leaves a busy merchant's group by itself, in bulk |
+| [rights](rights.md) | Rights in certificates, revoking by key, an audit log on each node, and what the check costs |
+| [ledger-accounts](ledger-accounts.md) | Closing accounts and dating entries in a format that 0.2 still reads; JSON and imports |
+| [ledger-transfers](ledger-transfers.md) | What a repeat must match, and the three collapses of a fee account |
+| [ledger-holds](ledger-holds.md) | Where the held amount goes, and expiry without timers |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
