@@ -120,7 +120,9 @@ type Joined struct {
 // with a result or an error, and must fail in the end if it is called for ever.
 func (d *Divided) Run(transact func(*api.Transaction) *api.Response) Joined {
 	for {
-		joined, failed := d.attempt(transact, func(s *share) (*api.Part, []int) { return d.part(s.conditions.items, s.then.items, false), s.then.positions })
+		joined, failed := d.attempt(transact, func(s *share) (*api.Part, []int) {
+			return d.part(s.conditions.items, s.then.items, false), s.then.positions
+		})
 		if undoneByOp(joined.Error) && len(d.batch.Conditions) > 0 {
 			// The operation was tried in its own group, and should not have run if another's conditions fail.
 			var tested Joined

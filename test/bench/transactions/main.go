@@ -69,7 +69,9 @@ func pay(ctx context.Context, kv *client.Client, region string, perSecond int, l
 		return err
 	}
 	slices.Sort(waits)
-	at := func(share float64) time.Duration { return waits[int(share*float64(len(waits)-1))].Round(time.Millisecond) }
+	at := func(share float64) time.Duration {
+		return waits[int(share*float64(len(waits)-1))].Round(time.Millisecond)
+	}
 	fmt.Printf("to %s at %d a second: %s of %d applied, p50 %v, p99 %v, worst %v\n", region, perSecond, sum.Value, len(waits), at(0.5), at(0.99), at(1))
 	return nil
 }
