@@ -88,4 +88,5 @@ whose last entry is an inquiry that never committed, which the model now makes o
 In 1,100 simulated runs, with 27,801 acknowledged transfers, no check of money, order or locks failed. Four runs failed other checks, all after `node confirm`.
 The two that were tried failed in the same way without transactions.
 
-Rereading found one bug that no test had: [a repeated restore hung](bugs/restore-waited-for-its-own-locks.md).
+Rereading found two bugs that no test had. [A repeated restore hung](bugs/restore-waited-for-its-own-locks.md). And an etcd `Txn` with no compare,
+whose only keys were in its failure branch, became a transaction of no parts and indexed past them, which would have crashed the node. The property test had always drawn a condition.

@@ -119,3 +119,25 @@ func TestRefusalsSayWhyAndChangeNothing(t *testing.T) {
 		t.Errorf("the refusals left %v", kvs)
 	}
 }
+
+func TestATxnAcrossGroupsRunsOneBranchAndGivesEachGroupsRevision(t *testing.T) {
+	kv, ctx := connect(t, ours), bounded(t)
+	const a, b = "across/{1}/a", "west/across/{2}/b"
+	create := func() *clientv3.TxnResponse {
+		return must(kv.Txn(ctx).If(clientv3.Compare(clientv3.Version(b), "=", 0)).
+			Then(clientv3.OpPut(a, "then"), clientv3.OpPut(b, "then")).Else(clientv3.OpPut(a, "else"), clientv3.OpGet(b)).Commit())(t)
+	}
+	first, second := create(), create()
+	if !first.Succeeded || second.Succeeded {
+		t.Fatalf("the first gave %v, and the second %v", first, second)
+	}
+	if wrote, read := first.Responses[1].GetResponsePut(), second.Responses[1].GetResponseRange(); wrote.Header.Revision != read.Kvs[0].ModRevision {
+		t.Errorf("the put was answered with %v, and the key is %v", wrote, read)
+	}
+	if !must(kv.Txn(ctx).Else(clientv3.OpPut(a, "never"), clientv3.OpPut(b, "never")).Commit())(t).Succeeded {
+		t.Error("a Txn with no compare failed")
+	}
+	if got := must(kv.Get(ctx, a))(t).Kvs[0]; string(got.Value) != "else" || got.Version != 2 {
+		t.Errorf("%s is %v", a, got)
+	}
+}

@@ -66,21 +66,15 @@ func (d *Divided) shareOf(group []byte) *share {
 }
 
 func (d *Divided) divideOps(ops []*api.Op, branchOf func(*share) *placed[api.Op]) error {
-	owners := make([]*share, len(ops))
 	for i, op := range ops {
 		var c checker
 		if err := c.op(op, ops[:i], 1); err != nil {
 			return fmt.Errorf("operation %d: %w", i, err)
 		}
-		if c.group != nil {
-			owners[i] = d.shareOf(c.group)
+		if c.group == nil {
+			return fmt.Errorf("operation %d: it names no key, so it belongs to none of the batch's key groups", i)
 		}
-	}
-	for i, op := range ops {
-		if owners[i] == nil {
-			owners[i] = d.shares[0] // A nested batch with no keys can run anywhere.
-		}
-		branch := branchOf(owners[i])
+		branch := branchOf(d.shareOf(c.group))
 		op, ok := renumbered(op, branch.positions)
 		if !ok {
 			return fmt.Errorf("operation %d: it splices a sum from another key group, and can use only those of its own", i)
@@ -119,6 +113,10 @@ type Joined struct {
 // Run has transact run transactions until one decides the batch. transact returns a response
 // with a result or an error, and must fail in the end if it is called for ever.
 func (d *Divided) Run(transact func(*api.Transaction) *api.Response) Joined {
+	if len(d.shares) == 0 {
+		// Its only keys are in else_ops, which cannot run without a condition.
+		return Joined{Response: &api.Response{Result: &api.BatchResult{Succeeded: true}}}
+	}
 	for {
 		joined, failed := d.attempt(transact, func(s *share) (*api.Part, []int) {
 			return d.part(s.conditions.items, s.then.items, false), s.then.positions

@@ -68,7 +68,7 @@ func TestADividedBatchDoesWhatItWouldWithNoGroups(t *testing.T) {
 			return ops
 		}
 		b := &api.Batch{ThenOps: ops(), ElseOps: ops()}
-		for range rapid.IntRange(1, 2).Draw(t, "conditions") {
+		for range rapid.IntRange(0, 2).Draw(t, "conditions") {
 			b.Conditions = append(b.Conditions, &api.Condition{Key: key(), Target: api.Target_TARGET_INTEGER, Comparison: api.Comparison_COMPARISON_LESS, Number: number() + 1})
 		}
 		divided, err := Divide(b)
@@ -86,4 +86,16 @@ func TestADividedBatchDoesWhatItWouldWithNoGroups(t *testing.T) {
 			t.Fatalf("%v\ngave %v and left %v\nwant %v and %v", b, got.Response, parted, want, whole)
 		}
 	})
+}
+
+func TestABatchWhoseOnlyKeysCannotBeReachedIsNoTransaction(t *testing.T) {
+	b := &api.Batch{ElseOps: []*api.Op{get("a"), get("b")}}
+	divided, err := Divide(b)
+	if err != nil || !divided.Run(unsplit{}.transact).Result.GetSucceeded() {
+		t.Errorf("it did not succeed: %v", err)
+	}
+	b.ThenOps = []*api.Op{nest(new(api.Batch))}
+	if _, err := Divide(b); err == nil {
+		t.Error("an operation with no key was given to some group")
+	}
 }
