@@ -31,7 +31,7 @@ From 20 ms the cache saves nothing, so a connection that has once fallen behind 
 
 - **Every list still makes a linearizable read.** It scans from the newest entry down to the newest cached one. If that one has the revision that was
   cached, and the range has not been rebuilt, the merchant has only been added to. A repost after an erasure has a later revision, and a recovery or
-  a restore changes the era. Archiving changes no entry. The random test fails in all 12 seeds if either check is taken out.
+  a restore changes the era. Archiving changes no entry. With either check taken out, the random test failed in all 12 seeds that were tried.
 - **Overlapping lists share a read.** A list joins the next read that has not been sent, never one in flight. A read is held back until the one
   before it is answered, or for 3 ms, so a distant caller does not wait two round trips. A merchant then costs a slow connection at most 333 reads a second.
 - **The cache has 8 MiB**, and takes a merchant at its second list, since most are listed too seldom to repay the copying.

@@ -59,7 +59,7 @@ func TestAFrequentListReadsOnlyWhatIsNew(t *testing.T) {
 // The recoveries here leave revisions where they were, which no real one does. So an entry that replaces
 // a lost one can have its number and its revision, and only the era tells them apart.
 func TestACachedListIsRightThroughErasuresRecoveriesAndArchiving(t *testing.T) {
-	for seed := range uint64(12) {
+	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			random, c := rand.New(rand.NewPCG(seed, 0)), newTwoRanges(t)

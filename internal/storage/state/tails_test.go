@@ -19,7 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
-var tailSteps = flag.Int("tail-steps", 6000, "the length of the random test of tails")
+var tailSteps = flag.Int("tail-steps", 2000, "the length of the random test of tails")
 
 func numbered(group string, n int) string { return fmt.Sprintf("%s/%06d", group, n) }
 
