@@ -10,4 +10,6 @@ whose turns then outlast the timeout.
 
 **What was tried.** That page lists three fixes for the leases and the risk of each. None was built.
 
+With [windows](../windows.md), service was normal after 2 to 4 s in four floods of four, and the leases kept within their limit in two of two. That is too few runs to remove the mark.
+
 **Test.** Those two assertions of `TestOverload`, marked as `flood-aftermath`.

@@ -21,6 +21,9 @@ machine, gave 290 ms to 1.31 s, and two failed. No gain could be measured.
 
 A holder could deny the long wait to every client while it is refusing any. That would let one client's flood shorten the patience for all others, so it was not built.
 
+With [windows](../windows.md), most refusals come as the request arrives. In two runs their median was 40 and 50 ms, and their 99th percentile 910 and 920 ms.
+That is too near the limit to remove the mark, since a request that was admitted may still queue for 750 ms before it is refused.
+
 ## Test
 
 `TestOverload/alone` keeps its limit, marked as expected to fail. It still fails outright if the percentile passes the 3 s after which its callers give up.
