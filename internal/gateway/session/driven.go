@@ -67,7 +67,7 @@ func (s *Session) Full() bool {
 // Memory holds a request's messages, though not its keys and values.
 type Memory interface {
 	// Free lets another request have the memory. It is called once the request has succeeded, or
-	// admission has refused it. After any other failure the memory is left to the collector.
+	// admission has refused it. After any other failure, or if it was forwarded, the memory is left to the collector.
 	Free()
 }
 

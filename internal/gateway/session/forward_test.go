@@ -41,3 +41,28 @@ func TestAWriteForAnotherHolderWaitsForOneTurnHere(t *testing.T) {
 		t.Errorf("the answer is %v, and not the holder's", answers[0])
 	}
 }
+
+// watchedMemory notes whether it has been freed.
+type watchedMemory struct{ freed bool }
+
+func (m *watchedMemory) Free() { m.freed = true }
+
+// The router answers as soon as one attempt succeeds, while others may still be using the request.
+func TestAForwardedRequestsMemoryIsNotUsedAgain(t *testing.T) {
+	store := &swampedStore{nullStore{controller: admission.New(admission.Config{})}}
+	defer store.controller.Close()
+	answered := make(chan struct{})
+	forward := func(_ context.Context, _ *api.Request, _ *api.Error, done func(*api.Response)) {
+		done(&api.Response{Result: new(api.BatchResult)})
+		close(answered)
+	}
+	s, memory := session.New(t.Context(), session.Config{Store: store, Forward: forward}), new(watchedMemory)
+	put := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: []byte("key")}}}}}
+	frame := &api.Requests{Requests: []*api.Request{{Batch: put, Id: new(api.RequestID), Forward: true}}}
+	if err := s.SendIn(frame, session.Memories{memory}); err != nil {
+		t.Fatal(err)
+	}
+	if <-answered; memory.freed {
+		t.Error("the request's memory was given to other requests")
+	}
+}

@@ -50,6 +50,9 @@ func (j *job) Run() {
 	}
 	// The holder's controller paces it from here on.
 	j.ticket.Park()
+	// The router answers as soon as one attempt succeeds. Others may still be waiting in this node's
+	// store, or being encoded, so the request's memory must never go to another request.
+	j.memory = nil
 	s.cfg.Forward(s.ctx, j.req, j.redirect, j.answer)
 }
 
