@@ -59,20 +59,38 @@ func parseTime(cell string) (time.Time, error) {
 // It also matches such text after apostrophes, so that fromTextCell can tell those from the one that textCell adds.
 var needsQuote = regexp.MustCompile(`^'*(?:[\s\p{Z}]*[=+\-@＝＋－＠]|[\t\r\n]|(?:0\d+|\d{12,}|[\d.,]+[eE][+-]?\d+)$)`)
 
-// textCell returns a cell that a spreadsheet shows as text. Bytes that are not text, or that could
-// command a terminal, are quoted as in Go.
+// innerFormula matches a formula that would get a cell of its own in a spreadsheet which
+// splits lines at semicolons or tabs. Such a spreadsheet also ignores quotes that follow a comma.
+var innerFormula = regexp.MustCompile(`[;\t\n][\s\p{Z}"]*[=+\-@＝＋－＠]`)
+
+// textCell returns a cell that a spreadsheet shows as text, and that fromTextCell turns back into the same text.
+// Where an apostrophe is not enough for that, or the text could command a terminal, it is quoted as in Go.
 func textCell(text string) string {
-	switch {
-	case !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return unicode.IsControl(r) && !strings.ContainsRune("\t\r\n", r) }):
-		return strconv.Quote(text)
-	case needsQuote.MatchString(text):
-		return "'" + text
+	cell := text
+	if needsQuote.MatchString(text) {
+		cell = "'" + text
 	}
-	return text
+	_, looksEscaped := unescape(text)
+	if looksEscaped || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnsafe) || innerFormula.MatchString(text) || cell != strings.TrimSpace(cell) {
+		return strings.ReplaceAll(strconv.Quote(text), ";", `\x3b`)
+	}
+	return cell
 }
 
-// fromTextCell takes away the apostrophe that textCell adds. Importing a statement would otherwise post such an ID a second time.
+// isUnsafe includes carriage returns and byte order marks, which reading a file would drop.
+func isUnsafe(r rune) bool { return unicode.IsControl(r) && r != '\t' && r != '\n' || r == '\ufeff' }
+
+// unescape reports whether textCell quotes some text as cell, and returns that text. So an ordinary word keeps its quotes.
+func unescape(cell string) (text string, escaped bool) {
+	text, err := strconv.Unquote(cell)
+	return text, err == nil && textCell(text) == cell
+}
+
+// fromTextCell is the inverse of textCell. Importing a statement would otherwise post some IDs a second time.
 func fromTextCell(cell string) string {
+	if text, escaped := unescape(cell); escaped {
+		return text
+	}
 	if needsQuote.MatchString(cell) {
 		return strings.TrimPrefix(cell, "'")
 	}

@@ -121,6 +121,8 @@ func isBlank(cells []string) bool { return strings.TrimSpace(strings.Join(cells,
 type header struct {
 	line      int
 	separator rune
+	// width counts its cells, with any empty ones at the end.
+	width int
 	// names are in lower case, and the last is not empty.
 	names   []string
 	ignored []string
@@ -157,10 +159,11 @@ func newHeader(above []string, separator rune, names []string) (header, error) {
 			}
 		}
 	}
+	width := len(names)
 	for names[len(names)-1] == "" {
 		names = names[:len(names)-1]
 	}
-	h := header{line: len(above) + 1, separator: separator, names: names}
+	h := header{line: len(above) + 1, separator: separator, width: width, names: names}
 	for i, name := range names {
 		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name); {
 		case known && slices.Index(names, name) != i:
@@ -174,7 +177,7 @@ func newHeader(above []string, separator rune, names []string) (header, error) {
 
 func (h header) parse(cells []string) (row Row, err error) {
 	// A row that is cut short, or has an unquoted 1,250, would otherwise post a part of its amount.
-	if len(cells) < len(h.names) || !isBlank(cells[len(h.names):]) {
+	if len(cells) < len(h.names) || len(cells) > h.width || !isBlank(cells[len(h.names):]) {
 		return row, fmt.Errorf("it has %d cells, and line %d names %d columns", len(cells), h.line, len(h.names))
 	}
 	cell := func(name string) string {

@@ -59,6 +59,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,a,,":                       `line 5: the amount ""`,
 		start + "east/1,a,9223372036854775808,":    "does not fit 64 bits",
 		start + "east/1,a,1,250,2027-01-01":        "line 5: it has 5 cells",
+		"account,id,amount,data\neast/1,a,1,250,":  "line 2: it has 5 cells",
 		start + "east/1,a,12":                      "line 5: it has 3 cells",
 		start + "east/1,a,1,01/02/2027":            `line 5: the time "01/02/2027"`,
 		start + "east/1,a,1,1969-01-01":            "1970 to 9999",
@@ -96,6 +97,32 @@ func TestExportedTextStaysTextAndImportsAsItWas(t *testing.T) {
 	if got := textCell("=\x1b[2J\xff"); got != `"=\x1b[2J\xff"` {
 		t.Errorf("bytes that are not text were written as %q", got)
 	}
+}
+
+// Any text comes back as it was, and starts no formula whichever separator a spreadsheet expects.
+func FuzzExport(f *testing.F) {
+	for _, text := range []string{" a", "a ", "a\r\nb", "a\n\ufeffb", "\x01", "\xff", `"\x01"`, `"word"`, "x;=1+1", "x\t=1+1", "x\n=1+1;"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		m := ledger.Merchant{Region: "east", Number: 1}
+		if (ledger.Posting{ID: text}).Check(m) != nil {
+			return
+		}
+		var file bytes.Buffer
+		s, err := NewStatement(&file, m, "EUR")
+		if err != nil || s.Add(&api.LedgerEntry{RawId: []byte(text), Data: []byte(text)}) != nil || s.Flush() != nil {
+			t.Fatal("cannot write")
+		}
+		for cell := range strings.FieldsFuncSeq(file.String(), func(r rune) bool { return strings.ContainsRune(";\t\r\n", r) }) {
+			if strings.HasPrefix(cell, "=") {
+				t.Errorf("%q gives the formula %q", text, cell)
+			}
+		}
+		if back, err := Read(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text {
+			t.Errorf("%q came back as %q, %v", text, describe(back), err)
+		}
+	})
 }
 
 func FuzzRead(f *testing.F) {
