@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
@@ -100,6 +102,16 @@ func TestFailedNodesLeasesMoveOnlyBackToIt(t *testing.T) {
 	moves := m.run(15 * time.Second)
 	if has := len(victim.held); has < had*9/10 || moves > had*6/5 {
 		t.Errorf("after %d moves the node has %d leases, and it had %d", moves, has, had)
+	}
+}
+
+// A node that had won all three system ranges used to give its only user range away.
+func TestSystemLeasesAreNotCounted(t *testing.T) {
+	var p Planner
+	p.Hold(&ranges.Descriptor{Space: api.Space_SPACE_SYSTEM}, 10, +1)
+	p.Hold(&ranges.Descriptor{}, 5, +1)
+	if work := p.Own(); work.Leases != 1 || work.Load != 15 {
+		t.Errorf("got %+v", work)
 	}
 }
 

@@ -138,11 +138,12 @@ func (m *model) run(d time.Duration) int {
 // gather gives each node the leases that have reached it.
 func (m *model) gather() {
 	for _, n := range m.nodes[1:] {
-		n.held, n.Load = n.held[:0], 0
+		n.held, n.Leases, n.Load = n.held[:0], 0, 0
 	}
 	for _, r := range m.ranges {
 		if n := r.holder; r.acquiredAt <= m.now {
-			n.held, n.Load = append(n.held, r), n.Load+r.Load
+			n.held = append(n.held, r)
+			n.Hold(r.Desc, r.Load, +1)
 		}
 	}
 }
@@ -154,13 +155,13 @@ func (m *model) beat(n *modelNode) {
 	for _, p := range n.peers {
 		p.Away, p.Reported = m.nodes[p.Node].down, m.nodes[p.Node].sent[0][n.Node]
 	}
-	n.Survey(n.peers, len(n.held), m.now)
+	n.Survey(n.peers, m.now)
 	if n.Due(m.now, m.random.Float64) {
 		m.plan(n)
 	}
-	leases := m.review(n)
+	m.review(n)
 	for _, p := range n.peers {
-		n.sent[2][p.Node] = n.ReportTo(p, leases)
+		n.sent[2][p.Node] = n.ReportTo(p)
 	}
 }
 
@@ -228,17 +229,16 @@ func (m *model) poisson(mean float64) (n uint64) {
 	return n
 }
 
-// review carries out the keeper's decisions, and returns how many leases the node has left.
-func (m *model) review(n *modelNode) int {
-	leases := len(n.held)
+// review carries out the keeper's decisions.
+func (m *model) review(n *modelNode) {
 	view := func(id ranges.NodeID) keeper.Node {
 		node := m.health(id)
-		if node.Work = n.Own(leases); id != n.Node {
+		if node.Work = n.Own(); id != n.Node {
 			node.Work, node.FairShare = n.WorkOf(n.peer(id)), n.peer(id).FairShare
 		}
 		return node
 	}
-	n.budget.Refill(leases)
+	n.budget.Refill(n.Leases)
 	for _, r := range n.held {
 		if m.now < r.reviewAt {
 			continue
@@ -253,11 +253,11 @@ func (m *model) review(n *modelNode) int {
 			r.reviewAt = d.Next
 		case n.budget.Spend(d, false):
 			n.peer(d.Target.Node).Give(facts.Load, m.now)
-			n.Load, leases, m.moves = n.Load-r.Load, leases-1, m.moves+1
+			n.Hold(r.Desc, r.Load, -1)
+			m.moves++
 			m.pass(r, d.Target.Node, m.now.Add(transit))
 		}
 	}
-	return leases
 }
 
 func (m *model) health(id ranges.NodeID) keeper.Node {

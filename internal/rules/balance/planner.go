@@ -21,7 +21,10 @@ const (
 type Planner struct {
 	Region string
 	Gauge
-	// Load is the sum over the node's leases. Plan sets it, and the caller adjusts it as leases come and go.
+	// Leases counts the node's leases of user ranges. Those of system ranges are never moved for
+	// balance, and must not drive the others away.
+	Leases int
+	// Load is the sum over all its leases. Plan sets it, and Hold adjusts it.
 	Load float64
 	// peers are those of the last Survey.
 	peers []*Peer
@@ -57,14 +60,21 @@ func (p *Peer) Give(load int, now clock.Mono) {
 	p.gifts, p.giftLoad = append(p.gifts, gift{now, load}), p.giftLoad+load
 }
 
-// Own returns the work of the node itself, which holds so many leases.
-func (p *Planner) Own(leases int) health.Work {
-	return health.Work{Leases: leases, Load: int(p.Load), Forecast: health.Forecast{Capacity: p.Capacity()}}
+// Hold notes that the node has gained a lease with the given load, or with a change of -1 that it has lost one.
+func (p *Planner) Hold(desc *ranges.Descriptor, load float64, change int) {
+	if p.Load += float64(change) * load; !desc.System() {
+		p.Leases += change
+	}
+}
+
+// Own returns the work of the node itself.
+func (p *Planner) Own() health.Work {
+	return health.Work{Leases: p.Leases, Load: int(p.Load), Forecast: health.Forecast{Capacity: p.Capacity()}}
 }
 
 // ReportTo returns what the node tells a peer of its work.
-func (p *Planner) ReportTo(peer *Peer, leases int) health.Work {
-	work := p.Own(leases)
+func (p *Planner) ReportTo(peer *Peer) health.Work {
+	work := p.Own()
 	work.Bequest, work.Inheritance = peer.bequest, peer.inheritance
 	return work
 }
@@ -78,11 +88,11 @@ func (p *Planner) WorkOf(peer *Peer) health.Work {
 	return work
 }
 
-// Survey takes in the peers' latest reports. It runs on each beat of a node that holds so many leases.
-func (p *Planner) Survey(peers []*Peer, leases int, now clock.Mono) {
+// Survey takes in the peers' latest reports. It runs on each beat.
+func (p *Planner) Survey(peers []*Peer, now clock.Mono) {
 	p.peers = peers
 	// Leases are evened out within a region. Only those that have no policy cross to another.
-	nearby, everywhere := tally{leases, 1}, tally{leases, 1}
+	nearby, everywhere := tally{p.Leases, 1}, tally{p.Leases, 1}
 	for _, peer := range peers {
 		for len(peer.gifts) > 0 && now.Sub(peer.gifts[0].at) >= giftCounted {
 			peer.gifts, peer.giftLoad = peer.gifts[1:], peer.giftLoad-peer.gifts[0].load

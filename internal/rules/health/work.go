@@ -4,8 +4,9 @@ import "tallybrook.example/leasekeeper/internal/base/wire"
 
 // Work is how busy a node is. Every load is in requests a second.
 type Work struct {
+	// Leases leaves out those of system ranges, unless it is from release 0.2.
 	Leases int
-	// Load is the sum over those leases.
+	// Load is the sum over its leases.
 	Load int
 	Forecast
 }

@@ -151,7 +151,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	if id == s.loop.Node {
 		return keeper.Node{
 			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.Patience(), Stalled: s.SyncOverdue(now) >= StalledSync,
-			Leaving: me.leaving, Ailing: me.ailing, Work: s.Planner.Own(me.Leases),
+			Leaving: me.leaving, Ailing: me.ailing, Work: s.Planner.Own(),
 		}
 	}
 	l := s.Links.Find(id)

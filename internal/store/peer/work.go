@@ -16,12 +16,12 @@ func (s *Set) SurveyWork() {
 		}
 	}
 	s.Planner.Region = s.Hooks.Replicas.Region()
-	s.Planner.Survey(peers, s.Self.Leases, s.loop.Now.Mono)
+	s.Planner.Survey(peers, s.loop.Now.Mono)
 }
 
 // workToReport returns what a frame on the link says of this node's work.
 func (s *Set) workToReport(l *Link) health.Work {
-	work := s.Planner.ReportTo(&l.Balance, s.Self.Leases)
+	work := s.Planner.ReportTo(&l.Balance)
 	if !s.loop.Version.Allows(version.Successions) {
 		work.Forecast = health.Forecast{}
 	}

@@ -70,14 +70,16 @@ func (r *Replica) leadsOn() bool { return r.Tenure != nil && r.Tenure.Phase != k
 
 // SetPhase is the only way into or out of Holding.
 func (r *Replica) SetPhase(phase keeper.Tenure) {
-	count, load := &r.Set.Peers.Self.Leases, &r.Set.Peers.Planner.Load
+	count, planner := &r.Set.Peers.Self.Leases, &r.Set.Peers.Planner
 	if r.Holding() {
-		*count, *load = *count-1, *load-r.Tenure.counted
+		*count--
+		planner.Hold(r.State.Desc, r.Tenure.counted, -1)
 	}
 	r.Tenure.Phase, r.Tenure.phaseSetAt = phase, r.Set.Loop.Now.Mono
 	if r.Holding() {
 		r.Tenure.counted = r.Keeping.load.Rate()
-		*count, *load = *count+1, *load+r.Tenure.counted
+		*count++
+		planner.Hold(r.State.Desc, r.Tenure.counted, +1)
 	}
 	if !r.Holding() && !r.Acquiring() {
 		r.closePipeline()
