@@ -28,7 +28,7 @@ type Lease struct {
 	Heirs lease.Heirs
 }
 
-// Plan takes the leases that the node holds, and revises their heirs. It reorders them.
+// Plan takes the leases that the node holds, and revises their heirs. It sorts them, busiest first.
 //
 // It plans for two failures: of the node alone, and of its whole region. In each, a lease goes to
 // the first survivor in its policy's order that has room. If none has, it goes to the least utilized.

@@ -11,6 +11,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
+// promptHeirs is how many leases are renewed early for the sake of one plan. The others name their new heirs
+// when they are next extended, which is within 5 s.
+const promptHeirs = 64
+
 // balancing has what the node's planner is given to go by.
 type balancing struct {
 	random *rand.Rand
@@ -55,7 +59,7 @@ func (s *Set) gaugeCapacity() {
 	s.Peers.Planner.Add(u, elapsed)
 }
 
-// chooseHeirs has the planner revise the heirs of the node's leases, and renews those that get new ones.
+// chooseHeirs has the planner revise the heirs of the node's leases, and renews the busiest of those that get new ones.
 func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
 	for _, e := range s.Index.Current {
@@ -70,10 +74,15 @@ func (s *Set) chooseHeirs() {
 	if !s.Loop.Version.Allows(version.Successions) {
 		return
 	}
+	hastened := 0
 	for _, l := range leases {
 		if r := s.byID[l.Desc.ID]; r.Tenure.heirs != l.Heirs {
-			r.Tenure.heirs, r.Tenure.renewAt = l.Heirs, min(r.Tenure.renewAt, s.Loop.Now.Mono)
-			r.Poke()
+			// A peer's loss or return changes most heirs at once, just when the node has least CPU for renewals.
+			if r.Tenure.heirs = l.Heirs; hastened < promptHeirs {
+				hastened++
+				r.Tenure.renewAt = min(r.Tenure.renewAt, s.Loop.Now.Mono)
+				r.Poke()
+			}
 		}
 	}
 }
