@@ -18,6 +18,8 @@ replica that could go elsewhere or stay. With 30 ranges on nine nodes, a node wa
 
 ## A hot holder
 
+Release 0.3 replaced these rules with [ones that know a node's capacity](heirs-by-capacity.md).
+
 A lease moved for load only if it was a fiftieth of the gap, so a hot group's holder kept all its light ranges. On 6117f8f two nodes stayed
 at 31 and 29 leases with one hot group. They now settle at 1 and 59.
 
