@@ -64,7 +64,7 @@ func (r *Replica) HearsQuorum() bool { return r.Doubts().Quorum(r.State.Desc, r.
 // stillVacant reports whether routing the parked requests afresh would only park
 // them again. Finding that out for each of 25,000 would take the loop's whole beat.
 func (r *Replica) stillVacant() bool {
-	_, elsewhere := r.LeaderElsewhere()
+	_, elsewhere := r.holderElsewhere()
 	return !elsewhere && !r.Closed && !r.Acquiring() && r.parkedUnder == r.State.Desc && !r.Serving() && r.HearsQuorum()
 }
 

@@ -37,7 +37,7 @@ func (s *Set) Route(q serve.Request) {
 	}
 
 	// The leader is the holder or soon will be, so a request waits best there.
-	if leader, ok := r.LeaderElsewhere(); ok {
+	if leader, ok := r.holderElsewhere(); ok {
 		resp := serve.Refusal(api.Code_CODE_NOT_HOLDER, e.Desc, fmt.Sprintf("range %d is served by node %d: retry there", e.Desc.ID, leader.Node))
 		resp.Error.Holder = uint32(leader.Node)
 		q.Done(resp)
@@ -46,13 +46,22 @@ func (s *Set) Route(q serve.Request) {
 	r.park(q)
 }
 
-// LeaderElsewhere returns the leader if it is heard, or else the replica that is expected to lead
-// next. It reports false if that is this one, or is not known.
-func (r *Replica) LeaderElsewhere() (ranges.Replica, bool) {
-	for _, id := range [...]ranges.ReplicaID{r.Group.Standing().Leader, r.Keeping.firstInLine} {
-		if leader := r.Member(id); leader.ID != 0 && id != r.Self && r.Set.Peers.Node(leader.Node).Quiet < peer.RedirectQuiet {
-			return leader, true
-		}
+// holderElsewhere returns the other replica at which a request waits best: the leader if it is
+// heard, or else the one that is expected to lead next.
+func (r *Replica) holderElsewhere() (ranges.Replica, bool) {
+	if leader, ok := r.LeaderElsewhere(); ok {
+		return leader, true
 	}
-	return ranges.Replica{}, false
+	next := r.Member(r.Keeping.firstInLine)
+	return next, r.hearsOther(next)
+}
+
+// LeaderElsewhere returns the leader, if it is another replica and is heard.
+func (r *Replica) LeaderElsewhere() (ranges.Replica, bool) {
+	leader := r.Leader()
+	return leader, r.hearsOther(leader)
+}
+
+func (r *Replica) hearsOther(member ranges.Replica) bool {
+	return member.ID != 0 && member.ID != r.Self && r.Set.Peers.Node(member.Node).Quiet < peer.RedirectQuiet
 }
