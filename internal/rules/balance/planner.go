@@ -24,7 +24,7 @@ type Planner struct {
 	// Leases counts the node's leases of user ranges. Those of system ranges are never moved for
 	// balance, and must not drive the others away.
 	Leases int
-	// Load is the sum over all its leases. Plan sets it, and Hold adjusts it.
+	// Load is the sum over all its leases. Plan sets it, and the caller keeps it up to date in between.
 	Load float64
 	// peers are those of the last Survey.
 	peers []*Peer

@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/balance"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
@@ -64,8 +65,7 @@ func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
 	for _, e := range s.Index.Current {
 		if r := e.Replica; r.Holding() {
-			if t := r.Tenure; r.rate() > 0 || t.counted > 0 {
-				t.counted = r.rate()
+			if t := r.Tenure; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
 				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
 			}
 		}
@@ -87,10 +87,16 @@ func (s *Set) chooseHeirs() {
 	}
 }
 
-// rate returns the range's requests a second, as far as this replica has counted them.
+// rate returns the range's requests a second, as far as this replica has counted them. It keeps the node's
+// load in step, or a hot range whose rate had just fallen would seem to leave a busy node behind if it moved.
 func (r *Replica) rate() float64 {
 	r.Keeping.load.Read(r.Door.Requests.Load(), r.Set.Loop.Now.Mono)
-	return r.Keeping.load.Rate()
+	rate := r.Keeping.load.Rate()
+	if r.Holding() {
+		r.Set.Peers.Planner.Load += rate - r.Tenure.counted
+		r.Tenure.counted = rate
+	}
+	return rate
 }
 
 // load is rate, rounded.
