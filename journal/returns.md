@@ -1,0 +1,52 @@
+# Why a return hurt more than the failure
+
+## The problem
+
+Nine nodes with 12,000 ranges had a core each, of which another process took 15%. East was cut off for 10 s at 24,000 `day` requests a second. The cut cost a wait of 3.2 s.
+The heal failed 979 requests, and leases took 16 s to go home. All runs here are single ones on a machine that other work kept busy, unless they say otherwise.
+
+A build that logged each node's counters four times a second showed where the time went, at a survivor with about 2,900 leases.
+
+| Found | Change |
+|---|---|
+| It pinged 5,874 followers in a quarter of a second, in turns of 170 to 210 ms | Pings wait in a queue for each peer, and go in batches |
+| It renewed every lease, to count the returned peers' promises, and so again 5 s later | A range that has a majority without them waits for its next write or renewal |
+| It read entries back for eight ranges in a turn, each with a goroutine and open files of its own. That was about 300 ranges a second, of 5,800 | One worker reads a batch of up to 80 ranges, and keeps the segments open |
+| Ranges were caught up in no useful order, so it kept the leases that made it busy | Those whose leases wait to go home come first, the busiest first |
+| By the code, entries that applied during a read were in neither the read nor memory, so a busy range went to the back of the queue again | A read keeps the entries that were in memory when it began |
+
+Together, with the changes in [slow is not dead](slow-is-not-dead.md), and not measured one by one:
+
+| 24,000 requests a second | Failed | Worst wait on return | Leases home |
+|---|---|---|---|
+| Before | 979 | 5.0 s, the timeout | 16 s |
+| After | 0 | 2.0 s | 7 s |
+
+At 30,000 a second that build, which had no window in the client, was already failing requests during the cut.
+
+The allowance for catching up used to grow and halve. Now a leader sends one batch in every second round, and rounds already lengthen when it is short of CPU. A follower
+has 1 MiB on its way from each leader until its loop echoes that. Neither needs a control loop of its own.
+
+**Pacing the pings had a cost.** The returned nodes started 1,500 needless campaigns while they waited to learn who led. A node that most peers have just found behind now starts only four in a beat, for 2 s.
+The same trace showed a returned node collecting garbage five times in 1.5 s, with a heap sized for idleness. The heap now grows after the first.
+
+## Lateness that made more work
+
+Eighteen idle nodes with 24,000 ranges on four cores never settled, with or without the changes above. Every 20 s or so they won nearly all their leases, and lost most of them again.
+
+| Second | Leases | Largest lag | Moves | Pings | Renewals | Leaders that stepped down |
+|---|---|---|---|---|---|---|
+| 0 | 23,717 | 252 ms | 0 | 545 | 3,980 | 0 |
+| 1 | 22,822 | 141 ms | 3,017 | 203 | 3,897 | 0 |
+| 3 | 16,531 | 517 ms | 445 | 12,256 | 7,677 | 6 |
+| 4 | 15,636 | 1,028 ms | 98 | 11,752 | 10,891 | 1,621 |
+| 7 | 7,681 | 985 ms | 0 | 8,902 | 9,091 | 5,933 |
+
+Moves home were the trigger, since only elections were paced by lag. Two repairs then fed the lag, though nothing had been lost.
+
+| Loop | Change |
+|---|---|
+| Moves went at full speed through a lag | Half as many for each 50 ms of lag |
+| A follower whose answer was 500 ms late was pinged, and each ping causes three more messages | On a link that lags, the leader waits twice the lag more |
+| Each late peer began a new streak of promises, and each streak revived every lease | A second revival is proposed only if it would give the range a majority |
+
