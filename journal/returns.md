@@ -50,3 +50,23 @@ Moves home were the trigger, since only elections were paced by lag. Two repairs
 | A follower whose answer was 500 ms late was pinged, and each ping causes three more messages | On a link that lags, the leader waits twice the lag more |
 | Each late peer began a new streak of promises, and each streak revived every lease | A second revival is proposed only if it would give the range a majority |
 
+## Where it stands
+
+These are single runs on a quiet machine, with the client's window, the driver and the new elections too. **The target of 0.6 s is missed in each.**
+
+| Case | Cores busy before | Failed | Worst wait on return | Also |
+|---|---|---|---|---|
+| Nine one-core nodes at 45,000 a second: a region | 78% | 0 | 2.8 s | Leases were not home after 16 s |
+| The same: a killed node, and a paused one | 79% | 0 | 1.3 and 1.5 s | |
+| Eighteen nodes on five cores at 1,800 a second: a region, away for 20 s | 76% | 0 | 2.1 s | Home after 11 s. At worst 81% of ranges had a lease |
+| The same on four cores | 89% | 65 | 10 s, the timeout | Home after 40 s. At worst 72% had a lease, and a system lease was last missing after 33 s |
+
+A lease that is moving counts as missing in those shares. In earlier runs of 0.1 on five cores, 12% and 38% kept a lease, and on four cores 4%.
+
+Traces of the nine nodes on the busy machine show three things that remain.
+
+- A collection of garbage takes 200 to 500 ms on a saturated core, about every 2 s, and single turns of the loop then take up to 485 ms. That alone uses most of the target.
+- After such a turn the node's promises have lapsed, and it revives its leases all at once: 3,267 in half a second. Reviving only those that requests wait for was not tried.
+- Rounds lengthen by only 0.2 ms each, so they were still 4 ms long while turns took over 100 ms. Catching up then sends a batch in every turn.
+
+One node also served a third of its load for three seconds while its loop did little. No profile of that was taken.

@@ -1,6 +1,6 @@
 # A region's return at full load can overload the cluster for minutes
 
-**Found by** the fault suite. It is open, and its cause is not traced.
+**Found by** the fault suite. It is open. [Several of its causes have been traced and fixed](../returns.md).
 
 ## How it showed
 
@@ -18,7 +18,7 @@ already overloaded while the region was away, so they show what the bug can brea
 ## What is known
 
 Capacity is measured before the nodes flush or compact, so half of it may leave nothing for catching up. [Slowing compactions](../slow-bystanders.md#slowing-compactions-did-not-help)
-did not help. Nothing else has been tried.
+did not help. With those fixes one run lost no lease and failed no request, and had its leases home in 6.5 s. Eighteen nodes on four cores still fail requests.
 
 ## Test
 

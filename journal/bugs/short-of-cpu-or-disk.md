@@ -15,7 +15,8 @@ so many ranges would need about all of those cores for renewals alone. That is a
 
 **How it shows.** Five nodes share two cores at 3,800 requests a second. While one caught up on 80 MiB, p99 rose from 320 to 870 ms, and the worst wait was 1.9 s. No request failed.
 
-**Cause.** It was not traced. A leader slows its catching up of a follower when either reports strain, and requests may be waiting for the CPU before that. No fix was tried.
+**Cause.** It was not traced. A leader slows its catching up of a follower when either reports strain, and requests may be waiting for the CPU before that. Since [catching up goes in paced batches](../returns.md), and requests have become cheaper, one run in the fault suite had a p99 of 190 ms.
+Of 13 more on a busy machine, five were within the limit of 400 ms, and the worst had 950 ms. No request failed.
 
 **Test.** `TestCatchingUpOnSharedCoresGivesWayToRequests`.
 
