@@ -45,8 +45,7 @@ func TestOverload(t *testing.T) {
 	// This client speaks gRPC and keeps no window, so the nodes must refuse it.
 	t.Run("alone", func(t *testing.T) {
 		var timer refusalTimer
-		windowless := client.Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(timer.intercept)}}
-		changes := flood(t, full, windowless, func(c cluster) { c.hold(t, floodFor) })
+		changes := flood(t, full, timer.windowless(), func(c cluster) { c.hold(t, floodFor) })
 		refusals := timer.taken()
 		t.Logf("%d refusals: p50 %v, p99 %v", len(refusals), round(refusals.percentile(50)), round(refusals.percentile(99)))
 		if len(refusals) == 0 {
@@ -62,21 +61,30 @@ func TestOverload(t *testing.T) {
 			t.Errorf("%d leases were lost, and none may be", changes.lost())
 		}
 	})
-	// This one is the usual client, which speaks in frames and keeps its backlog to itself.
 	t.Run("disk-pauses", func(t *testing.T) {
-		var firstShare int
-		changes := flood(t, full, client.Options{}, func(c cluster) {
-			seed := newSeed(t, "pauses")
-			first := must(drill.Hiccup(c.ctx, c.Lab, lab.StallDisk, floodFor, rand.New(rand.NewPCG(seed, 0))))(t)[0]
-			firstShare = confinedRanges() / 3 / len(must(c.InRegion(must(c.Node(first))(t).Region))(t))
-		})
-		// The first pause lasts 500 ms and comes before the node is overloaded, so that node may be
-		// replaced and get its leases back. The pauses together may cost no more than that.
-		nearZero := confinedRanges() / 100
-		if limit := nearZero + min(2*changes.lost(), 2*firstShare); changes.acquired > limit {
-			known.Failure(t, "flood-aftermath", fmt.Errorf("%d leases changed hands, and the limit is %d", changes.acquired, limit))
+		var timer refusalTimer
+		floodWithDiskPauses(t, full, timer.windowless())
+		if len(timer.taken()) == 0 {
+			t.Error("the nodes refused nothing")
 		}
 	})
+	// This one is the usual client, which speaks in frames and keeps its backlog to itself.
+	t.Run("usual-client", func(t *testing.T) { floodWithDiskPauses(t, full, client.Options{}) })
+}
+
+func floodWithDiskPauses(t *testing.T, capacity float64, opts client.Options) {
+	var firstShare int
+	changes := flood(t, capacity, opts, func(c cluster) {
+		seed := newSeed(t, "pauses")
+		first := must(drill.Hiccup(c.ctx, c.Lab, lab.StallDisk, floodFor, rand.New(rand.NewPCG(seed, 0))))(t)[0]
+		firstShare = confinedRanges() / 3 / len(must(c.InRegion(must(c.Node(first))(t).Region))(t))
+	})
+	// The first pause lasts 500 ms and comes before the node is overloaded, so that node may be
+	// replaced and get its leases back. The pauses together may cost no more than that.
+	nearZero := confinedRanges() / 100
+	if limit := nearZero + min(2*changes.lost(), 2*firstShare); changes.acquired > limit {
+		known.Failure(t, "flood-aftermath", fmt.Errorf("%d leases changed hands, and the limit is %d", changes.acquired, limit))
+	}
 }
 
 // flood overloads a new cluster for as long as meanwhile takes. It returns the lease changes.
@@ -154,6 +162,11 @@ func (c cluster) leaseChanges(t *testing.T) (last leaseChanges) {
 type refusalTimer struct {
 	mu    sync.Mutex // also guards each stream's sent
 	waits waits
+}
+
+// windowless returns the options of a client whose refusals are timed.
+func (r *refusalTimer) windowless() client.Options {
+	return client.Options{DialOptions: []grpc.DialOption{grpc.WithChainStreamInterceptor(r.intercept)}}
 }
 
 func (r *refusalTimer) taken() waits {
