@@ -79,16 +79,7 @@ func (s *Set) ExamineSelf() {
 	}
 	me.wallLead = lead
 
-	var walls []clock.Wall
-	for _, l := range s.Links {
-		if wall, ok := l.Wall(now); ok {
-			walls = append(walls, wall)
-		}
-	}
-	was := me.Time
-	if me.Time = health.Agree(s.loop.Now.Wall, walls); me.Time.Astray && !was.Astray {
-		s.loop.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.loop.Now.Wall.Sub(me.Time.Median))
-	}
+	s.compareClocks()
 
 	s.compareLateness()
 	s.judgeDelivery()
@@ -103,6 +94,21 @@ func (s *Set) ExamineSelf() {
 		me.restUntil = now.Add(restFor)
 	}
 	me.willing = me.Vetted && !leaving && !me.Disk.Slow(now) && now >= me.restUntil
+}
+
+// compareClocks sets this node's wall clock against those of the peers that it hears.
+func (s *Set) compareClocks() {
+	me, now := &s.Self, s.loop.Now.Mono
+	var walls []clock.Wall
+	for _, l := range s.Links {
+		if wall, ok := l.Wall(now); ok {
+			walls = append(walls, wall)
+		}
+	}
+	was := me.Time
+	if me.Time = health.Agree(s.loop.Now.Wall, walls); me.Time.Astray && !was.Astray {
+		s.loop.Logger.Error("this node's wall clock disagrees with most of its peers: giving its leases away", "ahead", s.loop.Now.Wall.Sub(me.Time.Median))
+	}
 }
 
 // Judge brings every node's condition up to date, and returns when the next could
@@ -137,6 +143,11 @@ func (s *Set) Judge() (next clock.Mono) {
 			next, hearsPeer = min(next, l.SilentAt(timesOut)), hearsPeer || l.Quiet(now) < workingPeer
 			me.SlowDisks = me.SlowDisks || l.Latest.Pace > 0
 		}
+	}
+	if !me.everKnewTime {
+		// It could win a lease before the next beat, and would judge request IDs by its own clock.
+		s.compareClocks()
+		s.PublishTime()
 	}
 	next = min(next, s.spreadNews())
 	s.Published.progress.Store(int64(me.Disk.Progress()))
