@@ -198,6 +198,9 @@ func (s *Service) bury(proof *ranges.Descriptor) {
 		return
 	}
 	removed := func(m *state.Remnant) bool {
+		if _, member := proof.On(s.loop.Node); member && stopped(m) {
+			return false // The range has not removed this node, and will send it a snapshot.
+		}
 		// Both halves of a split inherit the parent's replica IDs.
 		self, _ := m.State.Desc.On(s.loop.Node)
 		return proof.Generation > m.State.Desc.Generation && proof.Removed(self.ID)

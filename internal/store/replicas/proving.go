@@ -43,8 +43,11 @@ func (r *Replica) mayVote(member ranges.Replica) bool {
 }
 
 // answers reports whether a member can be expected to take part in an election. A node that is heard
-// may have no replica to vote with, and no room for one.
+// may have no replica to vote with, and no room for one. A copy takes no part until its peers have found it current.
 func (r *Replica) answers(member ranges.Replica) bool {
+	if l := r.Set.Peers.Links.Find(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
+		return false
+	}
 	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !slices.Contains(r.proving.replied, member.ID)
 	return r.Set.Peers.Hears(member) && !ignoresUs
 }
