@@ -30,7 +30,7 @@ Nine nodes shared eight cores, with the lab's round trips. Each row is one run, 
 | A leg bounds the round of purging, and does not test it | 2,500 | No gain by itself. The worst wait was 432 ms for 36 s, and then requests failed |
 | An overtaking write uses that summary too | 7,000 | 481 a second, and 71,005 of 84,000 failed |
 | A driver refuses a transaction at once if one of its groups is busy | 7,000 | 2,956 a second, and 4,175 failed |
-| The same | 2,500 | **2,494 a second for 50 s, through archiving.** None failed. The median was 101 ms, the p99 253 ms and the worst 372 ms |
+| The same | 2,500 | 2,494 a second for 50 s, through archiving. None failed. The median was 101 ms, the p99 253 ms and the worst 372 ms |
 
 The third row was a wrong guess. A purge did have to wait for every open leg, but the cause was that each of its keys was compared with each of those legs. The change stays, since it spares the account a pause.
 
@@ -38,6 +38,18 @@ The last collapse had another cause. The fee account refused prepares, after the
 with work that came to nothing. On cores that other work shared, that began at 2,500 a second too, once waits passed half a second. Refusing before any step is sent costs almost nothing.
 
 No single cost now stands out in a node's profile: evaluating steps takes 23%, and the store's loop 16%.
+
+### That run did not repeat
+
+Three later runs, on a store that had changed again, were worse. So the target is not met steadily.
+
+| Offered | Result |
+|---|---|
+| 2,500 for 50 s | No wait passed 724 ms for 34 s. Then archiving began, and waits reached 19 s. 2,283 a second, and 8 failed |
+| 2,500 for 50 s | The same, from 33 s. 2,341 a second, and none failed |
+| 2,000 for 58 s, on the cluster of the run before | Waits reached 15 s from 26 s on, before this account was due to be archived. 1,018 a second, and 42,994 failed |
+
+The cause has not been found. One suspect is the driver's limit: a single late vote lowers it to 8, and callers' retries may keep some vote late.
 
 ## Latency
 
@@ -49,7 +61,7 @@ These are single runs at 100 a second, before the changes above, with the payer 
 | Central | 135 ms | 136 ms | 145 ms |
 | West | 255 ms | 257 ms | 288 ms |
 
-So each misses its target, by 1 to 4 ms. The first run began just after the cluster had formed.
+The first run began just after the cluster had formed. On the later store the medians were 84 and 80 ms for east, 141 ms and 258 ms. So each misses its target, by 1 to 9 ms.
 
 ## The check
 
