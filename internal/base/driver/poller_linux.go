@@ -98,8 +98,10 @@ func (p *poller) events() []event {
 func (p *poller) collect() bool {
 	for full := true; full; {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.sockets), uintptr(unsafe.Pointer(&p.buffer)), uintptr(len(p.buffer)), 0, 0, 0)
-		if errno != 0 {
-			panic(os.NewSyscallError("epoll_pwait", errno)) // With no timeout, only a bad argument makes it fail.
+		if errno == unix.EINTR {
+			continue
+		} else if errno != 0 {
+			panic(os.NewSyscallError("epoll_pwait", errno)) // Only a bad argument makes it fail.
 		}
 		for _, e := range p.buffer[:n] {
 			p.found = append(p.found, event{fd: int(e.Fd), ended: e.Events&^unix.EPOLLIN != 0})
