@@ -21,6 +21,13 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
 | [admission](admission.md) | One fair queue, metered work, and a limit on writes in flight |
+| [windows](windows.md) | A backlog waits in the client, and seven controls go. Floods, and 10,000 clients |
+| [heirs-by-capacity](heirs-by-capacity.md) | How a node measures its room, how followers agree on a successor, and why leases now seldom move |
+| [election-storms](election-storms.md) | Where a failover's time goes, relayed entries, quicker moves, and two ways of ordering elections that did not help |
+| [slow-is-not-dead](slow-is-not-dead.md) | Why load no longer lengthens a timeout or sends clients away, and which control loops between nodes stay |
+| [returns](returns.md) | Why a region's return hurt more than its loss, the repairs that fed a lag, and what still misses the target |
+| [flow-control](flow-control.md) | Quotas for leaders, which were built and showed no gain |
+| [packets-to-peers](packets-to-peers.md) | One connection for both directions, hurrying one follower, and what an idle node spends |
 | [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
 | [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
@@ -34,6 +41,12 @@ their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for 
 | [one-loop](one-loop.md) | One event loop for every range on a node |
 | [splitting-the-store](splitting-the-store.md) | Twelve packages in place of one type, checked by unchanged traces |
 | [transactions](transactions.md) | Where parts are stored, why every answer takes two phases, the queue of waiters, and timestamps |
+| [driver](driver.md) | One goroutine polls, runs requests and answers, and the goroutine that syncs turns the loop. Half the CPU was missed |
+| [request-arenas](request-arenas.md) | Messages are reused, and keys never are. It halves allocations, and saves little CPU |
+| [busy-lists](busy-lists.md) | A cache of entries alone collapses on a narrow connection; sharing reads fixes it; separate connections lost |
+| [paced-sweeps](paced-sweeps.md) | Archiving paced by bytes, and why one merchant still takes more than a core |
+| [tails](tails.md) | Tails of lists in the engine, and the staircase of request IDs in level 0 |
+| [huge-pages](huge-pages.md) | Why huge pages failed before, and making them in the background |
 | [rounds](rounds.md) | Syncing and sending in rounds, to save CPU |
 | [plain-frames](plain-frames.md) | Taking frames between nodes off gRPC |
 | [bad-links](bad-links.md) | Large entries, silent connections, dead name servers, and turning clients away |
