@@ -56,9 +56,11 @@ func TestACallerTellsOfAThirdNodeThatWentBack(t *testing.T) {
 		a.cfg.Party = func(of ranges.NodeID) rules.Party {
 			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: {Process: c.written}}[of]}
 		}
+		b.servers.Stop(0) // Its goroutines read the configuration.
 		b.cfg.Party = func(of ranges.NodeID) rules.Party {
 			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: saw}[of]}
 		}
+		b.serve()
 		must(t, a.checkMember(handshake{cluster: "c", from: 3, to: 1, caller: rules.Party{History: c.third}}))
 		a.Send(2, []byte("frame"))
 		if b.expect(t, []byte("frame")); b.misled.Load() != c.want {
