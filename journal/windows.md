@@ -66,9 +66,19 @@ much the slowest, for a reason that was not traced. So **the later runs were pro
 | 0.3, two early runs | 120 | 65%, 66% | 73%, 70% | 10,019, 21,064 | over 9 s | 0 |
 | 0.3 | 120, of which the flood is 0.2's | 113% | 125% | 6,448 | 3.6 s | 0 |
 
-**The targets are not met with 120 clients.** They are 90% of both, no steady request failed, and normal service after 3 s.
+The last three runs were on a machine whose other cores were overloaded, at three times the 18,300 a second that had just been measured there:
 
-The cause is replication. In the traced runs, the nodes that had CPU served 5,000 to 9,000 requests a second, and their writes left a node of the central region
+| Clients | Goodput | Writes | Steady requests failed | Normal after | Leases lost |
+|---|---|---|---|---|---|
+| 6 | 113% | 114% | 4,431 | over 9 s | 0 |
+| 120, two runs | 47%, 61% | 66%, 101% | 35,216, 69,917 | over 9 s | 539, 1,557 |
+
+Why those leases were lost was not traced. Four earlier floods from 120 clients on that machine lost none. Three of them were before busy nodes
+[gave up their longer timeout](judged-by-work.md), which is the first thing to check.
+
+**The targets are not met,** but for one run with six clients. They are 90% of both, no steady request failed, no lease lost, and normal service after 3 s.
+
+The failed requests come from replication. In the traced runs, the nodes that had CPU served 5,000 to 9,000 requests a second, and their writes left a node of the central region
 with its applier up to 1.1 s behind. That node's gate was shut for most of each second. Its own callers' writes then filled their windows, so it served as few as 100 to 500
 requests a second. Nothing tells a leader to slow down for one follower.
 
