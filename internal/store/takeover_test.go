@@ -7,7 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/wire"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
@@ -18,7 +18,7 @@ func askAbout(holder *node, voters ...*node) {
 		q := r.Question()
 		q.Term++
 		q.About = holder.Replicas.Get(theRange).Subject()
-		r.Takeover.Inquiry = vouch.Inquiry{Question: q}
+		r.Takeover.Inquiry = support.Inquiry{Question: q}
 		r.TakeQuestion(q)
 	}
 }
@@ -37,11 +37,11 @@ func TestQuestionEndsOneLeaseOfAHolderThatIsStillHeard(t *testing.T) {
 		t.Errorf("with one voter of two left, the holder serves %v, and the other's answer is due in %v", holder.Replicas.Leases(), due.Sub(c.now.Mono))
 	}
 	askAbout(holder, c.other(first))
-	c.advance(vouch.MaxLength)
+	c.advance(support.MaxLength)
 	if held := holder.Replicas.Leases(); len(held) != 1 || held[0].Desc.ID == theRange || holder.Peers.Epoch != epoch {
 		t.Errorf("the holder serves %v, and has seen %d new streaks", held, holder.Peers.Epoch-epoch)
 	}
-	var note vouch.Note
+	var note support.Note
 	c.must(note.Decode(new(wire.NewReader(first.Peers.Links.Find(holder.loop.Node).Heartbeats.AppendNote(nil, holder.loop.Process, c.now.Mono)))))
 	if names := note.Promise.Names; len(names) > 0 || note.Promise.Streak == 0 {
 		t.Errorf("promises still name %v", names)
@@ -59,7 +59,7 @@ func TestAnswersArriveWithTheVotes(t *testing.T) {
 			return n != holder && leader.Tenure != nil
 		})
 	})
-	promised := leader.Set.Peers.Links.Find(holder.loop.Node).Heard().Add(vouch.MaxLength)
+	promised := leader.Set.Peers.Links.Find(holder.loop.Node).Heard().Add(support.MaxLength)
 	if free := leader.Free(); free < promised || free > promised.Add(3*step) {
 		t.Errorf("the lease is free %v after the leader's own promise runs out", free.Sub(promised))
 	}
@@ -80,10 +80,10 @@ func TestNodeThatHasJustStartedWaitsOutTheLongestPromise(t *testing.T) {
 	_, n := newCluster(t, voters(1)...)
 	r := n.Replicas.Get(theRange)
 	q := r.Question()
-	q.About = vouch.Subject{Node: 9, Process: 1}
-	r.Takeover.Inquiry = vouch.Inquiry{Question: q}
+	q.About = support.Subject{Node: 9, Process: 1}
+	r.Takeover.Inquiry = support.Inquiry{Question: q}
 	r.TakeQuestion(q)
-	if got := r.Takeover.Inquiry.Due(r.Self).Sub(n.Peers.Self.StartedAt); got != vouch.MaxLength {
-		t.Errorf("it vouches for a stranger for %v from its start", got)
+	if got := r.Takeover.Inquiry.Due(r.Self).Sub(n.Peers.Self.StartedAt); got != support.MaxLength {
+		t.Errorf("it supports a stranger for %v from its start", got)
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // agreed is what all nodes of each wire version take for granted of each other. A released
@@ -33,7 +33,7 @@ later kinds wait for cluster version 3
 
 func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
 	var got strings.Builder
-	fmt.Fprintln(&got, "\npromises", vouch.MaxLength, "stasis", lease.Stasis)
+	fmt.Fprintln(&got, "\npromises", support.MaxLength, "stasis", lease.Stasis)
 	// Every replica still decides the logged requests of format 1 for itself.
 	fmt.Fprintln(&got, "requests", batch.MaxKeyBytes, batch.MaxValueBytes, batch.MaxRequestBytes, batch.MaxOps, batch.MaxConditions,
 		batch.MaxDepth, batch.MaxSplices, batch.MaxSpliceWidth, batch.MaxFields, batch.IDLifetime)

@@ -26,7 +26,7 @@ const (
 	// seconds late keep coming in order, and prove nothing about the present.
 	staleEcho = Silence + slowRoundTrip
 
-	// Over a round trip longer than UsableTrip, vouching runs out before it can be
+	// Over a round trip longer than UsableTrip, support runs out before it can be
 	// renewed. A peer is Distant after distantAfter with no quicker one, which is
 	// Silence and the round trip that ends a hiccup.
 	UsableTrip   = 400 * time.Millisecond

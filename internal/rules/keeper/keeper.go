@@ -4,7 +4,7 @@
 // Decisions are pure functions of what one replica and its node know. The caller
 // carries them out, asks again when the answer says to, and asks at once when the
 // range's leader or lease changes or a peer's condition does. Nothing here affects
-// safety, which packages lease and vouch decide, except that Acquire waits for Range.Free.
+// safety, which packages lease and support decide, except that Acquire waits for Range.Free.
 package keeper
 
 import (
@@ -154,7 +154,7 @@ const (
 	Renew
 	AbortMove
 	Acquire
-	// Ask asks whether the last holder has given up, or is no longer vouched for.
+	// Ask asks whether the last holder has given up, or is no longer supported.
 	Ask
 	Campaign
 	Move

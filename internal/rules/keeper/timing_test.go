@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 func TestTimingsRelate(t *testing.T) {
@@ -29,15 +29,15 @@ func TestTimingsRelate(t *testing.T) {
 		{"a hiccup, with a beat on either side, elects nobody", hiccup + 2*health.Beat, health.Silence},
 		{"every follower backs the first to notice", deposeAfter + 2*health.Beat + trip, health.Silence},
 		{"and none does between two heartbeats", 2*health.Beat + trip, deposeAfter},
-		{"a deaf leader's last entry arrives before any election", max(deposeAfter, vouch.Counted(vouch.MaxLength)) + health.Beat + trip, health.Silence},
+		{"a deaf leader's last entry arrives before any election", max(deposeAfter, support.Counted(support.MaxLength)) + health.Beat + trip, health.Silence},
 		{"followers replace a leader before it steps down", health.Silence + stagger + ElectionTime, resignAfter},
 		{"a pre-vote arrives before the next follower's turn", trip / 2, stagger},
 		{"an election fits in ElectionTime", 2*trip + trip/2, ElectionTime},
 		{"a new leader can commit twice within the shortest grace", 2 * trip, systemTiming.Grace / 2},
-		{"a promise reaches an idle holder before the last runs out", 3*health.Beat + trip, vouch.Counted(vouch.MaxLength)},
+		{"a promise reaches an idle holder before the last runs out", 3*health.Beat + trip, support.Counted(support.MaxLength)},
 		{"a hiccup of 200 ms, just before a quick heartbeat, elects nobody", 200*time.Millisecond + health.QuickBeat, health.MinTimeout},
-		{"a short promise reaches its holder before the last runs out", 2*health.QuickBeat + trip, vouch.Counted(health.MinTimeout)},
-		{"a crash is over in 1.5 s", vouch.MaxLength + trip/2 + trip, 1500 * time.Millisecond},
+		{"a short promise reaches its holder before the last runs out", 2*health.QuickBeat + trip, support.Counted(health.MinTimeout)},
+		{"a crash is over in 1.5 s", support.MaxLength + trip/2 + trip, 1500 * time.Millisecond},
 		{"a release, a hand-over, a vote and an append fit in MoveTime", 3 * trip, MoveTime(trip)},
 		{"a busy holder looks again by the time that it has settled", placeEvery, settle},
 	} {

@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // Kind says what a message asks or answers. The numbers are the wire format.
@@ -37,7 +37,7 @@ const (
 	Gone
 	// Doubt tells the leader of Term that another replica is campaigning.
 	Doubt
-	// Question asks the receiver to stop vouching for About. A Vote may ask the same.
+	// Question asks the receiver to stop supporting About. A Vote may ask the same.
 	Question
 	// Answer says that after Wait, About will count none of the sender's promises. Its Term
 	// is the question's.
@@ -93,7 +93,7 @@ type Message struct {
 	Term     uint64
 	Haste    Haste
 	// About is set in a Vote, a Question or an Answer, and Wait in an Answer.
-	About vouch.Subject
+	About support.Subject
 	Wait  time.Duration
 	// Claim is that of the sender's node. It is not encoded: the receiver takes it from the frame.
 	Claim proof.Claim
@@ -254,7 +254,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		}
 	}
 	// Raft skips its term checks for term 0.
-	if m.Kind < Append || m.Kind > Relay || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > vouch.MaxLength {
+	if m.Kind < Append || m.Kind > Relay || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > support.MaxLength {
 		r.Fail()
 	}
 	return r.Err()

@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
@@ -59,7 +59,7 @@ func FuzzMessage(f *testing.F) {
 		case AppendReply:
 			m.reject, m.hint = true, 8
 		case Vote, Question, Answer:
-			m.About, m.Wait = vouch.Subject{Node: 3, Process: 6}, vouch.MaxLength
+			m.About, m.Wait = support.Subject{Node: 3, Process: 6}, support.MaxLength
 		case Aside:
 			m.SetAside(10, []byte("lookups"))
 		default:

@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 const (
@@ -37,9 +37,9 @@ type Link struct {
 	peer      ranges.ProcessID
 	dataUntil clock.Mono
 
-	giver vouch.Giver
+	giver support.Giver
 	// streak is the peer's latest for this process, or nil.
-	streak *vouch.Streak
+	streak *support.Streak
 
 	detector health.Detector
 	// given is the length of the peer's latest promise, and so about its timeout for this node.
@@ -171,7 +171,7 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 		// quick beats of it are gone before the next arrives.
 		length := max(l.detector.Timeout(), 2*trip)
 		if m.ending {
-			length = vouch.MaxLength
+			length = support.MaxLength
 		}
 		if now.Mono < l.dataUntil {
 			l.giver.Heartbeat(m.from, m.sent, now.Mono, now.Mono, length-age)
@@ -188,43 +188,43 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 	return routine
 }
 
-// Vouch gives a long promise for a heartbeat in a frame's header, and reports whether it is new.
-func (l *Link) Vouch(process ranges.ProcessID, sent clock.Time, arrived, now clock.Mono) bool {
+// Support gives a long promise for a heartbeat in a frame's header, and reports whether it is new.
+func (l *Link) Support(process ranges.ProcessID, sent clock.Time, arrived, now clock.Mono) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.giver.Heartbeat(process, sent, arrived, now, vouch.MaxLength)
+	return l.giver.Heartbeat(process, sent, arrived, now, support.MaxLength)
 }
 
-// Ask is vouch.Giver.Ask.
-func (l *Link) Ask(q vouch.Question, now clock.Mono) (until clock.Mono, named bool) {
+// Ask is support.Giver.Ask.
+func (l *Link) Ask(q support.Question, now clock.Mono) (until clock.Mono, named bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.giver.Ask(q, now)
 }
 
-// Settle is vouch.Giver.Settle.
-func (l *Link) Settle(process ranges.ProcessID, r vouch.Receipt) []vouch.Question {
+// Settle is support.Giver.Settle.
+func (l *Link) Settle(process ranges.ProcessID, r support.Receipt) []support.Question {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.giver.Settle(process, r)
 }
 
-// AppendNote encodes the part in vouching of a frame for the peer's process.
+// AppendNote encodes the part in the support protocol of a frame for the peer's process.
 func (l *Link) AppendNote(buf []byte, peer ranges.ProcessID, now clock.Mono) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return (&vouch.Note{Promise: l.giver.Promise(peer, now), Receipt: l.streak.Receipt(peer)}).Encode(buf)
+	return (&support.Note{Promise: l.giver.Promise(peer, now), Receipt: l.streak.Receipt(peer)}).Encode(buf)
 }
 
-// Unnoted is vouch.Streak.Unnoted.
-func (l *Link) Unnoted(giver ranges.ProcessID, p *vouch.Promise) []vouch.Name {
+// Unnoted is support.Streak.Unnoted.
+func (l *Link) Unnoted(giver ranges.ProcessID, p *support.Promise) []support.Name {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.streak.Unnoted(giver, p)
 }
 
-// Take is vouch.Streak.Take. Only the goroutine that acts on names may call it.
-func (l *Link) Take(giver ranges.ProcessID, p *vouch.Promise, latest *vouch.Epoch) *vouch.Streak {
+// Take is support.Streak.Take. Only the goroutine that acts on names may call it.
+func (l *Link) Take(giver ranges.ProcessID, p *support.Promise, latest *support.Epoch) *support.Streak {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.streak = l.streak.Take(giver, p, latest)

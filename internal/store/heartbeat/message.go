@@ -6,7 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // message is one quick heartbeat.
@@ -23,7 +23,7 @@ type message struct {
 	serving, ending bool
 	// suspects lists the peers that the sender has not heard from lately.
 	suspects []ranges.NodeID
-	note     vouch.Note
+	note     support.Note
 }
 
 func (m *message) encode(buf []byte) []byte {

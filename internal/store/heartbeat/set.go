@@ -19,7 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 const (
@@ -40,7 +40,7 @@ type Config struct {
 	Stalled func(now clock.Mono) time.Duration
 	// Unusual is given a promise that starts a streak or names a range, which only the loop
 	// may take. Resumed is called when a promise has come after all earlier ones ran out.
-	Unusual func(from ranges.NodeID, giver ranges.ProcessID, p *vouch.Promise)
+	Unusual func(from ranges.NodeID, giver ranges.ProcessID, p *support.Promise)
 	Resumed func()
 }
 
@@ -83,7 +83,7 @@ func (s *Set) Add(node ranges.NodeID) *Link {
 	return l
 }
 
-// Remove forgets a link, unless it still vouches for its peer. It reports whether it did.
+// Remove forgets a link, unless it still supports its peer. It reports whether it did.
 func (s *Set) Remove(l *Link, now clock.Mono) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // pair is a holder and a voter that share a clock, and whose heartbeats arrive at once.
@@ -21,8 +21,8 @@ type pair struct {
 type end struct {
 	*Set
 	link   *Link
-	streak *vouch.Streak
-	epoch  vouch.Epoch
+	streak *support.Streak
+	epoch  support.Epoch
 	sent   int
 	// These are its faults.
 	deaf, paused bool
@@ -56,7 +56,7 @@ func (p *pair) join(e *end, id ranges.NodeID, other *end, otherID ranges.NodeID)
 			}
 			return now.Sub(e.stalledAt)
 		},
-		Unusual: func(_ ranges.NodeID, giver ranges.ProcessID, promise *vouch.Promise) {
+		Unusual: func(_ ranges.NodeID, giver ranges.ProcessID, promise *support.Promise) {
 			e.streak = e.link.Take(giver, promise, &e.epoch)
 		},
 	})
@@ -75,7 +75,7 @@ func (p *pair) run(length time.Duration) {
 	}
 }
 
-func (p *pair) vouchedFor() bool { return p.holder.streak.Counts(p.now, stamp.Stamp{}) }
+func (p *pair) supported() bool { return p.holder.streak.Counts(p.now, stamp.Stamp{}) }
 
 func (p *pair) timedOut() bool {
 	quiet, _ := p.voter.link.Quiet(p.now.Mono)
@@ -98,16 +98,16 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 		p.run(200 * time.Millisecond)
 		hasty := p.timedOut()
 		harm(p, false)
-		if p.run(15 * health.QuickBeat); hasty || !p.vouchedFor() || p.holder.epoch != 1 {
-			t.Errorf("%s for 200 ms: timed out %t, vouched for %t, in streak %d", name, hasty, p.vouchedFor(), p.holder.epoch)
+		if p.run(15 * health.QuickBeat); hasty || !p.supported() || p.holder.epoch != 1 {
+			t.Errorf("%s for 200 ms: timed out %t, supported %t, in streak %d", name, hasty, p.supported(), p.holder.epoch)
 		}
 
 		p = newPair(t)
 		harm(p, true)
 		p.run(health.MinTimeout + 3*health.QuickBeat)
-		until, _ := p.voter.link.Ask(vouch.Question{About: vouch.Subject{Node: 1, Process: 1}}, p.now.Mono)
-		if !p.timedOut() || p.vouchedFor() || until > p.now.Mono {
-			t.Errorf("%s for good: timed out %t, vouched for %t, and promised %v more", name, p.timedOut(), p.vouchedFor(), until.Sub(p.now.Mono))
+		until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
+		if !p.timedOut() || p.supported() || until > p.now.Mono {
+			t.Errorf("%s for good: timed out %t, supported %t, and promised %v more", name, p.timedOut(), p.supported(), until.Sub(p.now.Mono))
 		}
 	}
 }
@@ -115,8 +115,8 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 func TestNoPromiseOutlastsTheDataConnection(t *testing.T) {
 	p := newPair(t)
 	p.voter.link.Accept(1, p.now.Mono)
-	if p.run(health.MinTimeout + health.QuickBeat); p.vouchedFor() {
-		t.Error("the holder is still vouched for")
+	if p.run(health.MinTimeout + health.QuickBeat); p.supported() {
+		t.Error("the holder is still supported")
 	}
 }
 
@@ -131,7 +131,7 @@ func TestAPauseOfItsOwnTimesNobodyOut(t *testing.T) {
 func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 	p := newPair(t)
 	p.run(linger - time.Second + 2*health.QuickBeat)
-	if until, _ := p.voter.link.Ask(vouch.Question{About: vouch.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
+	if until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
 		t.Errorf("the last promises end in %v, before frames can take over", until.Sub(p.now.Mono))
 	}
 	p.run(askedFor + endingFor + health.Beat)

@@ -6,12 +6,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // A frame is one byte that says whether it is urgent, a health.Header, a
-// vouch.Note, and any number of messages. The two kinds for the time hold a TimeFrame instead.
+// support.Note, and any number of messages. The two kinds for the time hold a TimeFrame instead.
 const (
 	routineFrame byte = iota
 	urgentFrame
@@ -30,7 +30,7 @@ const hasClaim byte = 0x80
 func (s *Set) Receive(a Arrival) {
 	r := wire.NewReader(a.frame[1:])
 	var header health.Header
-	var note vouch.Note
+	var note support.Note
 	var claim proof.Claim
 	if header.Decode(&r) == nil && note.Decode(&r) == nil && a.frame[0]&hasClaim != 0 {
 		claim = proof.ReadClaim(&r)

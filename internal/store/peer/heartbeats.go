@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/heartbeat"
 )
 
@@ -19,7 +19,7 @@ const loopSlack = health.Silence - health.MinTimeout
 func (s *Set) newHeartbeats() *heartbeat.Set {
 	return heartbeat.NewSet(heartbeat.Config{
 		Process: s.loop.Process, Clock: s.loop.Clock, Prefix: heartbeatFrame, Send: s.loop.Network.SendHeartbeat, Stalled: s.stalled,
-		Unusual: func(from ranges.NodeID, giver ranges.ProcessID, p *vouch.Promise) {
+		Unusual: func(from ranges.NodeID, giver ranges.ProcessID, p *support.Promise) {
 			s.loop.Post(func() {
 				if l := s.Links.Find(from); l != nil && l.Latest.Process == giver {
 					s.takePromise(l, giver, p)

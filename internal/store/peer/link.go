@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/heartbeat"
 )
@@ -36,7 +36,7 @@ type Link struct {
 	gathering  gathering
 	Heartbeats *heartbeat.Link
 	// Streak is the peer's latest for this process, or nil.
-	Streak      *vouch.Streak
+	Streak      *support.Streak
 	CatchUp     CatchUpWindow
 	Whereabouts Whereabouts
 	// Claim is the one in the peer's latest frame.

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/heartbeat"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -27,7 +27,7 @@ type Set struct {
 	news       news
 	Claims     Claims
 	// Epoch counts the streaks of promises that peers have begun for this process.
-	Epoch vouch.Epoch
+	Epoch support.Epoch
 	// Planner has the node's load and capacity.
 	Planner balance.Planner
 
@@ -90,7 +90,7 @@ type Replicas interface {
 	ClaimChanged(node ranges.NodeID, succeeded bool)
 
 	// Settled says that q's subject counts none of this node's promises any more.
-	Settled(q vouch.Question)
+	Settled(q support.Question)
 	// Excepted says that a peer's promises do not cover a range in any term below the given one.
 	Excepted(node ranges.NodeID, id ranges.ID, term uint64)
 	// StreakChanged follows the start of a new streak of a peer's promises.

@@ -5,7 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // Whereabouts is what a node knows of the machine that one peer runs on.
@@ -35,7 +35,7 @@ func (w *Whereabouts) learn(process ranges.ProcessID, theirs, ours clock.Machine
 }
 
 // freezesWithUs reports whether the streak's promises are timed by this machine's clocks.
-func (w *Whereabouts) freezesWithUs(s *vouch.Streak) bool {
+func (w *Whereabouts) freezesWithUs(s *support.Streak) bool {
 	return w.Beside.Load() == uint64(s.Giver())
 }
 

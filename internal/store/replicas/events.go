@@ -6,7 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
@@ -81,7 +81,7 @@ func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
 }
 
 // Settled implements peer.Replicas.
-func (s *Set) Settled(q vouch.Question) {
+func (s *Set) Settled(q support.Question) {
 	if r := s.byID[q.Range]; r != nil {
 		r.answer(q, s.Loop.Now.Mono)
 	}

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
@@ -26,7 +26,7 @@ type Proposal struct {
 	position replica.Position
 	// at and epoch were read before the entry was proposed.
 	at    clock.Time
-	epoch vouch.Epoch
+	epoch support.Epoch
 	// A write has write and respond, and a split or membership change has done.
 	write   *serve.Evaluated
 	respond serve.RespondFunc

@@ -221,7 +221,7 @@ func (r *Replica) facts() *keeper.Range {
 	case t.Phase == keeper.Holding && t.extendedAt < s.Peers.Self.SteppedAt:
 		facts.Unservable = true
 	case t.Phase == keeper.Holding && (r.needsNewStreak() || len(r.missingNames()) > 0):
-		facts.RenewAt, facts.Unservable = s.Loop.Now.Mono, !t.vouchers.Majority(r.State.Desc, s.Loop.Now)
+		facts.RenewAt, facts.Unservable = s.Loop.Now.Mono, !t.supporters.Majority(r.State.Desc, s.Loop.Now)
 	}
 	facts.Lapses, facts.AcquiredAt, facts.MoveDeadline = max(t.serveUntil.Mono.Add(lease.Stasis), r.carriedUntil()), t.acquiredAt, t.moveDeadline
 	if t.Phase == keeper.Moving && s.Peers.Reaches(r.Member(r.Keeping.sentTo).Node) {

@@ -31,7 +31,7 @@ func (s *Set) Route(q serve.Request) {
 	// trip. From a leader that is cut off, that would only make its outcome unknown. A range
 	// takes writes with no grant from then until the engine has the writes that it inherited.
 	if p := r.Door.Pipeline.Load(); p != nil && q.Shape.Writes && q.Shape.In(p.Desc.Span) &&
-		(serving || g == nil && r.vouchersThrough(s.Peers.Epoch).Majority(r.State.Desc, s.Loop.Now)) {
+		(serving || g == nil && r.supportersThrough(s.Peers.Epoch).Majority(r.State.Desc, s.Loop.Now)) {
 		r.write(p, q)
 		return
 	}

@@ -4,21 +4,21 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // streakOf returns the member's latest streak, or nil if a leader may not count it.
-func (r *Replica) streakOf(member ranges.Replica) *vouch.Streak {
+func (r *Replica) streakOf(member ranges.Replica) *support.Streak {
 	if l := r.Set.Peers.Links.Find(member.Node); l != nil && !r.namedBy(member.Node) {
 		return l.Streak
 	}
 	return nil
 }
 
-// vouchersThrough returns the range's present streaks that were learned of by the given epoch.
-func (r *Replica) vouchersThrough(epoch vouch.Epoch) *peer.Vouchers {
-	v := &peer.Vouchers{Self: r.Self, Doubts: r.Doubts()}
+// supportersThrough returns the range's present streaks that were learned of by the given epoch.
+func (r *Replica) supportersThrough(epoch support.Epoch) *peer.Supporters {
+	v := &peer.Supporters{Self: r.Self, Doubts: r.Doubts()}
 	for _, member := range r.State.Desc.Replicas {
 		if streak := r.streakOf(member); streak != nil && streak.Epoch <= epoch {
 			v.Add(member.ID, r.Set.Peers.Links.Find(member.Node))
@@ -29,8 +29,8 @@ func (r *Replica) vouchersThrough(epoch vouch.Epoch) *peer.Vouchers {
 
 // recount follows a change in which streaks a leader may count, or in what they are worth.
 func (r *Replica) recount() {
-	if t := r.Tenure; t != nil && t.vouchers != nil {
-		t.vouchers = r.vouchersThrough(t.provenIn)
+	if t := r.Tenure; t != nil && t.supporters != nil {
+		t.supporters = r.supportersThrough(t.provenIn)
 		r.PublishGrant()
 	}
 }
@@ -50,8 +50,8 @@ func (r *Replica) uncounted() bool {
 // CPU that promises lapse. Both are bad times to renew every lease, so a user range waits if it can.
 func (r *Replica) needsNewStreak() bool {
 	t := r.Tenure
-	majority := func(through vouch.Epoch) bool {
-		return r.vouchersThrough(through).Majority(r.State.Desc, r.Set.Loop.Now)
+	majority := func(through support.Epoch) bool {
+		return r.supportersThrough(through).Majority(r.State.Desc, r.Set.Loop.Now)
 	}
 	switch {
 	case !r.uncounted():

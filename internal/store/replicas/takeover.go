@@ -6,7 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
@@ -16,23 +16,23 @@ type Takeover struct {
 	// standsIn is the term that the keeper's latest campaign would stand in. A campaign
 	// that follows a release asks nothing.
 	standsIn uint64
-	Inquiry  vouch.Inquiry
+	Inquiry  support.Inquiry
 	// names lists the nodes whose promises have excepted this range.
 	names []naming
 	// doubtedAt is when a leader last heard that another replica is campaigning.
 	doubtedAt clock.Mono
 }
 
-// naming says that node does not vouch for this replica in any term below term.
+// naming says that node does not support this replica in any term below term.
 type naming struct {
 	node ranges.NodeID
 	term uint64
 }
 
 // Subject returns the process that holds the applied lease.
-func (r *Replica) Subject() vouch.Subject {
+func (r *Replica) Subject() support.Subject {
 	holder := r.State.Lease.Holder
-	return vouch.Subject{Node: r.Member(holder.Replica).Node, Process: holder.Process}
+	return support.Subject{Node: r.Member(holder.Replica).Node, Process: holder.Process}
 }
 
 // holderHasStopped reports whether the applied lease's holder is known to serve no more.
@@ -48,8 +48,8 @@ func (r *Replica) speaksForHolder(process ranges.ProcessID) bool {
 }
 
 // Question returns what a replica that has stood in the present term wants to know.
-func (r *Replica) Question() vouch.Question {
-	return vouch.Question{Range: r.State.Desc.ID, Term: r.Group.Standing().Term, Asker: r.Self, About: r.Subject()}
+func (r *Replica) Question() support.Question {
+	return support.Question{Range: r.State.Desc.ID, Term: r.Group.Standing().Term, Asker: r.Self, About: r.Subject()}
 }
 
 // Free returns when the applied lease's holder is sure to have stopped serving. The lease's
@@ -68,7 +68,7 @@ func (r *Replica) Free() clock.Mono {
 // inquire starts to gather answers about the applied lease's holder, with this replica's own.
 func (r *Replica) inquire() {
 	if q := r.Question(); r.Takeover.Inquiry.Question != q {
-		r.Takeover.Inquiry = vouch.Inquiry{Question: q}
+		r.Takeover.Inquiry = support.Inquiry{Question: q}
 		r.TakeQuestion(q)
 	}
 }
@@ -98,26 +98,26 @@ func (r *Replica) askVoters() {
 
 // receiveTakeover takes the part of any message that concerns a takeover.
 func (r *Replica) receiveTakeover(m *consensus.Message) {
-	switch q := (vouch.Question{Range: m.Range, Term: m.Term, About: m.About}); {
+	switch q := (support.Question{Range: m.Range, Term: m.Term, About: m.About}); {
 	case m.Kind == consensus.Answer:
 		q.Asker = r.Self
 		r.hearAnswer(q, m.From, r.Set.Loop.Now.Mono.Add(m.Wait))
 	case m.Kind == consensus.Doubt:
 		r.doubt()
-	case m.About != vouch.Subject{}:
+	case m.About != support.Subject{}:
 		q.Asker = m.From
 		r.TakeQuestion(q)
 	}
 }
 
-// TakeQuestion stops vouching for q's subject in this range, and says when that takes effect.
-func (r *Replica) TakeQuestion(q vouch.Question) {
+// TakeQuestion stops supporting q's subject in this range, and says when that takes effect.
+func (r *Replica) TakeQuestion(q support.Question) {
 	s := r.Set
-	if q.About == (vouch.Subject{Node: s.Loop.Node, Process: s.Loop.Process}) {
+	if q.About == (support.Subject{Node: s.Loop.Node, Process: s.Loop.Process}) {
 		return // A holder counts itself, so it answers only by leaving its term.
 	}
 	// An earlier process of ours may have promised anything to anyone just before we started.
-	due := s.Peers.Self.StartedAt.Add(vouch.MaxLength)
+	due := s.Peers.Self.StartedAt.Add(support.MaxLength)
 	if l := s.Peers.Links.Find(q.About.Node); l != nil {
 		until, named := l.Heartbeats.Ask(q, s.Loop.Now.Mono)
 		due, l.Out.Prompt = max(due, until), l.Out.Prompt || named
@@ -127,7 +127,7 @@ func (r *Replica) TakeQuestion(q vouch.Question) {
 
 // answer tells the asker that from the time due, q's subject counts none of this node's
 // promises. The asker times the wait from when the answer arrives, which is never too soon.
-func (r *Replica) answer(q vouch.Question, due clock.Mono) {
+func (r *Replica) answer(q support.Question, due clock.Mono) {
 	if q.Asker == r.Self {
 		r.hearAnswer(q, r.Self, due)
 		return
@@ -138,7 +138,7 @@ func (r *Replica) answer(q vouch.Question, due clock.Mono) {
 	})
 }
 
-func (r *Replica) hearAnswer(q vouch.Question, voter ranges.ReplicaID, due clock.Mono) {
+func (r *Replica) hearAnswer(q support.Question, voter ranges.ReplicaID, due clock.Mono) {
 	if r.Takeover.Inquiry.Hear(q, voter, due) && r.Tenure != nil && r.Tenure.Phase <= keeper.Vacant {
 		r.Poke()
 	}

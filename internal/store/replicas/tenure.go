@@ -13,7 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -38,9 +38,9 @@ type Tenure struct {
 	// serveUntil rests on the latest extension that has applied.
 	serveUntil clock.Time
 	// proposedIn and provenIn are the epochs of the latest entries to be proposed
-	// and to apply. vouchers has the streaks that were known by provenIn.
-	proposedIn, provenIn vouch.Epoch
-	vouchers             *peer.Vouchers
+	// and to apply. supporters has the streaks that were known by provenIn.
+	proposedIn, provenIn support.Epoch
+	supporters           *peer.Supporters
 	// pingedAt is when the last holder was last asked whether it has given up.
 	pingedAt clock.Mono
 	// extendedAt is when the latest extension was proposed.
@@ -104,7 +104,7 @@ func (r *Replica) PublishGrant() {
 		r.Door.Grant.Store(nil)
 		return
 	}
-	g := &serve.Grant{Desc: r.State.Desc, Sequence: r.State.Lease.Sequence, Until: t.serveUntil, Vouchers: t.vouchers, Lost: r.State.Lost}
+	g := &serve.Grant{Desc: r.State.Desc, Sequence: r.State.Lease.Sequence, Until: t.serveUntil, Supporters: t.supporters, Lost: r.State.Lost}
 	if t.kept != nil {
 		g.Desc = t.kept
 	}
@@ -115,7 +115,7 @@ func (r *Replica) PublishGrant() {
 }
 
 // ask seeks proof that the last holder has stopped: its own word if it can be
-// reached, and otherwise its vouchers'.
+// reached, and otherwise its supporters'.
 func (r *Replica) ask() {
 	now, t := r.Set.Loop.Now.Mono, r.Tenure
 	r.askVoters()
@@ -238,9 +238,9 @@ func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *
 	if outcome.Prolonged {
 		t.serveUntil = lease.ServeUntil(p.at, c.Period.Length)
 	}
-	recount := t.vouchers == nil || p.epoch > t.provenIn || c.Kind == replica.Reconfigure
+	recount := t.supporters == nil || p.epoch > t.provenIn || c.Kind == replica.Reconfigure
 	if recount {
-		t.provenIn, t.vouchers = p.epoch, r.vouchersThrough(p.epoch)
+		t.provenIn, t.supporters = p.epoch, r.supportersThrough(p.epoch)
 		if r.needsNewStreak() {
 			r.Poke()
 		}

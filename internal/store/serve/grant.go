@@ -33,10 +33,10 @@ type Door struct {
 
 // Grant is leave to serve some keys for some time. Only its streaks change.
 type Grant struct {
-	Desc     *ranges.Descriptor
-	Sequence lease.Sequence
-	Until    clock.Time
-	Vouchers *peer.Vouchers
+	Desc       *ranges.Descriptor
+	Sequence   lease.Sequence
+	Until      clock.Time
+	Supporters *peer.Supporters
 	// Lost is the range's lost keys, as of a write that the engine has.
 	Lost *keys.Set
 }
@@ -46,12 +46,12 @@ type Grant struct {
 func (g *Grant) Valid(now clock.Time) bool { return g.validBy(now, stamp.Stamp{}) }
 
 func (g *Grant) validBy(now clock.Time, by stamp.Stamp) bool {
-	return g != nil && by.Later(now).Before(g.Until) && g.Vouchers.StampedMajority(g.Desc, now, by)
+	return g != nil && by.Later(now).Before(g.Until) && g.Supporters.StampedMajority(g.Desc, now, by)
 }
 
 // confirms is the check that follows a read which began under before.
 //
-// It loads the grant twice. The loop drops a voucher from the grant before it takes a
+// It loads the grant twice. The loop drops a supporter from the grant before it takes a
 // promise that names the range, so an unchanged grant shows that no such promise was counted.
 func (d *Door) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
 	after := d.Grant.Load()
@@ -59,7 +59,7 @@ func (d *Door) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
 		return false
 	}
 	again := d.Grant.Load()
-	return again != nil && again.Vouchers == after.Vouchers
+	return again != nil && again.Supporters == after.Supporters
 }
 
 // SampleClock reads this process's clock, for a caller that will stamp its reads.
@@ -136,7 +136,7 @@ func (s *Server) read(q *Request) bool {
 		s.answerRead(&read)
 	case !door.confirms(before, now, stamp.Stamp{}):
 		return false
-	case before.Vouchers.Alone(before.Desc):
+	case before.Supporters.Alone(before.Desc):
 		s.answerRead(&read)
 	default:
 		s.hold(read)

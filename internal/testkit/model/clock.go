@@ -65,7 +65,7 @@ func (m *Model) tick(s state, c clocks) state {
 	for i := range s.peers {
 		p := &s.peers[i]
 		p.until, p.formerUntil = m.age(p.until, c), m.age(p.formerUntil, c)
-		countDown(&p.vouches)
+		countDown(&p.supports)
 		m.tidy(p)
 	}
 	return s

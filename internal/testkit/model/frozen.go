@@ -70,9 +70,9 @@ type scene struct {
 	heartbeats          [2]heartbeat
 	leaseAge, leaseLeft int8
 
-	// vouches is what is left of the voter's promises. uncounted means that its later ones are
+	// supports is what is left of the voter's promises. uncounted means that its later ones are
 	// of no use to the holder: they name the range, or belong to a streak that cannot be proved.
-	vouches   int8
+	supports  int8
 	uncounted bool
 	// answered means that the rival has its answer, which is due in wait ticks.
 	answered, acquired bool
@@ -97,7 +97,7 @@ type move struct {
 // read that began after the rival had acquired.
 func (m *Frozen) Check() Result {
 	const stale = "the holder answers a stale read"
-	start := scene{leaseLeft: leaseLength, vouches: shortPromise}
+	start := scene{leaseLeft: leaseLength, supports: shortPromise}
 	// reachedBy has, for each scene, the step to it and the scene before.
 	reachedBy, queue := map[scene]move{start: {}}, []scene{start}
 	for ; len(queue) > 0; queue = queue[1:] {
@@ -110,7 +110,7 @@ func (m *Frozen) Check() Result {
 			slices.Reverse(history)
 			return Result{States: len(reachedBy), Found: stale, History: strings.Join(history, "")}
 		}
-		for _, next := range slices.Concat(m.ticks(from), m.vouching(from), m.takeover(from), m.reading(from)) {
+		for _, next := range slices.Concat(m.ticks(from), m.supporting(from), m.takeover(from), m.reading(from)) {
 			m.tidy(&next.to)
 			if _, seen := reachedBy[next.to]; !seen {
 				reachedBy[next.to], queue = move{next.does, from}, append(queue, next.to)
@@ -130,7 +130,7 @@ func (m *Frozen) tidy(s *scene) {
 		}
 	}
 	if s.answered {
-		s.vouches = 0
+		s.supports = 0
 	}
 }
 
@@ -184,8 +184,8 @@ func (m *Frozen) tick(s scene, holder, stamper int8) scene {
 	if !m.keeps(NeverOnExpiry) {
 		s.leaseAge, s.leaseLeft = min(s.leaseAge+holder, leaseLength), max(s.leaseLeft-1, 0)
 	}
-	s.vouches, s.wait, s.untilSlip = max(s.vouches-1, 0), max(s.wait-1, 0), max(s.untilSlip-1, 0)
-	s.uncounted = s.uncounted || s.vouches == 0
+	s.supports, s.wait, s.untilSlip = max(s.supports-1, 0), max(s.wait-1, 0), max(s.untilSlip-1, 0)
+	s.uncounted = s.uncounted || s.supports == 0
 	if s.stamped || !s.received && !m.keeps(TimeFromAsking) {
 		stamper = 0
 	}
@@ -196,7 +196,7 @@ func (m *Frozen) tick(s scene, holder, stamper int8) scene {
 	return s
 }
 
-func (m *Frozen) vouching(s scene) (moves []move) {
+func (m *Frozen) supporting(s scene) (moves []move) {
 	for i, h := range s.heartbeats {
 		sent := s
 		sent.heartbeats[i] = heartbeat{sent: true, afterSample: s.sampled}
@@ -206,17 +206,17 @@ func (m *Frozen) vouching(s scene) (moves []move) {
 		}
 		for _, length := range []int8{shortPromise, longPromise} {
 			next := s
-			next.heartbeats[i].length, next.vouches = length, length
+			next.heartbeats[i].length, next.supports = length, length
 			if m.keeps(NeverShorten) {
-				next.vouches = max(s.vouches, length)
+				next.supports = max(s.supports, length)
 			}
 			moves = append(moves, move{fmt.Sprintf("the voter promises %d ticks", length), next})
 		}
 	}
 	restarted := s
-	restarted.uncounted, restarted.vouches = true, longPromise
+	restarted.uncounted, restarted.supports = true, longPromise
 	if !m.keeps(RestartWaitsLongest) {
-		restarted.vouches = shortPromise
+		restarted.supports = shortPromise
 	}
 	return append(moves, move{"the voter restarts", restarted})
 }
@@ -229,7 +229,7 @@ func (m *Frozen) takeover(s scene) (moves []move) {
 	}
 	switch {
 	case !s.answered:
-		s.answered, s.uncounted, s.wait = true, true, s.vouches
+		s.answered, s.uncounted, s.wait = true, true, s.supports
 		moves = append(moves, move{"the voter answers the rival", s})
 	case s.wait == 0:
 		moves = append(moves, move{"the rival acquires, on the answer", acquired})

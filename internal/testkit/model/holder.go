@@ -202,10 +202,10 @@ func (s *state) yield() {
 	}
 }
 
-// endStreaks follows a restart of n1. No peer has vouched for its new process.
+// endStreaks follows a restart of n1. No peer has supported its new process.
 func endStreaks(s state) state {
 	for i, p := range s.peers {
-		s.peers[i] = peer{role: p.role, vouches: p.vouches, denied: p.denied}
+		s.peers[i] = peer{role: p.role, supports: p.supports, denied: p.denied}
 	}
 	return s
 }

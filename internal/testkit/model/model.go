@@ -4,7 +4,7 @@
 // imports it: its rules can be switched off, and the store's cannot.
 //
 // It follows one range from one node's side. That node, n1, acquires, renews and
-// loses the lease any number of times. Its peers vouch for it, and any of them may
+// loses the lease any number of times. Its peers support it, and any of them may
 // be the rival that is elected and takes over. A rival that has taken over counts as
 // serving for ever, so whatever follows is this same model with the names changed.
 //

@@ -33,7 +33,7 @@ func TestAServingHolderCanBeReplacedInEveryWay(t *testing.T) {
 	for _, way := range []string{tookOnAnswers, tookYielded, tookReleased} {
 		reach(t, m, serving, way, func(taken step, s *state) bool { return taken.does == way && m.rivalServes(s) })
 	}
-	reach(t, m, serving, "only vouching stops n1", func(_ step, s *state) bool {
+	reach(t, m, serving, "only support stops n1", func(_ step, s *state) bool {
 		return s.rival.holds && s.holder.phase == holding
 	})
 }

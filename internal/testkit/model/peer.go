@@ -3,8 +3,8 @@ package model
 // peer is one of the other nodes, with what n1 and the rival know of it.
 type peer struct {
 	role role
-	// vouches is for how many more ticks its promises to n1 run.
-	vouches uint8
+	// supports is for how many more ticks its promises to n1 run.
+	supports uint8
 	// unbroken means that its next heartbeat may continue its latest streak.
 	unbroken bool
 	// repeatsID means that its next streak will have the ID of its latest.
@@ -23,7 +23,7 @@ type peer struct {
 	naming bool
 }
 
-// counts reports whether n1 is sure that the peer vouches.
+// counts reports whether n1 is sure that the peer supports it.
 func (p *peer) counts() bool { return p.counted && p.until.ahead() || p.formerUntil.ahead() }
 
 // tidy forgets a streak that n1 can never count again, which merges many states.
@@ -43,7 +43,7 @@ func (m *Model) peerSteps(s state, i int, visit visitor) {
 		}
 	}
 
-	// A heartbeat that spent longer on its way gives n1 less for the same vouching.
+	// A heartbeat that spent longer on its way gives n1 less for the same support.
 	fresh := m.promised()
 	m.heartbeat(p, period, fresh, become)
 	// One may be handled a tick after its older half arrived, and that may be the
@@ -65,9 +65,9 @@ func (m *Model) peerSteps(s state, i int, visit visitor) {
 	if m.Restarts {
 		next := p
 		next.naming = false
-		next.unbroken, next.repeatsID, next.vouches = false, p.known && !m.keeps(StreakNamesProcess), period
+		next.unbroken, next.repeatsID, next.supports = false, p.known && !m.keeps(StreakNamesProcess), period
 		if !m.keeps(VouchAfterStart) {
-			next.vouches = 0
+			next.supports = 0
 		}
 		become("restarts", next)
 	}
@@ -81,18 +81,18 @@ func (m *Model) answer(p peer, earlierProcess bool, become func(string, peer)) {
 	}
 	p.denied = true
 	if earlierProcess {
-		become("answers that it does not vouch for n1's earlier process", p)
+		become("answers that it does not support n1's earlier process", p)
 		return
 	}
 	ended, named := p, p
 	ended.unbroken = p.unbroken && !m.keeps(LapseEndsStreak)
-	named.naming, named.vouches = m.keeps(NameLaterPromises), 0
-	if p.vouches == 0 {
+	named.naming, named.supports = m.keeps(NameLaterPromises), 0
+	if p.supports == 0 {
 		become("answers, and its streak is over", ended)
 	}
 	switch {
 	case !p.unbroken || !m.Questions:
-	case p.vouches == 0 || !m.keeps(WaitForEarlierPromises):
+	case p.supports == 0 || !m.keeps(WaitForEarlierPromises):
 		become("answers, and names the range in the rest of its streak", named)
 	default:
 		if m.keeps(ForgetBeforeReceipt) {
@@ -102,10 +102,10 @@ func (m *Model) answer(p peer, earlierProcess bool, become func(string, peer)) {
 	}
 }
 
-// heartbeat has p vouch for some ticks, and n1 hear that it may count on that until a deadline.
+// heartbeat has p support n1 for some ticks, and n1 hear that it may count on that until a deadline.
 func (m *Model) heartbeat(p peer, ticks uint8, until deadline, become func(string, peer)) {
-	lapsed := p.vouches == 0
-	p.vouches = max(p.vouches, ticks)
+	lapsed := p.supports == 0
+	p.supports = max(p.supports, ticks)
 	begins, continues := "begins a streak", "continues its streak"
 	if ticks < period {
 		begins, continues = "begins a streak, from a heartbeat that arrived a tick ago", "continues its streak, from a heartbeat that arrived a tick ago"
@@ -121,7 +121,7 @@ func (m *Model) heartbeat(p peer, ticks uint8, until deadline, become func(strin
 		become(continues, next)
 	}
 	if !p.unbroken || lapsed {
-		next := peer{role: p.role, vouches: p.vouches, denied: p.denied, unbroken: true, known: true, until: until, formerUntil: p.formerUntil}
+		next := peer{role: p.role, supports: p.supports, denied: p.denied, unbroken: true, known: true, until: until, formerUntil: p.formerUntil}
 		if p.counted {
 			next.formerUntil = p.formerUntil.orLater(p.until)
 		}

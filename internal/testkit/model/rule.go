@@ -44,7 +44,7 @@ const (
 	LapseEndsStreak
 	// StreakNamesProcess tells apart the streaks of a peer's processes.
 	StreakNamesProcess
-	// VouchAfterStart has a node vouch for everyone for a period after it starts.
+	// VouchAfterStart has a node support everyone for a period after it starts.
 	VouchAfterStart
 	// AskOnceStanding puts no question before the rival has stood, as a pre-vote would.
 	AskOnceStanding

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -31,7 +31,7 @@ func (w *world) freezeMachine(machines ...*machine) *fault {
 			return func() {}
 		}
 		p.pause(true)
-		p.frozenWall, p.unawareUntil = p.Now().Wall, p.frozenAt.Add(vouch.Counted(vouch.MaxLength))
+		p.frozenWall, p.unawareUntil = p.Now().Wall, p.frozenAt.Add(support.Counted(support.MaxLength))
 		return p.resume
 	})
 }

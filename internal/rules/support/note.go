@@ -1,10 +1,10 @@
-package vouch
+package support
 
 import (
 	"tallybrook.example/leasekeeper/internal/base/wire"
 )
 
-// Note is a frame's part in vouching. Every frame repeats it, so a lost frame loses nothing.
+// Note is a frame's part in the support protocol. Every frame repeats it, so a lost frame loses nothing.
 type Note struct {
 	Promise Promise
 	Receipt Receipt

@@ -1,7 +1,7 @@
-// Package vouch decides when a holder has stopped serving, at a cost for each peer
+// Package support decides when a holder has stopped serving, at a cost for each peer
 // and not for each range.
 //
-// On each heartbeat from a peer's process, a node promises to vouch for it for some
+// On each heartbeat from a peer's process, a node promises to support it for some
 // length of time. An unbroken run of promises is a streak. A candidate for a range's
 // leadership puts a question to each voter, which from then on names the range in its
 // promises, and answers how long its earlier promises have to run.
@@ -23,7 +23,7 @@
 //
 // A promise carries everything that limits it, so promises may be lost, repeated or
 // reordered, and need no order with Raft's messages.
-package vouch
+package support
 
 import (
 	"sync/atomic"
@@ -36,7 +36,7 @@ import (
 )
 
 // MaxLength is the longest that any build may promise, and what an idle node is promised. A node
-// that has just started has forgotten its promises, and so vouches for everyone for this long.
+// that has just started has forgotten its promises, and so supports everyone for this long.
 const MaxLength = time.Second
 
 // Counted returns for how much of a promise's length its holder relies on it. The rest is
@@ -47,7 +47,7 @@ func Counted(length time.Duration) time.Duration {
 	return min(length*27/32, MaxLength-lease.Stasis)
 }
 
-// Promise is what a frame's sender vouches for: the process of the receiver's that
+// Promise is what a frame's sender supports: the process of the receiver's that
 // the frame echoes.
 type Promise struct {
 	// Streak is when the streak began, on the sender's clock, or zero for no promise.
@@ -77,7 +77,7 @@ type Receipt struct {
 // Epoch counts the streaks that a process has learned of, from all its peers.
 type Epoch uint64
 
-// Streak is one peer's unbroken vouching for this process. Counts is safe from any
+// Streak is one peer's unbroken support for this process. Counts is safe from any
 // goroutine.
 type Streak struct {
 	// Epoch orders learning of the streak against proposing an entry.
@@ -113,7 +113,7 @@ func (p span) covers(now clock.Time, by stamp.Stamp) bool {
 	return steady && p.from > by.Sampled && by.Later(now).Before(p.until)
 }
 
-// Counts reports whether the peer is sure to be vouching still, both at now by this
+// Counts reports whether the peer is sure to be giving support still, both at now by this
 // machine's clocks and at the instant of the stamp. With the zero Stamp it trusts this
 // machine's clocks alone. s may be nil.
 func (s *Streak) Counts(now clock.Time, by stamp.Stamp) bool {

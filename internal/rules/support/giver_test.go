@@ -1,4 +1,4 @@
-package vouch
+package support
 
 import (
 	"slices"
@@ -13,8 +13,8 @@ func about(id ranges.ID) Question {
 	return Question{Range: id, Term: 5, Asker: 2, About: Subject{Node: 9, Process: 1}}
 }
 
-// vouching returns a Giver that has promised a period from start.
-func vouching() *Giver {
+// supporting returns a Giver that has promised a period from start.
+func supporting() *Giver {
 	g := new(Giver)
 	g.Heartbeat(1, at(1), start, start, MaxLength)
 	return g
@@ -31,7 +31,7 @@ func TestSecondHeartbeat(t *testing.T) {
 		{"in time, but handled after an answer could have come due", period - 1, period, period, period, 2*period - 1},
 		{"a short promise does not shorten the first", 5, 5, 10, 0, period},
 	} {
-		g := vouching()
+		g := supporting()
 		g.Heartbeat(1, at(2), start+c.arrived, start+c.now, c.length.Sub(0))
 		p := g.Promise(1, start+c.now)
 		if until, _ := g.Ask(about(1), start+c.now); p.Streak != start+c.streak || p.Heartbeat != at(2) || p.Length != c.length.Sub(0) || until != start+c.until {
@@ -41,13 +41,13 @@ func TestSecondHeartbeat(t *testing.T) {
 }
 
 func TestHeartbeatThatIsRepeatedOrTooOldMakesNoPromise(t *testing.T) {
-	if vouching().Heartbeat(1, at(1), start, start+5, MaxLength) || vouching().Heartbeat(1, at(2), start+1, start+period+1, MaxLength) {
+	if supporting().Heartbeat(1, at(1), start, start+5, MaxLength) || supporting().Heartbeat(1, at(2), start+1, start+period+1, MaxLength) {
 		t.Error("it promised")
 	}
 }
 
 func TestPromiseOutlastsThePeersRestarts(t *testing.T) {
-	g := vouching()
+	g := supporting()
 	g.Heartbeat(2, at(1), 0, start+5, MaxLength)
 	g.Heartbeat(3, at(1), 0, start+6, MaxLength)
 	if until, named := g.Ask(about(1), start+7); until != start+period || named || g.Promise(1, start+7).Streak != 0 {
@@ -60,7 +60,7 @@ func TestPromiseOutlastsThePeersRestarts(t *testing.T) {
 
 // A node is heard, then a copy of it, and then the node again.
 func TestPromiseOutlastsAReturnToItsProcess(t *testing.T) {
-	g := vouching()
+	g := supporting()
 	first := g.Promise(1, start)
 	g.Heartbeat(2, at(1), start, start, MaxLength/4)
 	g.Heartbeat(1, at(2), start, start, MaxLength/4)
@@ -70,7 +70,7 @@ func TestPromiseOutlastsAReturnToItsProcess(t *testing.T) {
 }
 
 func TestNameStaysUntilItsReceipt(t *testing.T) {
-	g := vouching()
+	g := supporting()
 	g.Ask(about(1), start)
 	first := g.Promise(1, start)
 	g.Ask(about(2), start)
@@ -88,7 +88,7 @@ func TestNameStaysUntilItsReceipt(t *testing.T) {
 }
 
 func TestAnotherQuestionAboutARangeNeedsAnotherReceipt(t *testing.T) {
-	g, late := vouching(), about(1)
+	g, late := supporting(), about(1)
 	late.Term = 4
 	g.Ask(about(1), start)
 	first := g.Promise(1, start)
@@ -102,7 +102,7 @@ func TestAnotherQuestionAboutARangeNeedsAnotherReceipt(t *testing.T) {
 }
 
 func TestOneNameTooManyEndsTheStreak(t *testing.T) {
-	g := vouching()
+	g := supporting()
 	for id := range ranges.ID(MaxNames) {
 		g.Ask(about(id), start)
 	}

@@ -1,4 +1,4 @@
-package vouch
+package support
 
 import (
 	"slices"
@@ -14,7 +14,7 @@ type Subject struct {
 	Process ranges.ProcessID
 }
 
-// Question asks a voter to stop vouching for a process in one range. Asker must already
+// Question asks a voter to stop supporting a process in one range. Asker must already
 // have stood in Term, which fixes the log that it can win with. A pre-vote is too soon:
 // the holder could prove a later streak, and the asker win afterwards with that entry.
 type Question struct {

@@ -6,45 +6,45 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
-	"tallybrook.example/leasekeeper/internal/rules/vouch"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 )
 
 // far reports whether the link's heartbeats must be read and answered at once, or its
 // holders' promises would run out on the way. An idle holder's heartbeats are up to two
 // beats apart, and its peer takes one more to answer. The answer can lie unread for a
 // fourth, but a request has the loop read it.
-func (l *Link) far() bool { return l.RoundTrip > vouch.Counted(vouch.MaxLength)-3*health.Beat }
+func (l *Link) far() bool { return l.RoundTrip > support.Counted(support.MaxLength)-3*health.Beat }
 
-// Vouchers are the streaks that a holder may count for one range.
-type Vouchers struct {
+// Supporters are the streaks that a holder may count for one range.
+type Supporters struct {
 	Self    ranges.ReplicaID
-	streaks []voucher
+	streaks []supporter
 	Doubts  proof.Doubts
 }
 
 // Add counts the present streak of the peer that has the given replica.
-func (v *Vouchers) Add(replica ranges.ReplicaID, l *Link) {
-	v.streaks = append(v.streaks, voucher{replica, l.Streak, &l.Whereabouts})
+func (v *Supporters) Add(replica ranges.ReplicaID, l *Link) {
+	v.streaks = append(v.streaks, supporter{replica, l.Streak, &l.Whereabouts})
 }
 
-type voucher struct {
+type supporter struct {
 	replica ranges.ReplicaID
-	streak  *vouch.Streak
+	streak  *support.Streak
 	where   *Whereabouts
 }
 
-// counts reports whether the voter is sure to be vouching at now, and at the instant of the stamp.
-func (v voucher) counts(now clock.Time, by stamp.Stamp) bool {
+// counts reports whether the voter is sure to be giving support at now, and at the instant of the stamp.
+func (v supporter) counts(now clock.Time, by stamp.Stamp) bool {
 	return (!by.Local || v.where.freezesWithUs(v.streak)) && v.streak.Counts(now, by)
 }
 
-// Majority reports whether a quorum of desc's voters vouch at now, by this machine's clocks.
-func (v *Vouchers) Majority(desc *ranges.Descriptor, now clock.Time) bool {
+// Majority reports whether a quorum of desc's voters give support at now, by this machine's clocks.
+func (v *Supporters) Majority(desc *ranges.Descriptor, now clock.Time) bool {
 	return v.StampedMajority(desc, now, stamp.Stamp{})
 }
 
-// StampedMajority reports whether they also vouch at the instant of the stamp.
-func (v *Vouchers) StampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
+// StampedMajority reports whether they also give support at the instant of the stamp.
+func (v *Supporters) StampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
 	return v.Doubts.Quorum(desc, func(member ranges.Replica) bool {
 		// Each read comes here several times, and a closure for slices.ContainsFunc would be allocated each time.
 		for _, s := range v.streaks {
@@ -57,16 +57,16 @@ func (v *Vouchers) StampedMajority(desc *ranges.Descriptor, now clock.Time, by s
 }
 
 // Alone reports whether the holder is a majority by itself, so that nobody can replace it.
-func (v *Vouchers) Alone(desc *ranges.Descriptor) bool {
+func (v *Supporters) Alone(desc *ranges.Descriptor) bool {
 	return desc.Majority(func(member ranges.Replica) bool { return member.ID == v.Self })
 }
 
-// hearNote takes a frame's part in vouching. The link has heard its header.
-func (s *Set) hearNote(l *Link, h *health.Header, note *vouch.Note) {
+// hearNote takes a frame's part in the support protocol. The link has heard its header.
+func (s *Set) hearNote(l *Link, h *health.Header, note *support.Note) {
 	s.Hooks.SampleClock(l.Node, h, l.LatestAt)
-	// Vouching keeps a link, so two nodes that share nothing would never part.
+	// Support keeps a link, so two nodes that share nothing would never part.
 	if sent, arrived := l.Heartbeat(); arrived != 0 && l.wanted(s.loop.Now.Mono) {
-		promised := l.Heartbeats.Vouch(h.Process, sent, arrived, s.loop.Now.Mono)
+		promised := l.Heartbeats.Support(h.Process, sent, arrived, s.loop.Now.Mono)
 		l.Out.Prompt = l.Out.Prompt || promised && l.far()
 	}
 	if h.EchoProcess != s.loop.Process {
@@ -80,7 +80,7 @@ func (s *Set) hearNote(l *Link, h *health.Header, note *vouch.Note) {
 
 // takePromise acts on a promise's names first, since readers count the promise as soon as
 // it is taken.
-func (s *Set) takePromise(l *Link, giver ranges.ProcessID, p *vouch.Promise) {
+func (s *Set) takePromise(l *Link, giver ranges.ProcessID, p *support.Promise) {
 	was := l.Streak
 	for _, name := range l.Heartbeats.Unnoted(giver, p) {
 		s.Hooks.Replicas.Excepted(l.Node, name.Range, name.Term)

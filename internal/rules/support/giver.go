@@ -1,4 +1,4 @@
-package vouch
+package support
 
 import (
 	"fmt"
@@ -14,7 +14,7 @@ import (
 // is then ended, which excepts every range until the holder has renewed its lease.
 const MaxNames = 1024
 
-// Giver vouches for one peer. One goroutine at a time extends it or answers from it, so an
+// Giver supports one peer. One goroutine at a time extends it or answers from it, so an
 // answer is never undone by a heartbeat that was already on its way.
 type Giver struct {
 	process ranges.ProcessID
@@ -120,5 +120,5 @@ func (g *Giver) Settle(process ranges.ProcessID, r Receipt) (due []Question) {
 	return due
 }
 
-// Idle reports whether the Giver vouches for no process, and so may be forgotten.
+// Idle reports whether the Giver supports no process, and so may be forgotten.
 func (g *Giver) Idle(now clock.Mono) bool { return now >= max(g.until, g.formerUntil) }
