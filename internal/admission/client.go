@@ -29,7 +29,7 @@ type Client struct {
 	flows                [classes]flow
 	callers              callers
 	waiting, longRunning int
-	// listed means that queues.clients has it, and unsignalled that crew.unsignalled does.
+	// listed means that queues.clients has it, and unsignalled that pool.unsignalled does.
 	listed, unsignalled bool
 	// owed means that it has responses of which it has not been told.
 	owed bool

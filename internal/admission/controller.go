@@ -45,7 +45,7 @@ type Controller struct {
 	gate    gate
 	backlog Backlog
 	results results
-	crew    crew
+	pool    workerPool
 }
 
 // New returns a controller, which starts goroutines only when it is given work.
@@ -62,8 +62,8 @@ func New(cfg Config) *Controller {
 	c.queues.longSlots = max(threads/4, 1)
 	// The threads that are left over are for the store's loop and for heartbeats, which
 	// would otherwise wait 10 ms behind each busy worker.
-	c.crew.usual = max(threads/2, 2)
-	c.crew.allowed, c.crew.wake.L, c.crew.scheduler = c.crew.usual, &c.mu, cfg.Scheduler
+	c.pool.usual = max(threads/2, 2)
+	c.pool.allowed, c.pool.wake.L, c.pool.scheduler = c.pool.usual, &c.mu, cfg.Scheduler
 	return c
 }
 
@@ -72,8 +72,8 @@ func New(cfg Config) *Controller {
 func (c *Controller) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.gate, c.backlog, c.crew.closed = gate{}, Backlog{}, true
-	for c.crew.idle > 0 {
+	c.gate, c.backlog, c.pool.closed = gate{}, Backlog{}, true
+	for c.pool.idle > 0 {
 		c.addWorker()
 	}
 	c.dispatch()

@@ -29,7 +29,7 @@ func newNode(t *testing.T, memory int64) node {
 	n := node{t: t, clock: new(testClock)}
 	n.advance(time.Hour)
 	n.Controller = New(Config{Clock: n.clock, Memory: memory, Threads: 4})
-	n.crew.active, n.crew.armed, n.crew.soon = 1, true, true
+	n.pool.active, n.pool.armed, n.pool.soon = 1, true, true
 	return n
 }
 

@@ -25,7 +25,7 @@ func (c *Controller) RunQueued(most int, budget time.Duration) (left bool) {
 		now = c.now()
 		c.mu.Lock()
 	}
-	c.crew.signalAll()
+	c.pool.signalAll()
 	if c.queues.waiting == 0 {
 		c.rest()
 	}

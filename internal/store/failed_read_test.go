@@ -20,7 +20,7 @@ func TestARefusalAfterAFailedReadNamesNoProposedSplit(t *testing.T) {
 		holder.muted = true
 		holder.Replicas.Split(theRange, []byte("m"), theRange+1, func(error) {})
 		c.await("the split to be proposed", func() bool {
-			g := r.Door.Grant.Load()
+			g := r.Shared.Grant.Load()
 			return g.Valid(c.now) && g.Desc.Generation > applied.Generation
 		})
 		c.must(holder.loop.Engine.NoteLost(applied.Space, applied.Span))

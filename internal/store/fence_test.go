@@ -219,7 +219,7 @@ func wronglyConfirmed(t *testing.T) (c *site, first, witness, forgetful *node, a
 		c.boot(n, c.image(n))
 	}
 	c.advance(3 * time.Second)
-	forgetful.Replicas.Get(theRange).Keeping.Restraint = c.now.Mono.Add(time.Minute)
+	forgetful.Replicas.Get(theRange).Keeping.BackoffUntil = c.now.Mono.Add(time.Minute)
 	forgetful.Peers.Confirm()
 	return c, first, witness, forgetful, absent
 }

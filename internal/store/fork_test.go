@@ -164,7 +164,7 @@ func TestAParentIsKeptWhenOnlyTheSenderOfItsHalvesKnowsOfAnOldDisk(t *testing.T)
 	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
 	c.boot(second, c.image(second))
 	for _, n := range []*node{first, second} {
-		n.Replicas.Get(theRange).Keeping.Restraint = c.now.Mono.Add(3 * time.Second)
+		n.Replicas.Get(theRange).Keeping.BackoffUntil = c.now.Mono.Add(3 * time.Second)
 	}
 	first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
 	c.advance(20 * time.Second)

@@ -28,7 +28,7 @@ func TestASmallWriteGoesAheadOfLargeOnesThatWait(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	controller := admission.New(admission.Config{Threads: 16})
 	defer controller.Close()
-	p := holder.Replicas.Get(theRange).Door.Pipeline.Load()
+	p := holder.Replicas.Get(theRange).Shared.Pipeline.Load()
 	p.Busy = true // as while a costly write is evaluated
 	var order []int
 	for i, size := range []int{40 << 10, 40 << 10, 40 << 10, 10} {

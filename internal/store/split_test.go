@@ -19,7 +19,7 @@ func (c *cluster) splitDown() (holder *node) {
 	for i := range forgetfulSplits {
 		c.await("a holder", func() bool {
 			for _, holder = range c.nodes {
-				if !holder.deaf && holder.Replicas.Get(theRange).Door.Grant.Load().Valid(c.now) {
+				if !holder.deaf && holder.Replicas.Get(theRange).Shared.Grant.Load().Valid(c.now) {
 					return true
 				}
 			}

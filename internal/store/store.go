@@ -75,7 +75,7 @@ func assemble(l *loop.Loop) *Store {
 		Replicas: s.Replicas, Dispatch: s.dispatch, Strain: s.Monitor.Strain, SampleClock: s.Server.Witnesses.Sample,
 		ReceivingSnapshots: s.Lifecycle.ReceivingSnapshots, OldDisk: s.Lifecycle.NoteOldDisk, FellSilent: s.Repairer.ForsakeAll,
 	}
-	s.Server.Hooks = serve.Hooks{Find: s.Replicas.FindDoor, ReportDamage: s.Repairer.ReportDamage}
+	s.Server.Hooks = serve.Hooks{Find: s.Replicas.FindSharedState, ReportDamage: s.Repairer.ReportDamage}
 	s.applier.Committed = s.Repairer.FollowStops
 	s.Replicas.Lifecycle, s.Replicas.Cuts = s.Lifecycle, s.Cuts
 	s.Replicas.NewUpkeep, s.Replicas.LogDamaged = s.Repairer.NewUpkeep, s.checkpoints.SkipBadEntries

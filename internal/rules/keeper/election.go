@@ -62,7 +62,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	if ahead > 0 {
 		vacant = vacant.Add(storm / 4) // The first in line is more likely to be busy than unable.
 	}
-	if turn := max(vacant, r.restraint()).Add(time.Duration(ahead) * stagger); now < turn {
+	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * stagger); now < turn {
 		return Decision{Reason: reason, Target: first, Next: turn}
 	}
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
@@ -163,6 +163,6 @@ func MayDepose(r *Range, candidate ranges.ReplicaID, nodes Nodes, now clock.Mono
 // Shuns reports whether a follower should ignore its leader, which has been
 // quiet for so long. A leader that hears nothing or has a stalled disk still sends. One
 // entry from it would end a campaign, or leave the candidate's log too short to win.
-func Shuns(restraint clock.Mono, quiet time.Duration, now clock.Mono) bool {
-	return now < restraint && quiet >= deposeAfter
+func Shuns(backoffUntil clock.Mono, quiet time.Duration, now clock.Mono) bool {
+	return now < backoffUntil && quiet >= deposeAfter
 }

@@ -51,8 +51,8 @@ type Range struct {
 	Heirs lease.Heirs
 	// Awaited means that requests are waiting here for the range to have a holder.
 	Awaited bool
-	// Restraint is the earliest time for this replica's next campaign.
-	Restraint clock.Mono
+	// BackoffUntil is the earliest time for this replica's next campaign.
+	BackoffUntil clock.Mono
 	// HeldBackAt is when it last learned of an election that is under way, or zero.
 	HeldBackAt clock.Mono
 
@@ -94,12 +94,12 @@ func (r *Range) recheck(d Decision, now clock.Mono) Decision {
 	return d
 }
 
-// restraint is Restraint, with time for the syncs of an election that is under way.
-func (r *Range) restraint() clock.Mono {
+// backoffUntil is BackoffUntil, with time for the syncs of an election that is under way.
+func (r *Range) backoffUntil() clock.Mono {
 	if r.Pace == 0 || r.HeldBackAt == 0 {
-		return r.Restraint
+		return r.BackoffUntil
 	}
-	return max(r.Restraint, r.HeldBackAt.Add(ElectionTime+syncTime(r.Pace)))
+	return max(r.BackoffUntil, r.HeldBackAt.Add(ElectionTime+syncTime(r.Pace)))
 }
 
 // leaving reports whether the node should give this range's lease away. A slow disk is no reason

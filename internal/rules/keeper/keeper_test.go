@@ -185,7 +185,7 @@ func TestFollower(t *testing.T) {
 		{"and the grace is over", lapsed(userTiming.Grace), Campaign, Stuck, 0},
 		{"a new leader gets a grace of its own", func(s *scene) { s.Promised, s.Since = 1, now }, Wait, Following, 0},
 		{"none is known", func(s *scene) { s.Leader = ranges.Replica{}; s.quiet(time.Hour, 1) }, Campaign, NoLeader, 0},
-		{"it has just backed another", func(s *scene) { s.Restraint = now + 1; s.quiet(time.Hour, 1) }, Wait, LeaderSilent, 0},
+		{"it has just backed another", func(s *scene) { s.BackoffUntil = now + 1; s.quiet(time.Hour, 1) }, Wait, LeaderSilent, 0},
 		{"it could not win", func(s *scene) { s.quiet(health.Silence, 1, 3, 4) }, Wait, NoMajority, 0},
 		{"it could not serve", func(s *scene) { s.quiet(health.Silence, 1, 2) }, Wait, DiskStalled, 0},
 		{"it is a learner", func(s *scene) { s.recast(2, api.Role_ROLE_LEARNER); s.quiet(time.Hour, 1) }, Wait, Learning, 0},
@@ -209,7 +209,7 @@ func TestFollowersTakeTurns(t *testing.T) {
 		for _, self := range c.want {
 			s := newScene(self, 1)
 			s.quiet(health.Silence, 1)
-			s.Restraint = now + 1
+			s.BackoffUntil = now + 1
 			c.change(s)
 			turns = append(turns, s.decide(now).Next)
 		}

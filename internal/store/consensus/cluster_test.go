@@ -197,9 +197,9 @@ func (c *cluster) elect(id ranges.ReplicaID) *node {
 	return c.nodes[id]
 }
 
-func (n *node) write(data string, haste Haste) replica.Position {
+func (n *node) write(data string, priority Priority) replica.Position {
 	defer n.settle()
-	return n.Propose((&replica.Command{Kind: replica.Write, Data: []byte(data)}).Encode(), haste)
+	return n.Propose((&replica.Command{Kind: replica.Write, Data: []byte(data)}).Encode(), priority)
 }
 
 func (n *node) change(step ranges.Step) {

@@ -87,13 +87,13 @@ func TestLeaderAppliesNothingThatItsOwnDiskLacks(t *testing.T) {
 	c.wantApplied(1, "a")
 }
 
-func TestOnlyHasteAsksForASyncBeforeTheBeat(t *testing.T) {
-	for haste, want := range map[Haste]bool{Lazy: false, Soon: true, Urgent: true} {
+func TestOnlyALazyEntryWaitsForTheTickToSync(t *testing.T) {
+	for priority, want := range map[Priority]bool{Lazy: false, Soon: true, Urgent: true} {
 		c, leader := ledByOne(t, 2)
 		leader.stalled, c.nodes[2].stalled = true, true
-		leader.write("a", haste)
+		leader.write("a", priority)
 		if leader.host.SyncUrgent() != want || c.nodes[2].host.SyncUrgent() != want {
-			t.Errorf("haste %d: an urgent sync should be %t on both sides", haste, want)
+			t.Errorf("priority %d: an urgent sync should be %t on both sides", priority, want)
 		}
 	}
 }

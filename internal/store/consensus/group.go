@@ -92,8 +92,8 @@ type Group struct {
 	tally     tally
 
 	// The rest describe what has been stepped since the group was last processed.
-	queued bool
-	haste  Haste
+	queued   bool
+	priority Priority
 	// repairing means that an empty append may be a probe, and must be sent.
 	repairing bool
 }
@@ -192,7 +192,7 @@ func (g *Group) Receive(m *Message) error {
 		g.process()
 		if g.node != nil {
 			if term, _ := g.storage.log.Term(m.index); term == m.Term {
-				g.step(m.toRaft(), m.Haste)
+				g.step(m.toRaft(), m.Priority)
 			}
 		}
 	case m.Kind == Gone:
@@ -202,18 +202,18 @@ func (g *Group) Receive(m *Message) error {
 		return fmt.Errorf("%w: range %d ends at entry %d, and its leader saw entry %d", ErrLostEntries, g.key.Range, g.storage.log.Last(), m.commit)
 	case m.Kind == AppendReply && !m.reject && g.announce <= g.storage.hard.Commit && !g.transferring:
 		// Appends that share its turn are no more urgent for that.
-		g.count(m.toRaft(), m.Claim, min(m.Haste, Soon))
+		g.count(m.toRaft(), m.Claim, min(m.Priority, Soon))
 	case m.Kind == PreVoteReply && m.Backs() && g.withdrawn, g.repeatsVote(m):
 	case m.Kind == PreVote:
 		// Raft will weigh it against entries that have come in this very turn.
 		g.process()
 		if g.node != nil {
 			g.withdrawn = g.withdrawn || g.givesWayTo(m)
-			g.step(m.toRaft(), m.Haste)
+			g.step(m.toRaft(), m.Priority)
 		}
 	case m.Kind <= TakeOver:
 		g.repairing = g.repairing || m.Kind != AppendReply || m.reject
-		g.count(m.toRaft(), m.Claim, m.Haste)
+		g.count(m.toRaft(), m.Claim, m.Priority)
 	}
 	return nil
 }
@@ -274,11 +274,11 @@ func (g *Group) local(kind pb.MessageType) {
 	g.step(pb.Message{Type: kind, From: raft.LocalAppendThread}, Urgent)
 }
 
-func (g *Group) step(m pb.Message, haste Haste) {
+func (g *Group) step(m pb.Message, priority Priority) {
 	g.flushProposals()
 	// The only errors are for replies from replicas that have left the range.
 	_ = g.node.Step(m)
-	g.touch(haste)
+	g.touch(priority)
 	if m.Term != g.standing.Term || m.Type != pb.MsgAppResp && m.Type != pb.MsgStorageAppendResp {
 		g.observe()
 	}
@@ -302,8 +302,8 @@ func (g *Group) observe() {
 	g.owner.LeaderChanged(was)
 }
 
-func (g *Group) touch(haste Haste) {
-	g.haste = max(g.haste, haste)
+func (g *Group) touch(priority Priority) {
+	g.priority = max(g.priority, priority)
 	if !g.queued {
 		g.queued = true
 		g.host.ready[g.class] = append(g.host.ready[g.class], g)
@@ -319,7 +319,7 @@ func (g *Group) process() {
 		if !g.node.HasReady() {
 			break
 		}
-		haste, repairing, committed := g.haste, g.repairing, g.storage.hard.Commit
+		priority, repairing, committed := g.priority, g.repairing, g.storage.hard.Commit
 		g.repairing = false
 		messages := g.node.Ready().Messages
 		for i := 0; i < len(messages) && g.node != nil; i++ {
@@ -327,7 +327,7 @@ func (g *Group) process() {
 			case m.Type == pb.MsgStorageAppend:
 				g.storage.append(m)
 				if len(m.Responses) > 0 {
-					g.host.hold(g, m.Responses, haste)
+					g.host.hold(g, m.Responses, priority)
 				}
 			case m.Type == pb.MsgStorageApply:
 				g.apply(m)
@@ -339,7 +339,7 @@ func (g *Group) process() {
 				// Half of all messages only tell followers of a commit. The next
 				// entry tells them as well.
 			default:
-				g.send(m, haste)
+				g.send(m, priority)
 			}
 		}
 	}
@@ -352,7 +352,7 @@ func (g *Group) process() {
 	if g.storage.missed && g.node != nil && g.Leading() {
 		g.reportLacks()
 	}
-	g.queued, g.haste, g.repairing, g.storage.missed = false, Lazy, false, false
+	g.queued, g.priority, g.repairing, g.storage.missed = false, Lazy, false, false
 }
 
 // announces reports whether a commit index is news that cannot wait, given the
@@ -361,24 +361,24 @@ func (g *Group) announces(commit, before uint64) bool {
 	return commit == g.announce || before < g.announce && g.announce < commit
 }
 
-func (g *Group) send(m *pb.Message, haste Haste) {
+func (g *Group) send(m *pb.Message, priority Priority) {
 	if m.To == uint64(g.gone) {
 		g.answerForGone(m)
 		return
 	}
 	out := &g.host.outgoing
-	*out = fromRaft(g.key.Range, m, haste)
+	*out = fromRaft(g.key.Range, m, priority)
 	if to := out.To; !g.owner.Send(out) && m.Type == pb.MsgApp && !slices.Contains(g.skipped, to) {
 		g.skipped = append(g.skipped, to)
 	}
 }
 
-func (g *Group) synced(messages []pb.Message, haste Haste) {
+func (g *Group) synced(messages []pb.Message, priority Priority) {
 	for i := 0; i < len(messages) && g.node != nil; i++ {
 		if m := &messages[i]; m.To == uint64(g.key.Replica) {
-			g.count(*m, g.owner.Claim(), haste)
+			g.count(*m, g.owner.Claim(), priority)
 		} else {
-			g.send(m, haste)
+			g.send(m, priority)
 		}
 	}
 }

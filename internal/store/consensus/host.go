@@ -37,7 +37,7 @@ type Host struct {
 type held struct {
 	group    *Group
 	messages []pb.Message
-	haste    Haste
+	priority Priority
 	// then is set in place of the rest by WhenSynced.
 	then func()
 }
@@ -97,7 +97,7 @@ func (h *Host) release() {
 		if held.then != nil {
 			held.then()
 		} else {
-			held.group.synced(held.messages, held.haste)
+			held.group.synced(held.messages, held.priority)
 		}
 	}
 	clear(h.syncing)
@@ -109,7 +109,7 @@ func (h *Host) WhenSynced(then func()) {
 	h.unsynced, h.syncUrgent = append(h.unsynced, held{then: then}), true
 }
 
-func (h *Host) hold(g *Group, messages []pb.Message, haste Haste) {
-	h.unsynced = append(h.unsynced, held{group: g, messages: messages, haste: haste})
-	h.syncUrgent = h.syncUrgent || haste != Lazy
+func (h *Host) hold(g *Group, messages []pb.Message, priority Priority) {
+	h.unsynced = append(h.unsynced, held{group: g, messages: messages, priority: priority})
+	h.syncUrgent = h.syncUrgent || priority != Lazy
 }

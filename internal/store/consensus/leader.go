@@ -15,25 +15,25 @@ import (
 // Propose appends data to the log, and returns where. It committed if an entry
 // with that position is applied, and never will once another takes its index.
 // The group must be leading, with no transfer under way.
-func (g *Group) Propose(data []byte, haste Haste) replica.Position {
-	return g.propose(pb.Entry{Data: data}, haste)
+func (g *Group) Propose(data []byte, priority Priority) replica.Position {
+	return g.propose(pb.Entry{Data: data}, priority)
 }
 
-func (g *Group) propose(e pb.Entry, haste Haste) replica.Position {
+func (g *Group) propose(e pb.Entry, priority Priority) replica.Position {
 	if !g.Leading() || g.transferring {
 		panic(fmt.Sprintf("range %d: replica %d proposed with %+v, transferring %t", g.key.Range, g.key.Replica, g.standing, g.transferring))
 	}
 	g.last++
 	e.Index, e.Term = g.last, g.standing.Term
 	g.proposals = append(g.proposals, e)
-	if haste == Announced {
+	if priority == Announced {
 		g.announce = g.last
 	}
-	g.touch(min(haste, Urgent))
+	g.touch(min(priority, Urgent))
 	return replica.Position{Index: g.last, Term: g.standing.Term}
 }
 
-// AnnounceLast has followers told when the latest proposal commits, with no more haste than it had.
+// AnnounceLast has followers told when the latest proposal commits, with no higher priority than it had.
 func (g *Group) AnnounceLast() { g.announce = g.last }
 
 // flushProposals runs before anything else is stepped, so Raft is still as

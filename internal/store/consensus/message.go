@@ -69,15 +69,15 @@ var kinds = func() (byType [pb.MsgForgetLeader + 1]Kind) {
 	return byType
 }()
 
-// Haste says who waits for an entry or a message. The syncs and replies that it
+// Priority says who waits for an entry or a message. The syncs and replies that it
 // causes inherit it.
-type Haste uint8
+type Priority uint8
 
 const (
 	// Lazy ones ride in the frames and syncs that heartbeats need anyway.
-	Lazy Haste = iota
+	Lazy Priority = iota
 	// Soon is for a write, which waits for some of its followers only. The owner
-	// may give each of its appends another Haste.
+	// may give each of its appends another Priority.
 	Soon
 	Urgent
 	// Announced is for entries alone. It is Urgent, and so is the news of the
@@ -91,7 +91,7 @@ type Message struct {
 	Kind     Kind
 	From, To ranges.ReplicaID
 	Term     uint64
-	Haste    Haste
+	Priority Priority
 	// About is set in a Vote, a Question or an Answer, and Wait in an Answer.
 	About support.Subject
 	Wait  time.Duration
@@ -139,9 +139,9 @@ func (m *Message) Notice(kind Kind) Message {
 	return Message{Range: m.Range, Kind: kind, From: m.To, To: m.From, Term: m.Term}
 }
 
-func fromRaft(id ranges.ID, m *pb.Message, haste Haste) Message {
+func fromRaft(id ranges.ID, m *pb.Message, priority Priority) Message {
 	return Message{
-		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Haste: haste,
+		Range: id, Kind: kinds[m.Type], From: ranges.ReplicaID(m.From), To: ranges.ReplicaID(m.To), Term: m.Term, Priority: priority,
 		reject: m.Reject, index: m.Index, logTerm: m.LogTerm, commit: m.Commit, hint: m.RejectHint, entries: m.Entries,
 	}
 }
@@ -154,9 +154,9 @@ func (m *Message) toRaft() pb.Message {
 }
 
 const (
-	kindMask              = 0x1f
-	hasteShift, hasteMask = 5, 0x03
-	rejectFlag            = 0x80
+	kindMask                    = 0x1f
+	priorityShift, priorityMask = 5, 0x03
+	rejectFlag                  = 0x80
 	// epochPrefix is no kind. It comes before a message that has a RecoveryEpoch or Overrides, with those two.
 	epochPrefix = kindMask
 )
@@ -167,7 +167,7 @@ func (m *Message) Encode(buf []byte) []byte {
 		buf = wire.Append(append(buf, epochPrefix), m.RecoveryEpoch)
 		buf = wire.Append(wire.Append(buf, m.Overrides.Term), m.Overrides.Index)
 	}
-	head := byte(m.Kind) | byte(m.Haste)<<hasteShift
+	head := byte(m.Kind) | byte(m.Priority)<<priorityShift
 	if m.reject {
 		head |= rejectFlag
 	}
@@ -219,7 +219,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		wire.Read(r, &overrides.Index)
 		wire.Read(r, &head)
 	}
-	*m = Message{Kind: Kind(head & kindMask), Haste: Haste(head >> hasteShift & hasteMask), reject: head&rejectFlag != 0}
+	*m = Message{Kind: Kind(head & kindMask), Priority: Priority(head >> priorityShift & priorityMask), reject: head&rejectFlag != 0}
 	m.RecoveryEpoch, m.Overrides = epoch, overrides
 	wire.Read(r, &m.Range)
 	wire.Read(r, &m.From)

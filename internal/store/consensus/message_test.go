@@ -51,7 +51,7 @@ func FuzzMessage(f *testing.F) {
 		}
 	}
 	for kind := Append; kind <= Relay; kind++ {
-		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Haste: Haste(kind) % Announced, index: 10, logTerm: 4, commit: 9}
+		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Priority: Priority(kind) % Announced, index: 10, logTerm: 4, commit: 9}
 		switch kind {
 		case Append, Relay:
 			change, _ := (&pb.ConfChangeV2{Context: (&replica.Command{Kind: replica.Reconfigure, Step: leave}).Encode()}).Marshal()

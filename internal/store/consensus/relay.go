@@ -33,7 +33,7 @@ func (g *Group) Relay(after clock.Mono) {
 	for _, member := range s.desc.Replicas {
 		if member.Votes() && member.ID != leader && member.ID != g.key.Replica {
 			g.owner.Send(&Message{
-				Range: g.key.Range, Kind: Relay, From: g.key.Replica, To: member.ID, Term: g.standing.Term, Haste: Urgent,
+				Range: g.key.Range, Kind: Relay, From: g.key.Replica, To: member.ID, Term: g.standing.Term, Priority: Urgent,
 				index: s.applied, entries: entries,
 			})
 		}

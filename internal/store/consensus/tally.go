@@ -36,20 +36,20 @@ type ack struct {
 }
 
 // count steps a message from a replica, which may be this one, whose node makes the given claim.
-func (g *Group) count(m pb.Message, claim proof.Claim, haste Haste) {
+func (g *Group) count(m pb.Message, claim proof.Claim, priority Priority) {
 	switch {
 	case m.Reject:
-		g.step(m, haste)
+		g.step(m, priority)
 	case m.Type == pb.MsgAppResp && g.Leading() && m.Term == g.standing.Term:
-		g.countAck(m, claim, haste)
+		g.countAck(m, claim, priority)
 	case m.Type == pb.MsgVoteResp, m.Type == pb.MsgPreVoteResp:
-		g.countVote(m, claim, haste)
+		g.countVote(m, claim, priority)
 	default:
-		g.step(m, haste)
+		g.step(m, priority)
 	}
 }
 
-func (g *Group) countVote(m pb.Message, claim proof.Claim, haste Haste) {
+func (g *Group) countVote(m pb.Message, claim proof.Claim, priority Priority) {
 	status, t := g.node.BasicStatus(), &g.tally
 	standing := m.Type == pb.MsgVoteResp && status.RaftState == raft.StateCandidate && m.Term == status.Term
 	sounding := m.Type == pb.MsgPreVoteResp && status.RaftState == raft.StatePreCandidate && m.Term == status.Term+1
@@ -72,10 +72,10 @@ func (g *Group) countVote(m pb.Message, claim proof.Claim, haste Haste) {
 		votes := t.votes
 		t.votes = nil
 		for _, v := range votes {
-			g.step(v.grant, haste)
+			g.step(v.grant, priority)
 		}
 	case weight == proof.Proved:
-		g.step(m, haste)
+		g.step(m, priority)
 	}
 }
 
@@ -85,7 +85,7 @@ func (g *Group) repeatsVote(m *Message) bool {
 	return m.Kind == Vote && m.Term == g.standing.Term && g.node.BasicStatus().Vote != raft.None
 }
 
-func (g *Group) countAck(m pb.Message, claim proof.Claim, haste Haste) {
+func (g *Group) countAck(m pb.Message, claim proof.Claim, priority Priority) {
 	t, from := &g.tally, ranges.ReplicaID(m.From)
 	if harmless := g.harmless(); m.Index > harmless && g.owner.Weigh(from, claim) != proof.Proved {
 		t.hold(ack{from, claim, m.Index, harmless})
@@ -93,7 +93,7 @@ func (g *Group) countAck(m pb.Message, claim proof.Claim, haste Haste) {
 		m.Index = harmless
 	}
 	t.unsettled = len(t.acks) > 0
-	g.step(m, haste)
+	g.step(m, priority)
 }
 
 // hold never credits one incarnation with what another has acknowledged.

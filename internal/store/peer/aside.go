@@ -49,7 +49,7 @@ type Correspondent struct {
 func (c Correspondent) Send(about Topic, index uint64, body []byte) {
 	if l := c.peers.Links.Find(c.Node); l != nil {
 		m := c.Envelope
-		m.Haste = consensus.Urgent
+		m.Priority = consensus.Urgent
 		m.SetAside(index, append(wire.Append(nil, about), body...))
 		l.Enqueue(&m, c.system)
 	}

@@ -138,7 +138,7 @@ func (s *Set) sendFrame(l *Link) {
 	kind := routineFrame
 	if l.Out.pieceDue(s.loop.Now.Mono) <= s.loop.Now.Mono {
 		kind = pieceFrame
-	} else if l.Out.haste != consensus.Lazy || l.Out.Prompt || l.far() {
+	} else if l.Out.priority != consensus.Lazy || l.Out.Prompt || l.far() {
 		kind = urgentFrame
 	}
 	var scratch [192]byte

@@ -41,8 +41,8 @@ type Outbox struct {
 	full    [][]byte
 	filling []byte
 	queued  int
-	// haste is the greatest of any message here.
-	haste consensus.Haste
+	// priority is the greatest of any message here.
+	priority consensus.Priority
 	// soonAt is when Soon messages must go. It is zero until a turn has ended with some here.
 	soonAt clock.Mono
 	// Prompt means that the next frame's header should not wait for one either.
@@ -114,7 +114,7 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 			}
 			o.parcels.add(m.Range, large, o.sent+uint64(o.queued))
 			if o.queued > 0 {
-				o.haste = consensus.Urgent // The parcel waits for what is here.
+				o.priority = consensus.Urgent // The parcel waits for what is here.
 			}
 			return true
 		}
@@ -123,7 +123,7 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 			o.full, o.filling = append(o.full, o.filling), *sentChunks.Get().(*[]byte)
 		}
 	}
-	o.haste = max(o.haste, m.Haste)
+	o.priority = max(o.priority, m.Priority)
 	return true
 }
 
@@ -139,9 +139,9 @@ func (o *Outbox) messagesDue(now clock.Mono) clock.Mono {
 	switch open := o.queued > 0 && o.flying < o.window; {
 	case o.Prompt, open && len(o.full) > 0:
 		return now
-	case o.haste == consensus.Lazy, !open && len(o.system) == 0:
+	case o.priority == consensus.Lazy, !open && len(o.system) == 0:
 		return clock.Never
-	case o.haste == consensus.Urgent:
+	case o.priority == consensus.Urgent:
 		return max(now, o.sentAt.Add(o.gap))
 	case o.soonAt == 0:
 		o.soonAt = now.Add(Soon)
@@ -168,7 +168,7 @@ func (o *Outbox) frame(header []byte, now clock.Mono) []byte {
 	}
 	o.system, o.Prompt = o.system[:0], false
 	if o.queued == 0 {
-		o.haste, o.soonAt = consensus.Lazy, 0
+		o.priority, o.soonAt = consensus.Lazy, 0
 	}
 	return frame
 }

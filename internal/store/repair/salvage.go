@@ -205,7 +205,7 @@ func (v *salvage) fail(err error) {
 		s.loop.Logger.Debug("a salvage failed", "range", r.State.Desc.ID, "error", err)
 		return
 	}
-	r.Keeping.Restraint = s.loop.Now.Mono.Add(salvageTurn)
+	r.Keeping.BackoffUntil = s.loop.Now.Mono.Add(salvageTurn)
 	if !d.stranded {
 		s.loop.Logger.Error("a range cannot be repaired for now, and keeps its data: bring back its other replicas, or recover it",
 			"range", r.State.Desc.ID, "error", err)

@@ -181,7 +181,7 @@ func (s *Service) finishSnapshot(o *outgoing, began clock.Mono, index uint64, er
 		delete(r.Tenure.Followers.DamagedUntil, o.to.ID)
 		r.Group.Installed(o.to.ID, index)
 	} else if o.tenure == nil {
-		r.Keeping.Restraint = 0 // A candidate sent it for the sake of a vote.
+		r.Keeping.BackoffUntil = 0 // A candidate sent it for the sake of a vote.
 		r.Poke()
 	}
 }

@@ -90,7 +90,7 @@ func (s *Set) chooseHeirs() {
 // rate returns the range's requests a second, as far as this replica has counted them. It keeps the node's
 // load in step, or a hot range whose rate had just fallen would seem to leave a busy node behind if it moved.
 func (r *Replica) rate() float64 {
-	r.Keeping.load.Read(r.Door.Requests.Load(), r.Set.Loop.Now.Mono)
+	r.Keeping.load.Read(r.Shared.Requests.Load(), r.Set.Loop.Now.Mono)
 	rate := r.Keeping.load.Rate()
 	if r.Holding() {
 		r.Set.Peers.Planner.Load += rate - r.Tenure.counted
@@ -105,6 +105,6 @@ func (r *Replica) load() int { return int(math.Round(r.rate())) }
 // inheritLoad has a new leader start from what the last holder measured, so that its node's load shows the range at once.
 func (r *Replica) inheritLoad() {
 	if load := float64(r.loggedLease().Load); load > r.rate() {
-		r.Keeping.load.Restart(load, r.Door.Requests.Load(), r.Set.Loop.Now.Mono)
+		r.Keeping.load.Restart(load, r.Shared.Requests.Load(), r.Set.Loop.Now.Mono)
 	}
 }

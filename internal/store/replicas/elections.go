@@ -109,7 +109,7 @@ func (e *elections) due(now clock.Mono) clock.Mono {
 
 func (r *Replica) campaign(rank int) {
 	s, k := r.Set, &r.Keeping
-	k.Restraint = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + r.electionPatience())
+	k.BackoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + r.electionPatience())
 	k.Campaigns++
 	r.watchGap()
 	r.gap.Campaigns++
@@ -134,7 +134,7 @@ func (r *Replica) campaign(rank int) {
 func (r *Replica) noteRival(m *consensus.Message) {
 	s, k := r.Set, &r.Keeping
 	if m.Kind == consensus.Vote && k.Campaigns == 1 && m.Term == r.Takeover.standsIn && r.Takeover.Inquiry.Term == m.Term {
-		k.Restraint = min(k.Restraint, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.Patience()))
+		k.BackoffUntil = min(k.BackoffUntil, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.Patience()))
 		r.Poke()
 	}
 }
@@ -150,7 +150,7 @@ func (r *Replica) electionPatience() time.Duration {
 
 // HoldBack gives an election that is under way time to finish.
 func (r *Replica) HoldBack() {
-	r.Keeping.Restraint = max(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionPatience()))
+	r.Keeping.BackoffUntil = max(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionPatience()))
 	r.Keeping.heldBackAt = r.Set.Loop.Now.Mono
 }
 
@@ -158,7 +158,7 @@ func (r *Replica) HoldBack() {
 // rival. That term is usually of a campaign that was cut off. The followers may not have
 // heard of it, and would back nobody else until the lease had lapsed.
 func (r *Replica) Reclaim() {
-	r.Keeping.Restraint, r.Keeping.heldBackAt, r.Keeping.reclaiming = 0, 0, true
+	r.Keeping.BackoffUntil, r.Keeping.heldBackAt, r.Keeping.reclaiming = 0, 0, true
 }
 
 // leaderSuspected reports whether a majority of the voters have just said that they do not hear

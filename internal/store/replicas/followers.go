@@ -152,7 +152,7 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 			if r.State.Desc.System() {
 				// It is refused until the parent has caught up there, and only the
 				// next campaign sends another.
-				r.Keeping.Restraint = min(r.Keeping.Restraint, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime))
+				r.Keeping.BackoffUntil = min(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime))
 				r.Poke()
 			}
 		}

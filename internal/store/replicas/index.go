@@ -130,13 +130,13 @@ func (x *Index) publish() {
 	}
 }
 
-// FindDoor implements serve.Hooks.Find, and is safe from any goroutine.
-func (s *Set) FindDoor(space api.Space, key []byte, before bool) (*ranges.Descriptor, *serve.Door) {
+// FindSharedState implements serve.Hooks.Find, and is safe from any goroutine.
+func (s *Set) FindSharedState(space api.Space, key []byte, before bool) (*ranges.Descriptor, *serve.SharedState) {
 	e, ok := s.Index.published.Load().Find(space, key, before)
 	if !ok {
 		return nil, nil
 	}
-	return e.Desc, &e.Replica.Door
+	return e.Desc, &e.Replica.Shared
 }
 
 // Lookup returns the local replica's descriptor for the range that has key, or
@@ -147,7 +147,7 @@ func (s *Set) Lookup(space api.Space, key []byte, before bool) (*ranges.Descript
 	if !ok {
 		return nil, 0
 	}
-	return e.Desc, ranges.NodeID(e.Replica.Door.Leader.Load())
+	return e.Desc, ranges.NodeID(e.Replica.Shared.Leader.Load())
 }
 
 // Descriptors is Lookup for every local replica in a space, in key order.
@@ -156,7 +156,7 @@ func (s *Set) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.
 		all := s.Published()
 		first, _ := all.Search(space, nil)
 		for _, e := range all[first:] {
-			if e.Desc.Space != space || !yield(e.Desc, ranges.NodeID(e.Replica.Door.Leader.Load())) {
+			if e.Desc.Space != space || !yield(e.Desc, ranges.NodeID(e.Replica.Shared.Leader.Load())) {
 				return
 			}
 		}

@@ -26,7 +26,7 @@ func (r *Replica) park(q serve.Request) {
 	s, a, desc := r.Set, &r.Set.Parking, r.State.Desc
 	if q.Deadline == 0 {
 		q.Deadline = s.Loop.Now.Mono.Add(serve.MaxPark)
-		r.Door.Requests.Add(1)
+		r.Shared.Requests.Add(1)
 		if len(r.parked) == 0 && r.Keeping.queued != [2]bool{} {
 			r.Poke() // Its campaign now goes ahead of those that nobody is waiting for.
 		}

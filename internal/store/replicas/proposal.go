@@ -51,8 +51,8 @@ func (p *Proposal) finish(r *Replica, err error) {
 }
 
 // append adds c to the range's log.
-func (r *Replica) append(c *replica.Command, haste consensus.Haste) replica.Position {
-	return r.Group.Propose(r.Encode(c), haste)
+func (r *Replica) append(c *replica.Command, priority consensus.Priority) replica.Position {
+	return r.Group.Propose(r.Encode(c), priority)
 }
 
 // Encode is the one check on what enters a log. It stops on a command that an earlier program may

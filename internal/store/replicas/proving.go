@@ -172,9 +172,9 @@ func (r *Replica) missingNames() (names []proof.Name) {
 }
 
 // proposeNames logs c, which renews the lease or does nothing, with the given names.
-func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, haste consensus.Haste) {
+func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
 	c.Kind, c.Names = replica.Prove, names
-	r.Propose(c, haste, Proposal{})
+	r.Propose(c, priority, Proposal{})
 	// A follower counts the named replicas only once it knows of the commit, and may have to stand at any time.
 	r.Group.AnnounceLast()
 	r.proving.pending = append(r.proving.pending, names...)

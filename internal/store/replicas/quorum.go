@@ -24,8 +24,8 @@ type quorum struct {
 	relayed bool
 }
 
-// haste says how soon a write must reach a follower that is trip away.
-func (q *quorum) haste(follower ranges.ReplicaID, trip time.Duration) consensus.Haste {
+// priority says how soon a write must reach a follower that is trip away.
+func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consensus.Priority {
 	switch {
 	case len(q.members) == 0:
 		return consensus.Urgent

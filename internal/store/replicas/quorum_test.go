@@ -17,7 +17,7 @@ func TestOnlyTheNearestFollowersGetAWriteAtOnce(t *testing.T) {
 		quorum   quorum
 		follower ranges.ReplicaID
 		trip     time.Duration
-		want     consensus.Haste
+		want     consensus.Priority
 	}{
 		{"at home, where the successor is", spread, 2, ms, consensus.Urgent},
 		{"in the nearest region", spread, 3, 30 * ms, consensus.Urgent},
@@ -29,8 +29,8 @@ func TestOnlyTheNearestFollowersGetAWriteAtOnce(t *testing.T) {
 		{"the nearer member in one region", quorum{members: spread.members, trip: 2 * ms}, 2, ms, consensus.Urgent},
 		{"anyone, while too few keep up", quorum{}, 5, 75 * ms, consensus.Urgent},
 	} {
-		if got := c.quorum.haste(c.follower, c.trip); got != c.want {
-			t.Errorf("%s: got haste %d, want %d", c.name, got, c.want)
+		if got := c.quorum.priority(c.follower, c.trip); got != c.want {
+			t.Errorf("%s: got priority %d, want %d", c.name, got, c.want)
 		}
 	}
 }

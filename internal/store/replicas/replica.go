@@ -19,9 +19,9 @@ import (
 )
 
 // Replica joins one range's Raft group to its state machine. The loop owns
-// all of it but the door.
+// all of it but the shared state.
 type Replica struct {
-	Door serve.Door
+	Shared serve.SharedState
 
 	Set    *Set
 	Self   ranges.ReplicaID
@@ -98,10 +98,10 @@ func (r *Replica) Send(m *consensus.Message) bool {
 	if link == nil {
 		return false
 	}
-	if m.Kind == consensus.Append && m.Haste == consensus.Soon && r.Tenure != nil {
-		m.Haste = r.Tenure.Followers.quorum.haste(m.To, link.Trip())
-		if m.Haste == consensus.Lazy && slices.Contains(r.Tenure.heirs[:], m.To) {
-			m.Haste = consensus.Soon // The other followers can relay to it only the entries that they have not applied.
+	if m.Kind == consensus.Append && m.Priority == consensus.Soon && r.Tenure != nil {
+		m.Priority = r.Tenure.Followers.quorum.priority(m.To, link.Trip())
+		if m.Priority == consensus.Lazy && slices.Contains(r.Tenure.heirs[:], m.To) {
+			m.Priority = consensus.Soon // The other followers can relay to it only the entries that they have not applied.
 		}
 	}
 	return link.Enqueue(m, r.State.Desc.System())
@@ -109,7 +109,7 @@ func (r *Replica) Send(m *consensus.Message) bool {
 
 // notify sends a notice to another replica.
 func (r *Replica) notify(to ranges.ReplicaID, kind consensus.Kind) {
-	r.Send(&consensus.Message{Range: r.State.Desc.ID, Kind: kind, From: r.Self, To: to, Term: r.Group.Standing().Term, Haste: consensus.Urgent})
+	r.Send(&consensus.Message{Range: r.State.Desc.ID, Kind: kind, From: r.Self, To: to, Term: r.Group.Standing().Term, Priority: consensus.Urgent})
 }
 
 // Receive takes a message for this replica from the given node.
@@ -144,7 +144,7 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	r.receiveTakeover(m)
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term &&
-		keeper.Shuns(r.Keeping.Restraint, from.Quiet(s.Loop.Now.Mono), s.Loop.Now.Mono):
+		keeper.Shuns(r.Keeping.BackoffUntil, from.Quiet(s.Loop.Now.Mono), s.Loop.Now.Mono):
 	case r.holdsVote(m):
 	case m.Kind == consensus.Relay:
 		r.takeRelay(m)
@@ -168,7 +168,7 @@ func (r *Replica) step(m *consensus.Message) {
 	s := r.Set
 	led := r.leadsOn()
 	unopposed := led && !r.Group.CanWin(m)
-	outrun, restraint, heldBackAt := r.Group.Outruns(m), r.Keeping.Restraint, r.Keeping.heldBackAt
+	outrun, backoffUntil, heldBackAt := r.Group.Outruns(m), r.Keeping.BackoffUntil, r.Keeping.heldBackAt
 	if err := r.Group.Receive(m); err != nil {
 		s.Loop.Fail(fmt.Errorf("%w: %w", loop.ErrOldDisk, err))
 	}
@@ -176,7 +176,7 @@ func (r *Replica) step(m *consensus.Message) {
 		r.Reclaim()
 	} else if outrun {
 		// That candidate may well lose, so this replica need not hold back for a whole election.
-		r.Keeping.Restraint = max(restraint, s.Loop.Now.Mono.Add(keeper.VoteTime))
+		r.Keeping.BackoffUntil = max(backoffUntil, s.Loop.Now.Mono.Add(keeper.VoteTime))
 		r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
 		// If it does, no log is longer than that of the leader that it deposed.
 		r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.Tenure == nil
@@ -199,7 +199,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 	}
 	r.endTenure()
 	r.Since, r.Keeping.firstInLine = r.Set.Loop.Now.Mono, 0
-	r.Door.Leader.Store(uint32(r.Leader().Node))
+	r.Shared.Leader.Store(uint32(r.Leader().Node))
 	switch standing := r.Group.Standing(); {
 	case standing.Leader != 0:
 		r.Keeping.Campaigns, r.Keeping.reclaiming = 0, false
@@ -280,7 +280,7 @@ func (r *Replica) Apply(e consensus.Entry) {
 func (r *Replica) applyWrite(effects state.Effects, mine *Proposal, before *replica.State) {
 	r.Written += uint64(len(effects))
 	if mine.write == nil {
-		r.Door.Requests.Add(1) // So that a follower knows which ranges are busy.
+		r.Shared.Requests.Add(1) // So that a follower knows which ranges are busy.
 		r.Set.balancing.followed++
 	}
 	if mine.stopwatch != nil {

@@ -104,7 +104,7 @@ func (s *Set) preferred(desc *ranges.Descriptor) bool {
 // same test as a read. It does not involve the loop or the disk.
 func (s *Set) Leases() (held []stats.Held) {
 	for _, e := range s.Published() {
-		if g := e.Replica.Door.Grant.Load(); g != nil && g.Valid(s.Loop.Clock.Now()) {
+		if g := e.Replica.Shared.Grant.Load(); g != nil && g.Valid(s.Loop.Clock.Now()) {
 			held = append(held, stats.Held{Desc: g.Desc, Sequence: g.Sequence, Preferred: s.preferred(g.Desc)})
 		}
 	}

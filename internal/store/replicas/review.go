@@ -39,10 +39,10 @@ type Keeping struct {
 	Reason keeper.Reason
 	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
 	firstInLine ranges.ReplicaID
-	// Campaigns counts those since a leader was last known, and Restraint is the
+	// Campaigns counts those since a leader was last known, and BackoffUntil is the
 	// earliest time for the next.
-	Campaigns int
-	Restraint clock.Mono
+	Campaigns    int
+	BackoffUntil clock.Mono
 	// heldBackAt is when it last learned of an election that is under way, or zero.
 	heldBackAt clock.Mono
 	// reclaiming puts it first in the order of candidates, until a leader is known.
@@ -191,7 +191,7 @@ func (r *Replica) facts() *keeper.Range {
 	facts := &s.schedule.facts
 	*facts = keeper.Range{
 		Desc: r.State.Desc, Self: r.Member(r.Self), Preferred: s.placement.Preferred(r.State.Desc), Load: r.load(),
-		Leader: r.Leader(), Since: r.Since, Restraint: r.Keeping.Restraint, Damaged: r.Damaged(),
+		Leader: r.Leader(), Since: r.Since, BackoffUntil: r.Keeping.BackoffUntil, Damaged: r.Damaged(),
 		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt,
 	}
 	t := r.Tenure

@@ -21,7 +21,7 @@ func (s *Set) Route(q serve.Request) {
 		return
 	}
 	r := e.Replica
-	g := r.Door.Grant.Load()
+	g := r.Shared.Grant.Load()
 	serving := g.Valid(s.Loop.Now) && q.Shape.In(g.Desc.Span)
 	if serving && !q.Shape.Writes {
 		s.readAgain(q)
@@ -30,7 +30,7 @@ func (s *Set) Route(q serve.Request) {
 	// The log decides a write, so it can follow the acquisition there and share its round
 	// trip. From a leader that is cut off, that would only make its outcome unknown. A range
 	// takes writes with no grant from then until the engine has the writes that it inherited.
-	if p := r.Door.Pipeline.Load(); p != nil && q.Shape.Writes && q.Shape.In(p.Desc.Span) &&
+	if p := r.Shared.Pipeline.Load(); p != nil && q.Shape.Writes && q.Shape.In(p.Desc.Span) &&
 		(serving || g == nil && r.supportersThrough(s.Peers.Epoch).Majority(r.State.Desc, s.Loop.Now)) {
 		r.write(p, q)
 		return

@@ -33,7 +33,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 	relays := s.Loop.Version.Allows(version.RelayedEntries)
 	for _, e := range s.Index.Current {
 		r := e.Replica
-		if ranges.NodeID(r.Door.Leader.Load()) != leader.Node {
+		if ranges.NodeID(r.Shared.Leader.Load()) != leader.Node {
 			continue
 		}
 		if relays {

@@ -91,7 +91,7 @@ func (r *Replica) askVoters() {
 		// A holder's node that cannot speak for it answers as any other voter does.
 		asked := member.Node != in.About.Node || !r.proved(member)
 		if member.Votes() && member.ID != r.Self && asked && in.Due(member.ID) == clock.Never {
-			r.Send(&consensus.Message{Range: in.Range, Kind: consensus.Question, From: r.Self, To: member.ID, Term: in.Term, Haste: consensus.Urgent, About: in.About})
+			r.Send(&consensus.Message{Range: in.Range, Kind: consensus.Question, From: r.Self, To: member.ID, Term: in.Term, Priority: consensus.Urgent, About: in.About})
 		}
 	}
 }
@@ -133,7 +133,7 @@ func (r *Replica) answer(q support.Question, due clock.Mono) {
 		return
 	}
 	r.Send(&consensus.Message{
-		Range: q.Range, Kind: consensus.Answer, From: r.Self, To: q.Asker, Term: q.Term, Haste: consensus.Urgent,
+		Range: q.Range, Kind: consensus.Answer, From: r.Self, To: q.Asker, Term: q.Term, Priority: consensus.Urgent,
 		About: q.About, Wait: max(due.Sub(r.Set.Loop.Now.Mono), 0),
 	})
 }

@@ -83,7 +83,7 @@ func (r *Replica) SetPhase(phase keeper.Tenure) {
 	}
 	if !r.Holding() && !r.Acquiring() {
 		r.closePipeline()
-		r.Door.Locks.Swap(nil).Close()
+		r.Shared.Locks.Swap(nil).Close()
 	}
 	r.openPipeline()
 	r.PublishGrant()
@@ -100,15 +100,15 @@ func (r *Replica) endTenure() {
 // PublishGrant shows request goroutines what the tenure now allows.
 func (r *Replica) PublishGrant() {
 	s, t := r.Set, r.Tenure
-	if !r.Holding() || !s.applier.Reached(t.data) || r.State.Parts > 0 && r.Door.Locks.Load() == nil {
-		r.Door.Grant.Store(nil)
+	if !r.Holding() || !s.applier.Reached(t.data) || r.State.Parts > 0 && r.Shared.Locks.Load() == nil {
+		r.Shared.Grant.Store(nil)
 		return
 	}
 	g := &serve.Grant{Desc: r.State.Desc, Sequence: r.State.Lease.Sequence, Until: t.serveUntil, Supporters: t.supporters, Lost: r.State.Lost}
 	if t.kept != nil {
 		g.Desc = t.kept
 	}
-	r.Door.Grant.Store(g)
+	r.Shared.Grant.Store(g)
 	if len(r.parked) > 0 {
 		r.Poke()
 	}
@@ -155,20 +155,20 @@ func (r *Replica) acquire() {
 	}
 }
 
-func (r *Replica) renew(haste consensus.Haste) {
+func (r *Replica) renew(priority consensus.Priority) {
 	c := replica.Command{Kind: replica.Renew}
 	r.stamp(&c)
 	if names := r.missingNames(); len(names) > 0 {
-		r.proposeNames(&c, names, haste)
+		r.proposeNames(&c, names, priority)
 	} else {
-		r.Propose(&c, haste, Proposal{})
+		r.Propose(&c, priority, Proposal{})
 	}
 	r.Set.Loop.Counters.RenewalEntries++
 }
 
 // Propose logs c under the lease that the replica holds, or is acquiring. If the
 // acquisition is refused, so is c.
-func (r *Replica) Propose(c *replica.Command, haste consensus.Haste, p Proposal) replica.Position {
+func (r *Replica) Propose(c *replica.Command, priority consensus.Priority, p Proposal) replica.Position {
 	s := r.Set
 	c.Sequence, c.Epoch = r.State.Lease.Sequence, r.Set.Cuts.EpochToStamp(r)
 	if r.Acquiring() {
@@ -179,7 +179,7 @@ func (r *Replica) Propose(c *replica.Command, haste consensus.Haste, p Proposal)
 		r.stamp(c)
 	}
 	c.Signature = r.signature()
-	p.position = r.append(c, haste)
+	p.position = r.append(c, priority)
 	r.addProposal(p)
 	return p.position
 }
@@ -318,4 +318,4 @@ func (r *Replica) AnnounceMark() bool {
 }
 
 // Serving reports whether the replica would answer in this turn, by this machine's clocks.
-func (r *Replica) Serving() bool { return r.Door.Grant.Load().Valid(r.Set.Loop.Now) }
+func (r *Replica) Serving() bool { return r.Shared.Grant.Load().Valid(r.Set.Loop.Now) }

@@ -19,7 +19,7 @@ import (
 // write has a worker evaluate a write that came through the loop.
 func (r *Replica) write(p *serve.Pipeline, q serve.Request) {
 	refused := r.admit(&q)
-	r.Door.Throttled.Store(refused != nil)
+	r.Shared.Throttled.Store(refused != nil)
 	// That refusal is final, so it must not be the answer to a write that has already applied.
 	q.OnlyIfRepeat = refused == admission.DiskFull && q.Id != nil
 	switch {
@@ -43,17 +43,17 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 		s.Route(e.Request)
 		return
 	}
-	r, haste := s.byID[p.Desc.ID], consensus.Soon
+	r, priority := s.byID[p.Desc.ID], consensus.Soon
 	if e.GetBackground() {
-		haste = consensus.Lazy
+		priority = consensus.Lazy
 	}
 	if !e.System() && (r.Upkeep.Slowed() || !r.followersKeepUp()) {
-		r.Door.Throttled.Store(true)
+		r.Shared.Throttled.Store(true)
 	}
-	r.Door.Requests.Add(1)
+	r.Shared.Requests.Add(1)
 	s.Loop.Counters.Writes++
 	e.Command.Over = p.Head
-	p.Head = r.Propose(&e.Command, haste, r.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
+	p.Head = r.Propose(&e.Command, priority, r.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
 }
 
 // openPipeline starts to take writes, as soon as the engine has every write that has applied. One
@@ -62,7 +62,7 @@ func (r *Replica) openPipeline() {
 	s, t := r.Set, r.Tenure
 	changesData := func(p Proposal) bool { return p.write != nil }
 	switch {
-	case r.Door.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || t.kept != nil || t.opening:
+	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || t.kept != nil || t.opening:
 	case slices.ContainsFunc(r.proposals, changesData):
 		// They were proposed under an earlier lease, and will have applied once this one has.
 	case !s.applier.Reached(r.Cursor.Ticket):
@@ -78,7 +78,7 @@ func (r *Replica) openPipeline() {
 		if !plain || !evaluator.Inherit(inherited.effects) {
 			return // They will have applied once the acquisition has.
 		}
-		s.server.OpenPipeline(&r.Door, &inherited.state, evaluator)
+		s.server.OpenPipeline(&r.Shared, &inherited.state, evaluator)
 		if r.State.Parts > 0 {
 			r.PublishGrant()
 		}
@@ -91,7 +91,7 @@ func (r *Replica) openPipeline() {
 // closePipeline drops the writes that have been evaluated and not proposed, which are then
 // routed afresh. It returns the last write or split in the log.
 func (r *Replica) closePipeline() (head replica.Position) {
-	r.Door.Pipeline.Store(nil)
+	r.Shared.Pipeline.Store(nil)
 	for _, p := range slices.Backward(r.proposals) {
 		if p.write != nil {
 			return p.position

@@ -15,8 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
-// Door is the part of a replica that request goroutines use.
-type Door struct {
+// SharedState is the part of a replica that request goroutines use.
+type SharedState struct {
 	// Grant is nil unless the replica holds the lease and the engine has every
 	// write from before it.
 	Grant atomic.Pointer[Grant]
@@ -53,7 +53,7 @@ func (g *Grant) validBy(now clock.Time, by stamp.Stamp) bool {
 //
 // It loads the grant twice. The loop drops a supporter from the grant before it takes a
 // promise that names the range, so an unchanged grant shows that no such promise was counted.
-func (d *Door) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
+func (d *SharedState) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
 	after := d.Grant.Load()
 	if !after.validBy(now, by) || after.Sequence != before.Sequence || after.Desc != before.Desc {
 		return false
@@ -84,7 +84,7 @@ func (s *Server) stampOf(req *api.Request) stamp.Stamp {
 type finishedRead struct {
 	Request
 	resp   *api.Response
-	door   *Door
+	shared *SharedState
 	before *Grant
 	watch  Stopwatch
 }
@@ -98,21 +98,21 @@ type finishedRead struct {
 // also shows that no other node had taken over when the read began, even if this machine has
 // been frozen.
 func (s *Server) read(q *Request) bool {
-	desc, door := s.Hooks.Find(q.GetSpace(), q.Shape.Key, q.Shape.Before)
-	if door == nil {
+	desc, shared := s.Hooks.Find(q.GetSpace(), q.Shape.Key, q.Shape.Before)
+	if shared == nil {
 		return false
 	}
-	before := door.Grant.Load()
+	before := shared.Grant.Load()
 	if !before.Valid(s.loop.Clock.Now()) || !q.Shape.In(before.Desc.Span) {
 		return false
 	}
 	watch := s.timeRead(s.Counts.ReadsStarted.Add(1))
-	if door.Grant.Load() == nil {
+	if shared.Grant.Load() == nil {
 		// The store may have stopped, too soon to wait for this read.
 		s.Counts.ReadsFinished.Add(1)
 		return false
 	}
-	locks := door.Locks.Load()
+	locks := shared.Locks.Load()
 	resp, err := locks.Read(q.Request, q.Shape, func() (*api.Response, error) {
 		return s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, q.Ticket)
 	})
@@ -125,16 +125,16 @@ func (s *Server) read(q *Request) bool {
 		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, desc, err.Error()))
 		return true
 	}
-	if door.Locks.Load() != locks {
+	if shared.Locks.Load() != locks {
 		return false // The new ones may have let a transaction in.
 	}
 
 	q.ran(resp, 0)
-	read := finishedRead{Request: *q, resp: resp, door: door, before: before, watch: watch}
+	read := finishedRead{Request: *q, resp: resp, shared: shared, before: before, watch: watch}
 	switch now, by := s.loop.Clock.Now(), s.stampOf(q.Request); {
-	case by.Valid() && door.confirms(before, now, by):
+	case by.Valid() && shared.confirms(before, now, by):
 		s.answerRead(&read)
-	case !door.confirms(before, now, stamp.Stamp{}):
+	case !shared.confirms(before, now, stamp.Stamp{}):
 		return false
 	case before.Supporters.Alone(before.Desc):
 		s.answerRead(&read)
@@ -146,7 +146,7 @@ func (s *Server) read(q *Request) bool {
 
 func (s *Server) answerRead(read *finishedRead) {
 	desc, resp := read.before.Desc, read.resp
-	read.door.Requests.Add(1)
+	read.shared.Requests.Add(1)
 	s.noteRead(read.watch, desc.ID, read.Shape.Key)
 	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(desc.ID), uint64(read.before.Sequence), uint32(s.loop.Node)
 	resp.RecoveryEpoch = uint64(desc.RecoveryEpoch())

@@ -23,7 +23,7 @@ import (
 // is empty, so a write usually costs no extra hand-off, and a slow one holds up only its range.
 type Pipeline struct {
 	server *Server
-	door   *Door
+	shared *SharedState
 	locks  *participant.Locks
 	Desc   *ranges.Descriptor
 	// Head is the last write that was proposed. It belongs to the loop.
@@ -49,11 +49,11 @@ type Pipeline struct {
 
 // OpenPipeline has a replica take writes. st is the range after the last write in its log, which
 // evaluator has seen. It runs on the loop.
-func (s *Server) OpenPipeline(door *Door, st *replica.State, evaluator *state.Evaluator) {
-	p := &Pipeline{server: s, door: door, Desc: st.Desc, Head: st.Head, evaluator: evaluator, locks: s.Locks.NewLocks(st.Parts > 0, s.Now)}
+func (s *Server) OpenPipeline(shared *SharedState, st *replica.State, evaluator *state.Evaluator) {
+	p := &Pipeline{server: s, shared: shared, Desc: st.Desc, Head: st.Head, evaluator: evaluator, locks: s.Locks.NewLocks(st.Parts > 0, s.Now)}
 	evaluator.Pacer, evaluator.Version = p, s.loop.Version
-	door.Locks.Swap(p.locks).Close()
-	door.Pipeline.Store(p)
+	shared.Locks.Swap(p.locks).Close()
+	shared.Pipeline.Store(p)
 	if st.Parts == 0 {
 		return
 	}
@@ -64,7 +64,7 @@ func (s *Server) OpenPipeline(door *Door, st *replica.State, evaluator *state.Ev
 }
 
 // IsOpen reports whether the replica still takes writes through p.
-func (p *Pipeline) IsOpen() bool { return p.door.Pipeline.Load() == p }
+func (p *Pipeline) IsOpen() bool { return p.shared.Pipeline.Load() == p }
 
 // WriteOverhead is about the memory of a write in flight, beyond its effects.
 const WriteOverhead = 4 << 10
@@ -184,12 +184,12 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 // evaluateAtOnce runs a write on the caller's goroutine, and reports true, if the loop has
 // nothing to decide about it first.
 func (s *Server) evaluateAtOnce(q Request) bool {
-	_, door := s.Hooks.Find(q.GetSpace(), q.Shape.Key, q.Shape.Before)
-	if door == nil || q.Shape.Grows && s.peers.Published.DiskFull.Load() || door.Throttled.Load() {
+	_, shared := s.Hooks.Find(q.GetSpace(), q.Shape.Key, q.Shape.Before)
+	if shared == nil || q.Shape.Grows && s.peers.Published.DiskFull.Load() || shared.Throttled.Load() {
 		return false
 	}
-	p := door.Pipeline.Load()
-	if p == nil || !q.Shape.In(p.Desc.Span) || !door.Grant.Load().Valid(s.loop.Clock.Now()) {
+	p := shared.Pipeline.Load()
+	if p == nil || !q.Shape.In(p.Desc.Span) || !shared.Grant.Load().Valid(s.loop.Clock.Now()) {
 		return false
 	}
 	if q.OnlyIfRepeat = false; p.Add(q) {

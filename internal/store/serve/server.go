@@ -45,7 +45,7 @@ func New(l *loop.Loop, peers *peer.Set) *Server {
 // Hooks is how requests reach the parts of the store that the loop owns. They must be safe from any goroutine.
 type Hooks struct {
 	// Find returns the local replica that has key, or with before the keys just below it. Both results are nil if there is none.
-	Find func(space api.Space, key []byte, before bool) (*ranges.Descriptor, *Door)
+	Find func(space api.Space, key []byte, before bool) (*ranges.Descriptor, *SharedState)
 	// ReportDamage is told of keys that could not be read.
 	ReportDamage func(space api.Space, span keys.Span, cause error)
 }

@@ -150,7 +150,7 @@ func (s *Server) hearTime(from ranges.NodeID, reply *peer.TimeFrame) {
 	}
 	now := s.loop.Clock.Now()
 	s.keepDoubted(slices.DeleteFunc(reads, func(h heldRead) bool {
-		cleared := slices.ContainsFunc(stamps, func(by stamp.Stamp) bool { return h.door.confirms(h.before, now, by) })
+		cleared := slices.ContainsFunc(stamps, func(by stamp.Stamp) bool { return h.shared.confirms(h.before, now, by) })
 		if cleared {
 			s.answerRead(&h.finishedRead)
 		}
@@ -222,7 +222,7 @@ func (s *Server) restartLapsed(reads []heldRead) []heldRead {
 	now := s.loop.Clock.Now()
 	return slices.DeleteFunc(reads, func(h heldRead) bool {
 		switch {
-		case !h.door.confirms(h.before, now, stamp.Stamp{}):
+		case !h.shared.confirms(h.before, now, stamp.Stamp{}):
 			s.reroute(h.Request)
 		case now.Mono >= h.deadline:
 			h.Done(Refusal(api.Code_CODE_UNAVAILABLE, h.before.Desc, "no peer's clock has confirmed that this node still holds the lease"))
@@ -270,7 +270,7 @@ func (s *Server) PollWitnesses() {
 	// reply may be on the way.
 	reads := w.doubted
 	w.held, w.doubted = slices.DeleteFunc(w.held, func(h heldRead) bool {
-		lapsed := now >= h.deadline || !h.door.confirms(h.before, s.loop.Now, stamp.Stamp{})
+		lapsed := now >= h.deadline || !h.shared.confirms(h.before, s.loop.Now, stamp.Stamp{})
 		if lapsed {
 			reads = append(reads, h)
 		}

@@ -28,9 +28,9 @@ type Scheduler interface {
 	SetTimer(d time.Duration, tick func())
 }
 
-// crew is the workers that run a node's requests. One does everything while requests are
+// workerPool is the workers that run a node's requests. One does everything while requests are
 // quick. A backlog gets the usual few, and more only to replace those that wait on the disk.
-type crew struct {
+type workerPool struct {
 	// scheduler is nil outside a simulation. With one, no worker is kept idle.
 	scheduler Scheduler
 	// active counts the workers that are looking for a request or running one that is not long.
@@ -51,7 +51,7 @@ type crew struct {
 
 // dispatch follows anything that may have let a request start.
 func (c *Controller) dispatch() {
-	w, unclaimed := &c.crew, c.queues.waiting
+	w, unclaimed := &c.pool, c.queues.waiting
 	if unclaimed == 0 {
 		return
 	}
@@ -69,7 +69,7 @@ func (c *Controller) dispatch() {
 }
 
 func (c *Controller) addWorker() {
-	w := &c.crew
+	w := &c.pool
 	switch w.active++; {
 	case w.idle > 0:
 		w.idle--
@@ -82,7 +82,7 @@ func (c *Controller) addWorker() {
 }
 
 func (c *Controller) arm(soon bool) {
-	w, after := &c.crew, expireEvery
+	w, after := &c.pool, expireEvery
 	if w.armed && (w.soon || !soon) {
 		return
 	}
@@ -101,7 +101,7 @@ func (c *Controller) arm(soon bool) {
 
 // signalSoon reports whether a worker or the next tick will signal the client.
 func (c *Controller) signalSoon(cl *Client) bool {
-	w := &c.crew
+	w := &c.pool
 	if !w.soon {
 		return false
 	}
@@ -111,7 +111,7 @@ func (c *Controller) signalSoon(cl *Client) bool {
 	return true
 }
 
-func (w *crew) signalAll() {
+func (w *workerPool) signalAll() {
 	for _, cl := range w.unsignalled {
 		cl.unsignalled = false
 		cl.signal()
@@ -123,7 +123,7 @@ func (w *crew) signalAll() {
 func (c *Controller) work() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := &c.crew
+	w := &c.pool
 	for {
 		now := c.now()
 		for yielded := now; w.active <= w.allowed; {
@@ -167,7 +167,7 @@ func (c *Controller) work() {
 
 // rest follows a worker's finding nothing that it may start.
 func (c *Controller) rest() {
-	w := &c.crew
+	w := &c.pool
 	w.signalAll()
 	switch {
 	case c.queues.waiting > 0:
@@ -188,7 +188,7 @@ func (c *Controller) rest() {
 func (c *Controller) tick() {
 	now := c.now()
 	c.mu.Lock()
-	w := &c.crew
+	w := &c.pool
 	w.armed, w.soon = false, false
 	w.signalAll()
 	var expired []*Ticket
@@ -214,7 +214,7 @@ func (c *Controller) tick() {
 
 // hire adds workers for a backlog.
 func (c *Controller) hire() {
-	w := &c.crew
+	w := &c.pool
 	switch {
 	case w.active < w.usual:
 		w.allowed = w.usual
@@ -231,7 +231,7 @@ func (c *Controller) hire() {
 }
 
 // inKernel returns how many of the process's goroutines are in a system call, such as a read.
-func (w *crew) inKernel() int {
+func (w *workerPool) inKernel() int {
 	if w.scheduler != nil {
 		return 0
 	}
