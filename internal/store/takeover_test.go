@@ -56,7 +56,7 @@ func TestAnswersArriveWithTheVotes(t *testing.T) {
 	c.await("an election", func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool {
 			leader = n.Replicas.Get(theRange)
-			return n != holder && leader.Tenure != nil
+			return n != holder && leader.LeaderState != nil
 		})
 	})
 	promised := leader.Set.Peers.Links.Find(holder.loop.Node).Heard().Add(support.MaxLength)

@@ -245,7 +245,7 @@ func (m *model) review(n *modelNode) {
 		}
 		self, _ := r.Desc.On(n.Node)
 		facts := &keeper.Range{
-			Desc: r.Desc, Self: self, Leader: self, Preferred: r.Preferred, Load: int(math.Round(r.Load)), Tenure: keeper.Holding, AcquiredAt: r.acquiredAt,
+			Desc: r.Desc, Self: self, Leader: self, Preferred: r.Preferred, Load: int(math.Round(r.Load)), Phase: keeper.Holding, AcquiredAt: r.acquiredAt,
 			RenewAt: m.now.Add(time.Hour), Lapses: m.now.Add(time.Hour), CaughtUp: func(ranges.ReplicaID) bool { return true },
 		}
 		switch d := keeper.Decide(facts, view, m.now); {

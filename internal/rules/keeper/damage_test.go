@@ -4,8 +4,8 @@ import "testing"
 
 func TestDamagedLeaderNeverAcquires(t *testing.T) {
 	checkDecisions(t, 1, 1, []decisionCase{
-		{name: "sound", change: func(s *scene) { s.Tenure = Vacant }, action: Acquire, reason: Committing},
-		{name: "damaged", change: func(s *scene) { s.Tenure, s.Damaged = Vacant, true }, action: Wait, reason: Damaged},
+		{name: "sound", change: func(s *scene) { s.Phase = Vacant }, action: Acquire, reason: Committing},
+		{name: "damaged", change: func(s *scene) { s.Phase, s.Damaged = Vacant, true }, action: Wait, reason: Damaged},
 	})
 }
 

@@ -58,8 +58,8 @@ type Range struct {
 
 	// The rest is for leaders.
 
-	Tenure Tenure
-	// Waited is how long the tenure has been in that phase.
+	Phase Phase
+	// Waited is how long the leader has been in that phase.
 	Waited time.Duration
 	// Free is when the last holder is sure to have stopped serving.
 	Free clock.Mono
@@ -106,13 +106,13 @@ func (r *Range) backoffUntil() clock.Mono {
 // if a majority's are slow too: the move would wait for them, and so would the next holder.
 func (r *Range) leaving(self Node) bool { return self.Leaving && (!self.Ailing || r.Pace == 0) }
 
-// Tenure is how far a leader has got with its range's lease, in this term.
-type Tenure uint8
+// Phase is how far a leader has got with its range's lease, in this term.
+type Phase uint8
 
 const (
 	// Elected leaders have yet to apply an entry of their own term, and so may not
 	// know the latest lease.
-	Elected Tenure = iota
+	Elected Phase = iota
 	// Vacant leaders know the latest lease, and it is not theirs to serve.
 	Vacant
 	Acquiring
@@ -194,12 +194,12 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
-	case r.Tenure < Holding && r.Waited >= resignAfter+grace && doubted(r, now):
+	case r.Phase < Holding && r.Waited >= resignAfter+grace && doubted(r, now):
 		// A node that is heard may have no replica to answer with. The rival may have a
 		// majority all the same, but only with our vote, which a leader never gives.
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}
 	}
-	switch r.Tenure {
+	switch r.Phase {
 	case Elected, Acquiring:
 		return wait(Committing, now.Add(resignAfter))
 	case Vacant:

@@ -35,7 +35,7 @@ func newScene(self, leader int) *scene {
 	}
 	s.Range = Range{
 		Desc: desc, Self: desc.Replicas[self-1], Preferred: []string{"east", "central"}, Leader: desc.Replicas[leader-1], Since: now.Add(-time.Minute),
-		Promised: now.Add(userTiming.Lease), Tenure: Holding, RenewAt: now.Add(userTiming.Renew), Lapses: now.Add(userTiming.Lease), AcquiredAt: now.Add(-settle),
+		Promised: now.Add(userTiming.Lease), Phase: Holding, RenewAt: now.Add(userTiming.Renew), Lapses: now.Add(userTiming.Lease), AcquiredAt: now.Add(-settle),
 		CaughtUp: func(id ranges.ReplicaID) bool { return !slices.Contains(s.lagging, id) },
 	}
 	return s
@@ -96,15 +96,15 @@ func checkDecisions(t *testing.T, self, leader int, cases []decisionCase) {
 
 func TestLeader(t *testing.T) {
 	checkDecisions(t, 1, 1, []decisionCase{
-		{"may not know the latest lease", func(s *scene) { s.Tenure = Elected }, Wait, Committing, 0},
-		{"the last holder may still serve", func(s *scene) { s.Tenure, s.Free = Vacant, now+1 }, Ask, WaitingOut, 0},
-		{"it has stopped", func(s *scene) { s.Tenure, s.Free = Vacant, now }, Acquire, Committing, 0},
-		{"acquires only once", func(s *scene) { s.Tenure = Acquiring }, Wait, Committing, 0},
+		{"may not know the latest lease", func(s *scene) { s.Phase = Elected }, Wait, Committing, 0},
+		{"the last holder may still serve", func(s *scene) { s.Phase, s.Free = Vacant, now+1 }, Ask, WaitingOut, 0},
+		{"it has stopped", func(s *scene) { s.Phase, s.Free = Vacant, now }, Acquire, Committing, 0},
+		{"acquires only once", func(s *scene) { s.Phase = Acquiring }, Wait, Committing, 0},
 		{"a renewal is nearly due", func(s *scene) { s.RenewAt = now + 1 }, Wait, AtHome, 0},
 		{"it is due", func(s *scene) { s.RenewAt = now }, Renew, Renewing, 0},
 		{"requests wait for one", func(s *scene) { s.Unservable = true }, Revive, Renewing, 0},
-		{"the target still has time", func(s *scene) { s.Tenure, s.MoveDeadline = Moving, now+1 }, Wait, HandingOver, 0},
-		{"its time is up", func(s *scene) { s.Tenure = Moving }, AbortMove, MoveFailed, 0},
+		{"the target still has time", func(s *scene) { s.Phase, s.MoveDeadline = Moving, now+1 }, Wait, HandingOver, 0},
+		{"its time is up", func(s *scene) { s.Phase = Moving }, AbortMove, MoveFailed, 0},
 		{"no renewal with a stalled disk", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 1) }, Wait, DiskStalled, 0},
 		{"stalled for too long", func(s *scene) { s.quiet(resignAfter, 1) }, StepDown, DiskStalled, 0},
 		{"a bare majority", func(s *scene) { s.RenewAt = now; s.quiet(time.Hour, 4, 5) }, Renew, Renewing, 0},
@@ -121,12 +121,12 @@ func TestLeader(t *testing.T) {
 }
 
 func TestLeaderOfASystemRangeResignsOnTime(t *testing.T) {
-	for _, tenure := range []Tenure{Acquiring, Holding} {
+	for _, phase := range []Phase{Acquiring, Holding} {
 		s := newScene(1, 1)
-		s.Desc.Space, s.Tenure = api.Space_SPACE_SYSTEM, tenure
+		s.Desc.Space, s.Phase = api.Space_SPACE_SYSTEM, phase
 		s.quiet(resignAfter-1, 3, 4, 5)
 		if next := s.decide(now).Next.Sub(now); next > health.Beat {
-			t.Errorf("in tenure %d it looks again after %v", tenure, next)
+			t.Errorf("in phase %d it looks again after %v", phase, next)
 		}
 	}
 }

@@ -124,7 +124,7 @@ func (s *Service) commitEpoch(r *replicas.Replica, epoch ranges.RecoveryEpoch) {
 	if start.Index <= r.Group.Committed().Index {
 		return
 	}
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		r.Resign() // A leader takes nobody's word for a commit.
 	}
 	r.Group.CommitThrough(start)

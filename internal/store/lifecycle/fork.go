@@ -214,7 +214,7 @@ func (s *Service) passLeaving(r *replicas.Replica, half *replicas.Replica) {
 // afterWholeLog has a replica that is leaving give up its lease and apply every write in its log.
 // It then calls then, at once if the log is synced, unless the replica has been closed meanwhile.
 func (s *Service) afterWholeLog(r *replicas.Replica, then func()) {
-	if !r.Closed && r.Tenure != nil {
+	if !r.Closed && r.LeaderState != nil {
 		r.Resign()
 	}
 	if !r.Closed && !r.ApplyLog() && !r.Closed {
@@ -284,7 +284,7 @@ func (s *Service) Choose(chosen *ranges.Descriptor, holder bool, done func(error
 			r.ProposeEpoch(true, done)
 		default:
 			// A leap in the generation is all that 0.2 knows of an override.
-			r.Tenure.ChangingRange = true
+			r.LeaderState.ChangingRange = true
 			c := replica.Command{Kind: replica.Outbid, Generation: chosen.Generation + ranges.GenerationLeap}
 			r.Propose(&c, consensus.Announced, replicas.Proposal{Done: done})
 		}

@@ -248,7 +248,7 @@ func (in *Incoming) makeRoom() {
 	}
 	s.release(desc, in.Births)
 	for _, e := range s.replicas.Overlapping(desc) {
-		if e.Replica.Tenure != nil {
+		if e.Replica.LeaderState != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
 		if e.Desc.ID != desc.ID {

@@ -61,7 +61,7 @@ func commitSplits(r *replicas.Replica, exists func(ranges.ID) bool) (some bool) 
 		if !exists(split.Right) {
 			continue
 		}
-		if some = true; r.Tenure != nil && r.Group.Committed().Index < split.At.Index {
+		if some = true; r.LeaderState != nil && r.Group.Committed().Index < split.At.Index {
 			r.Resign() // A leader takes nobody's word for a commit.
 		}
 		r.Group.CommitThrough(split.At)

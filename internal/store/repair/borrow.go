@@ -204,7 +204,7 @@ func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.Aside) {
 		// That replica has finished the log, so it must lead. This one can still lend to its salvage.
 		// But while this one may have entries that the other lacks, the other may be unable to win.
 		if !r.hasUnapplied(func(replica.Kind) bool { return true }) {
-			if r.Keeping.BackoffUntil = b.service.loop.Now.Mono.Add(salvageTurn); r.Tenure != nil {
+			if r.Keeping.BackoffUntil = b.service.loop.Now.Mono.Add(salvageTurn); r.LeaderState != nil {
 				r.Resign()
 			}
 		}

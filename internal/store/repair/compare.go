@@ -63,10 +63,10 @@ type comparison struct {
 	// done may take own's snapshot if the error is nil and own was summed.
 	done func(*comparison, error)
 
-	replica *Upkeep
-	tenure  *replicas.Tenure
-	at      replica.Position
-	own     *summing
+	replica     *Upkeep
+	leaderState *replicas.LeaderState
+	at          replica.Position
+	own         *summing
 	// answers has this replica's first.
 	answers []answer
 	askedAt clock.Mono
@@ -81,7 +81,7 @@ type answer struct {
 
 // compare starts c with the given replicas. This one always takes part.
 func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
-	c.replica, c.tenure, c.at = r, r.Tenure, r.Group.Committed()
+	c.replica, c.leaderState, c.at = r, r.LeaderState, r.Group.Committed()
 	c.answers = []answer{{replica: r.Member(r.Self)}}
 	for _, member := range with {
 		if member.ID != r.Self {
@@ -103,7 +103,7 @@ func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
 // advance repeats the requests that are overdue, and ends the comparison if it can.
 func (c *comparison) advance() {
 	r, s := c.replica, c.replica.service
-	if r.Closed || r.Tenure != c.tenure && !c.lasting {
+	if r.Closed || r.LeaderState != c.leaderState && !c.lasting {
 		c.end(fmt.Errorf("range %d on node %d: %w", r.State.Desc.ID, s.loop.Node, replicas.ErrNotHolder))
 		return
 	}
@@ -272,7 +272,7 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 
 // chooseWitness returns the nearest of a leader's caught-up followers among the given ones.
 func (r *Upkeep) chooseWitness(among []ranges.Replica) (nearest ranges.Replica, ok bool) {
-	if r.Tenure == nil {
+	if r.LeaderState == nil {
 		return nearest, false
 	}
 	trip := func(member ranges.Replica) time.Duration { return r.service.peers.Links.Find(member.Node).Trip() }

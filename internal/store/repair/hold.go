@@ -98,7 +98,7 @@ func (r *Upkeep) settleHold(o *outgoing, index uint64) {
 		return
 	}
 	h.Index, h.until = index, now.Add(holdLasts)
-	if announced := h.announcedAt != o.heldAt; announced || r.Tenure == nil {
+	if announced := h.announcedAt != o.heldAt; announced || r.LeaderState == nil {
 		h.announceUntil = h.until
 		r.announce(h)
 	}
@@ -141,7 +141,7 @@ func (r *Upkeep) hearHold(a *peer.Aside) {
 
 // FollowCatchUp has a leader keep a hold up, and move it along, until its follower has caught up.
 func (r *Upkeep) FollowCatchUp(h *Hold) {
-	if r.Tenure == nil || !h.Installed {
+	if r.LeaderState == nil || !h.Installed {
 		return
 	}
 	s, all := r.service, r.FollowerStates()
@@ -191,7 +191,7 @@ func (r *Upkeep) paceWrites() {
 	})
 	if slowed && !hs.slowed {
 		hs.allowed = written
-		if r.Tenure != nil {
+		if r.LeaderState != nil {
 			r.service.loop.Logger.Warn("slowing a range's writes until its repair has caught up", "range", r.State.Desc.ID, "span", r.State.Desc.Span)
 		}
 	}

@@ -70,7 +70,7 @@ func (r *Upkeep) tendSalvage() {
 	// A leader has applied all that is committed once it is past Elected. A candidate that
 	// keeps failing may need to send a snapshot before anybody can lead, and so may a leader
 	// whose first entry does not commit.
-	leads := r.Tenure != nil && (r.Tenure.Phase != keeper.Elected || s.loop.Now.Mono.Sub(r.Since) > salvageRetry || r.commitNeedsSnapshot())
+	leads := r.LeaderState != nil && (r.LeaderState.Phase != keeper.Elected || s.loop.Now.Mono.Sub(r.Since) > salvageRetry || r.commitNeedsSnapshot())
 	needed := leads || r.Leader().ID == 0 && r.Keeping.Campaigns > 1
 	switch {
 	case d.salvage != nil:
@@ -229,7 +229,7 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.Aside) {
 	}
 	var piece state.Piece
 	reply := func() { a.Sender.Send(peer.PieceTopic, serial, piece.Encode()) }
-	if r != nil && r.Tenure != nil && r.Damaged() && r.Group.Committed().Index < at.Index {
+	if r != nil && r.LeaderState != nil && r.Damaged() && r.Group.Committed().Index < at.Index {
 		// A leader takes nobody's word for a commit. If it needs a snapshot to commit anything itself,
 		// it and the asker would each wait for keys that the other has at a different entry.
 		r.Resign()

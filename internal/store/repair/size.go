@@ -34,7 +34,7 @@ func (s *Service) sumSizes() {
 		if r.State.Unmeasured {
 			sum.Unmeasured++
 		}
-		if desc := r.State.Desc; r.Tenure != nil && !desc.System() && desc.Span.IsGroup() {
+		if desc := r.State.Desc; r.LeaderState != nil && !desc.System() && desc.Span.IsGroup() {
 			sum.Largest = append(sum.Largest, stats.GroupSize{Group: string(desc.Span.Start), Bytes: r.State.Size})
 		}
 	}

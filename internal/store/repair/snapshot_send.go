@@ -35,9 +35,9 @@ type snapshots struct {
 }
 
 type outgoing struct {
-	replica *Upkeep
-	tenure  *replicas.Tenure
-	to      ranges.Replica
+	replica     *Upkeep
+	leaderState *replicas.LeaderState
+	to          ranges.Replica
 	// spare is how many caught-up voters the range had when it was queued.
 	spare int
 	// forsaken means that another may be sent without waiting for this one's end.
@@ -74,12 +74,12 @@ func (s *Service) ForsakeAll(to ranges.NodeID) {
 
 // WantSnapshot queues one for another replica of r's range, unless it has one coming.
 func (r *Upkeep) WantSnapshot(id ranges.ReplicaID) {
-	o, q := &outgoing{replica: r, tenure: r.Tenure, to: r.Member(id)}, &r.service.snapshots
+	o, q := &outgoing{replica: r, leaderState: r.LeaderState, to: r.Member(id)}, &r.service.snapshots
 	if q.wanted[o.key()] || r.Damaged() || r.sentByAnother(id) {
 		return
 	}
 	for _, f := range r.Group.Followers(nil) {
-		if r.Tenure != nil && r.Member(f.Replica).Votes() && r.CaughtUp(f) {
+		if r.LeaderState != nil && r.Member(f.Replica).Votes() && r.CaughtUp(f) {
 			o.spare++
 		}
 	}
@@ -103,7 +103,7 @@ func (s *Service) StartSnapshots() {
 	slices.SortStableFunc(q.queue, func(a, b *outgoing) int { return cmp.Compare(a.spare, b.spare) })
 	q.queue = slices.DeleteFunc(q.queue, func(o *outgoing) bool {
 		r := o.replica
-		if r.Closed || r.Damaged() || r.Tenure != o.tenure || r.State.Desc.Removed(o.to.ID) || r.sentByAnother(o.to.ID) {
+		if r.Closed || r.Damaged() || r.LeaderState != o.leaderState || r.State.Desc.Removed(o.to.ID) || r.sentByAnother(o.to.ID) {
 			delete(q.wanted, o.key())
 			return true
 		}
@@ -144,7 +144,7 @@ func (s *Service) hasRoomFor(o *outgoing) bool {
 func (s *Service) sendSnapshot(o *outgoing) {
 	r, began := o.replica, s.loop.Now.Mono
 	s.snapshots.sending = append(s.snapshots.sending, o)
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		r.WatchFollowers()
 	}
 	r.holdForSnapshot(o)
@@ -177,10 +177,10 @@ func (s *Service) finishSnapshot(o *outgoing, began clock.Mono, index uint64, er
 	}
 	s.loop.Counters.SnapshotsSent++
 	r.settleHold(o, index)
-	if r.Tenure != nil {
-		delete(r.Tenure.Followers.DamagedUntil, o.to.ID)
+	if r.LeaderState != nil {
+		delete(r.LeaderState.Followers.DamagedUntil, o.to.ID)
 		r.Group.Installed(o.to.ID, index)
-	} else if o.tenure == nil {
+	} else if o.leaderState == nil {
 		r.Keeping.BackoffUntil = 0 // A candidate sent it for the sake of a vote.
 		r.Poke()
 	}

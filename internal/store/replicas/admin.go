@@ -45,7 +45,7 @@ func (s *Set) AsHolder(id ranges.ID, done func(error), start func(*Replica) erro
 		switch r := s.byID[id]; {
 		case r == nil || !r.Serving():
 			err = ErrNotHolder
-		case r.Tenure.ChangingRange:
+		case r.LeaderState.ChangingRange:
 			err = ErrBusy
 		default:
 			err = start(r)
@@ -69,7 +69,7 @@ func (s *Set) Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 		}
 		// Followers may apply the split, and elect a holder for the right half,
 		// before this node hears that it committed.
-		r.Tenure.ChangingRange, r.Tenure.kept = true, left
+		r.LeaderState.ChangingRange, r.LeaderState.kept = true, left
 		r.PublishGrant()
 		r.Propose(&replica.Command{Kind: replica.Split, Data: key, Right: right, Over: r.closePipeline()}, consensus.Announced, Proposal{Done: done})
 		s.Loop.Counters.Splits++
@@ -98,7 +98,7 @@ func (s *Set) Reconfigure(id ranges.ID, generation uint64, step ranges.Step, don
 			return fmt.Errorf("%w: too few of the voters are caught up", ErrTargetUnready)
 		}
 		c := replica.Command{Kind: replica.Reconfigure, Sequence: r.State.Lease.Sequence, Generation: generation, Step: step}
-		r.Tenure.ChangingRange = true
+		r.LeaderState.ChangingRange = true
 		r.addProposal(Proposal{position: r.Group.ProposeMembership(r.Encode(&c), next), Done: done})
 		return nil
 	})

@@ -65,7 +65,7 @@ func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
 	for _, e := range s.Index.Current {
 		if r := e.Replica; r.Holding() {
-			if t := r.Tenure; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
+			if t := r.LeaderState; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
 				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
 			}
 		}
@@ -76,11 +76,11 @@ func (s *Set) chooseHeirs() {
 	}
 	hastened := 0
 	for _, l := range leases {
-		if r := s.byID[l.Desc.ID]; r.Tenure.heirs != l.Heirs {
+		if r := s.byID[l.Desc.ID]; r.LeaderState.heirs != l.Heirs {
 			// A peer's loss or return changes most heirs at once, just when the node has least CPU for renewals.
-			if r.Tenure.heirs = l.Heirs; hastened < promptHeirs {
+			if r.LeaderState.heirs = l.Heirs; hastened < promptHeirs {
 				hastened++
-				r.Tenure.renewAt = min(r.Tenure.renewAt, s.Loop.Now.Mono)
+				r.LeaderState.renewAt = min(r.LeaderState.renewAt, s.Loop.Now.Mono)
 				r.Poke()
 			}
 		}
@@ -93,8 +93,8 @@ func (r *Replica) rate() float64 {
 	r.Keeping.load.Read(r.Shared.Requests.Load(), r.Set.Loop.Now.Mono)
 	rate := r.Keeping.load.Rate()
 	if r.Holding() {
-		r.Set.Peers.Planner.Load += rate - r.Tenure.counted
-		r.Tenure.counted = rate
+		r.Set.Peers.Planner.Load += rate - r.LeaderState.counted
+		r.LeaderState.counted = rate
 	}
 	return rate
 }

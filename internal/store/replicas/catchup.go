@@ -63,12 +63,12 @@ func (d *debt) payable(now clock.Mono) bool {
 	return len(d.queue) > 0 && (d.queue[0].ping && d.link.TakesPings() || d.link.TakesOldEntries(now))
 }
 
-// lack is what one follower waits for. Its tenure lists it until that has been sent.
+// lack is what one follower waits for. Its leader state lists it until that has been sent.
 type lack struct {
-	replica  *Replica
-	tenure   *Tenure
-	follower ranges.ReplicaID
-	link     *peer.Link
+	replica     *Replica
+	leaderState *LeaderState
+	follower    ranges.ReplicaID
+	link        *peer.Link
 	lackRank
 	// An urgent one is in two queues, and taken from whichever reaches it first.
 	urgent, taken bool
@@ -125,7 +125,7 @@ func (f *Followers) lacks(id ranges.ReplicaID) bool {
 }
 
 func (k *lack) unlist() {
-	f := &k.tenure.Followers
+	f := &k.leaderState.Followers
 	f.lacking = slices.DeleteFunc(f.lacking, func(other *lack) bool { return other == k })
 }
 
@@ -143,14 +143,14 @@ func (r *Replica) queuePing(follower ranges.ReplicaID) {
 
 // queueLack completes rank, and reports false if the follower waits for the same already.
 func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
-	f := &r.Tenure.Followers
+	f := &r.LeaderState.Followers
 	if slices.ContainsFunc(f.lacking, func(k *lack) bool { return k.follower == follower && k.ping == rank.ping }) {
 		return false
 	}
 	member, preferred := r.Member(follower), r.Set.placement.Preferred(r.State.Desc)
 	rank.homeward = keeper.Preference(preferred, member.Region) < keeper.Preference(preferred, r.Member(r.Self).Region)
 	rank.load = r.Keeping.load.Rate()
-	k := &lack{replica: r, tenure: r.Tenure, follower: follower, link: r.Set.Peers.Links.Find(member.Node), lackRank: rank}
+	k := &lack{replica: r, leaderState: r.LeaderState, follower: follower, link: r.Set.Peers.Links.Find(member.Node), lackRank: rank}
 	f.lacking = append(f.lacking, k)
 	r.Set.catchUps.debtTo(k.link).queue.add(k)
 	return true
@@ -158,7 +158,7 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
 func (r *Replica) hastenCatchUps() {
-	s, f := r.Set, &r.Tenure.Followers
+	s, f := r.Set, &r.LeaderState.Followers
 	current := func(member ranges.Replica) bool {
 		return s.Peers.Node(member.Node).Quiet < peer.RedirectQuiet && !f.lacks(member.ID) && !slices.Contains(f.Behind, member.ID)
 	}
@@ -181,7 +181,7 @@ type catchUpBatch struct {
 
 // add sends a ping at once, and plans a load.
 func (b *catchUpBatch) add(k *lack, now clock.Mono) {
-	if k.taken || k.replica.Tenure != k.tenure {
+	if k.taken || k.replica.LeaderState != k.leaderState {
 		return
 	}
 	k.taken = true

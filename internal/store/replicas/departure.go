@@ -14,23 +14,23 @@ import (
 // majority again. After that, any log that can win an election shows the change as committed.
 // A successor needs no such record, since it serves only once an entry of its own has committed.
 type departure struct {
-	joint  *ranges.Descriptor
-	tenure *Tenure
+	joint       *ranges.Descriptor
+	leaderState *LeaderState
 	// last is the latest entry that was proposed before the change applied.
 	last uint64
 }
 
 // noteDeparture has a leader follow the change with a renewal.
 func (r *Replica) noteDeparture(joint *ranges.Descriptor) {
-	r.departure = departure{joint, r.Tenure, r.Group.Last()}
-	r.Tenure.renewAt = min(r.Tenure.renewAt, r.Set.Loop.Now.Mono)
+	r.departure = departure{joint, r.LeaderState, r.Group.Last()}
+	r.LeaderState.renewAt = min(r.LeaderState.renewAt, r.Set.Loop.Now.Mono)
 }
 
 // lastingReport shows the range as still joint while a crash could make it so, because
 // an operator who sees a node in no range may delete its disk.
 func (r *Replica) lastingReport() stats.Report {
 	report, d := r.Report(), r.departure
-	if d.tenure == nil || d.tenure != r.Tenure || r.State.Applied.Index > d.last {
+	if d.leaderState == nil || d.leaderState != r.LeaderState || r.State.Applied.Index > d.last {
 		return report
 	}
 	report.Desc = d.joint

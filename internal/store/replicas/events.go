@@ -47,7 +47,7 @@ func (r *Replica) hear(changes []peer.Change) {
 		case !shared && r.stranger.Node != c.Node:
 		case r.Holding() && !r.Set.Peers.Reaches(c.Node) && !c.Returned && r.Serving() && r.HearsQuorum():
 			// It can do without that peer, and the peer's own ranges are waiting for this turn to end.
-		case r.Tenure != nil:
+		case r.LeaderState != nil:
 			r.Poke()
 			if shared && c.Returned {
 				r.repair(member.ID)
@@ -105,7 +105,7 @@ func (s *Set) StreakChanged() {
 
 // PieceSent implements peer.Replicas.
 func (s *Set) PieceSent(id ranges.ID) {
-	if r := s.byID[id]; r != nil && r.Tenure != nil {
+	if r := s.byID[id]; r != nil && r.LeaderState != nil {
 		r.Keeping.pieceAt = s.Loop.Now.Mono
 	}
 }

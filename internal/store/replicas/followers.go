@@ -23,10 +23,10 @@ const (
 
 // watch says that by the time due, followers should have the entries through index, which the leader had at since.
 type watch struct {
-	replica    *Replica
-	tenure     *Tenure
-	index      uint64
-	since, due clock.Mono
+	replica     *Replica
+	leaderState *LeaderState
+	index       uint64
+	since, due  clock.Mono
 }
 
 // Followers is what a leader knows of them beyond what Raft does.
@@ -45,15 +45,15 @@ type Followers struct {
 
 // WatchFollowers has a leader check, a little later, that its followers have its entries so far.
 func (r *Replica) WatchFollowers() {
-	if !r.Tenure.Followers.watched {
+	if !r.LeaderState.Followers.watched {
 		r.watchFor(r.Group.Last(), r.Set.Loop.Now.Mono)
 	}
 }
 
 func (r *Replica) watchFor(index uint64, since clock.Mono) {
 	s := r.Set
-	r.Tenure.Followers.watched = true
-	s.watched = append(s.watched, watch{r, r.Tenure, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
+	r.LeaderState.Followers.watched = true
+	s.watched = append(s.watched, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
 }
 
 // FollowerStates is good until the next call for any replica.
@@ -76,10 +76,10 @@ func (s *Set) CheckFollowers() {
 		w := s.watched[0]
 		s.watched = s.watched[1:]
 		r := w.replica
-		if r.Tenure != w.tenure {
+		if r.LeaderState != w.leaderState {
 			continue
 		}
-		r.Tenure.Followers.watched = false
+		r.LeaderState.Followers.watched = false
 		r.noteStragglers()
 		switch behind, awaited := r.findBehind(w); {
 		case awaited:
@@ -93,7 +93,7 @@ func (s *Set) CheckFollowers() {
 // findBehind notes the followers that lack the watched entry or are not proved, and pings those that
 // it could help. It reports whether any is on a healthy node, and whether the answer of any may still come.
 func (r *Replica) findBehind(w watch) (behind, awaited bool) {
-	s, f := r.Set, &r.Tenure.Followers
+	s, f := r.Set, &r.LeaderState.Followers
 	f.Behind = f.Behind[:0]
 	for _, follower := range r.FollowerStates() {
 		if follower.Replicating && follower.Match >= w.index && r.proved(r.Member(follower.Replica)) {
@@ -124,7 +124,7 @@ func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 
 // repair brings back a follower whose node has returned. It may not know who leads.
 func (r *Replica) repair(follower ranges.ReplicaID) {
-	if f := &r.Tenure.Followers; !slices.Contains(f.Behind, follower) {
+	if f := &r.LeaderState.Followers; !slices.Contains(f.Behind, follower) {
 		f.Behind = append(f.Behind, follower)
 	}
 	r.Set.Peers.Links.Find(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
@@ -143,7 +143,7 @@ func (r *Replica) hastenSnapshot(id ranges.ReplicaID) {
 
 // noteAbsent follows a report that a follower's node has no such replica.
 func (r *Replica) noteAbsent(id ranges.ReplicaID) {
-	if r.Tenure == nil {
+	if r.LeaderState == nil {
 		// A voter that skips a split, by a snapshot of the parent or by leaving it,
 		// never gets the right half. It cannot vote until it has one, so if most are
 		// like that there will never be a leader to send it.
@@ -158,7 +158,7 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 		}
 		return
 	}
-	f, now := &r.Tenure.Followers, r.Set.Loop.Now.Mono
+	f, now := &r.LeaderState.Followers, r.Set.Loop.Now.Mono
 	switch first, noted := f.absent[id]; {
 	case !noted:
 		if f.absent == nil {
@@ -174,7 +174,7 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 
 // CaughtUp reports whether f has nearly all of a leader's log, is keeping up, is proved, and is not damaged.
 func (r *Replica) CaughtUp(f consensus.Follower) bool {
-	t := r.Tenure
+	t := r.LeaderState
 	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= maxTakeOverLag &&
 		r.Set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.enrolled(r.Member(f.Replica)) &&
 		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.Node(r.Member(f.Replica).Node).Condition >= health.Healthy

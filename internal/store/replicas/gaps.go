@@ -27,7 +27,7 @@ type gap struct {
 
 // leased reports whether the range is served, as far as the replica can tell.
 func (r *Replica) leased() bool {
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		return r.Serving()
 	}
 	held := r.State.Lease
@@ -59,7 +59,7 @@ func (r *Replica) watchGap() {
 // closeGap notes that the range has a lease. Only its holder times the gap.
 func (r *Replica) closeGap() {
 	s, g := r.Set, &r.gap
-	if g.Began != 0 && g.timed && r.Tenure != nil {
+	if g.Began != 0 && g.timed && r.LeaderState != nil {
 		histograms := &s.Loop.Timings.Recoveries
 		if r.handedOver(g.Began) {
 			histograms = &s.Loop.Timings.Handovers

@@ -31,7 +31,7 @@ func (r *Replica) holdsVote(m *consensus.Message) bool {
 }
 
 func (r *Replica) movingWithWrites() bool {
-	return r.Tenure != nil && r.Tenure.Phase == keeper.Moving && slices.ContainsFunc(r.proposals, func(p Proposal) bool { return p.write != nil })
+	return r.LeaderState != nil && r.LeaderState.Phase == keeper.Moving && slices.ContainsFunc(r.proposals, func(p Proposal) bool { return p.write != nil })
 }
 
 // releaseVote answers a request that has been held for long enough.

@@ -5,14 +5,14 @@ package replicas
 // The replica's state is ahead of the engine. A read that saw the keys as no longer lost
 // before the engine had them would find them absent, so reads wait for the engine.
 func (r *Replica) lossChanged() {
-	t := r.Tenure
+	t := r.LeaderState
 	if t == nil {
 		return
 	}
 	t.data = r.Cursor.Ticket
 	r.PublishGrant()
 	r.Set.applier.After(t.data, func() {
-		if r.Tenure == t {
+		if r.LeaderState == t {
 			r.PublishGrant()
 		}
 	})

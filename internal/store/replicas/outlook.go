@@ -45,7 +45,7 @@ func (r *Replica) Outlook() Outlook {
 // whose log its range will never use again.
 func (r *Replica) ApplyLog() bool {
 	through := r.Outlook().State.Applied
-	if r.Tenure != nil && r.State.Applied != through {
+	if r.LeaderState != nil && r.State.Applied != through {
 		r.Resign()
 	}
 	r.Group.CommitThrough(through)

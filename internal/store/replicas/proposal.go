@@ -68,7 +68,7 @@ func (r *Replica) Encode(c *replica.Command) []byte {
 
 func (r *Replica) addProposal(p Proposal) {
 	p.at, p.epoch = r.Set.Loop.Now, r.Set.Peers.Epoch
-	r.Tenure.proposedIn = p.epoch
+	r.LeaderState.proposedIn = p.epoch
 	r.proposals = append(r.proposals, p)
 	r.WatchFollowers()
 }

@@ -58,7 +58,7 @@ func (r *Replica) Claim() proof.Claim { return r.Set.Peers.Claims.Own }
 // Weigh implements consensus.Owner.
 func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
 	pending := r.proving.pending
-	if r.Tenure == nil {
+	if r.LeaderState == nil {
 		pending = r.loggedNames()
 	}
 	claim.Trusted = claim.Trusted || claim.Confirmed && r.overriding()
@@ -68,7 +68,7 @@ func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
 // overriding includes the term before overrideTerm, in which the replica asks for pre-votes.
 func (r *Replica) overriding() bool {
 	term, override := r.Group.Standing().Term, r.proving.overrideTerm
-	return term == override || term+1 == override && r.Tenure == nil
+	return term == override || term+1 == override && r.LeaderState == nil
 }
 
 // loggedNames returns those in the entries that have not been applied.
@@ -84,7 +84,7 @@ func (r *Replica) loggedNames() (names []proof.Name) {
 // Doubts returns the voters that a leader does not count as proved. For a follower it only
 // forecasts an election, in which a confirmed disk would count if it had to.
 func (r *Replica) Doubts() proof.Doubts {
-	return r.doubtsIf(r.Tenure == nil && r.Set.Peers.Claims.Naming || r.overriding())
+	return r.doubtsIf(r.LeaderState == nil && r.Set.Peers.Claims.Naming || r.overriding())
 }
 
 func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
@@ -142,10 +142,10 @@ func (r *Replica) restartProving() {
 func (r *Replica) fenceOverride() {
 	r.Set.Loop.Counters.Overrides++
 	r.proving.awaitsEpoch = true
-	t := r.Tenure
+	t := r.LeaderState
 	// After an error the leader never acquires, and is soon replaced.
 	r.ProposeEpoch(false, func(err error) {
-		if err == nil && r.Tenure == t {
+		if err == nil && r.LeaderState == t {
 			r.proving.awaitsEpoch = false
 			r.Poke()
 		}

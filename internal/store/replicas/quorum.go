@@ -41,7 +41,7 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 }
 
 func (r *Replica) chooseQuorum() {
-	f, desc := &r.Tenure.Followers, r.State.Desc
+	f, desc := &r.LeaderState.Followers, r.State.Desc
 	trip := func(id ranges.ReplicaID) time.Duration { return r.Set.Peers.Links.Find(r.Member(id).Node).Trip() }
 	near := f.quorum.members[:0]
 	for _, member := range desc.Replicas {

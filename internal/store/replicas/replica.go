@@ -50,11 +50,11 @@ type Replica struct {
 	Yielded bool
 	// Since is when the leader or the term last changed.
 	Since clock.Mono
-	// Tenure is nil unless the replica leads.
-	Tenure    *Tenure
-	proposals []Proposal
-	transfer  transfer
-	parked    []serve.Request
+	// LeaderState is nil unless the replica leads.
+	LeaderState *LeaderState
+	proposals   []Proposal
+	transfer    transfer
+	parked      []serve.Request
 	// parkedUnder is the descriptor by which the first of them was routed.
 	parkedUnder *ranges.Descriptor
 	// waiting means that it is in parking.waiting.
@@ -98,9 +98,9 @@ func (r *Replica) Send(m *consensus.Message) bool {
 	if link == nil {
 		return false
 	}
-	if m.Kind == consensus.Append && m.Priority == consensus.Soon && r.Tenure != nil {
-		m.Priority = r.Tenure.Followers.quorum.priority(m.To, link.Trip())
-		if m.Priority == consensus.Lazy && slices.Contains(r.Tenure.heirs[:], m.To) {
+	if m.Kind == consensus.Append && m.Priority == consensus.Soon && r.LeaderState != nil {
+		m.Priority = r.LeaderState.Followers.quorum.priority(m.To, link.Trip())
+		if m.Priority == consensus.Lazy && slices.Contains(r.LeaderState.heirs[:], m.To) {
 			m.Priority = consensus.Soon // The other followers can relay to it only the entries that they have not applied.
 		}
 	}
@@ -179,13 +179,13 @@ func (r *Replica) step(m *consensus.Message) {
 		r.Keeping.BackoffUntil = max(backoffUntil, s.Loop.Now.Mono.Add(keeper.VoteTime))
 		r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
 		// If it does, no log is longer than that of the leader that it deposed.
-		r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.Tenure == nil
+		r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.LeaderState == nil
 	}
 	r.noteRival(m)
 	if r.Group.WillBack(m) {
 		r.HoldBack() // Or its own turn could come before its answer has left, and split the vote.
 	}
-	if r.Tenure != nil && r.State.Applied.Term < r.Group.Standing().Term {
+	if r.LeaderState != nil && r.State.Applied.Term < r.Group.Standing().Term {
 		r.hastenSnapshot(m.From)
 	}
 }
@@ -197,7 +197,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 		// waits behind the successor's other work. A retry there is answered sooner.
 		r.releaseWaiters()
 	}
-	r.endTenure()
+	r.endLeadership()
 	r.Since, r.Keeping.firstInLine = r.Set.Loop.Now.Mono, 0
 	r.Shared.Leader.Store(uint32(r.Leader().Node))
 	switch standing := r.Group.Standing(); {
@@ -208,7 +208,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 	}
 	if r.Group.Leading() {
 		r.Cursor.Unshelve()
-		r.Tenure = new(Tenure)
+		r.LeaderState = new(LeaderState)
 		r.inheritLoad()
 		r.gap.Finish(measure.Election, r.Since)
 		r.WatchFollowers()
@@ -263,13 +263,13 @@ func (r *Replica) Apply(e consensus.Entry) {
 		case replica.Nothing, replica.Renew, replica.Resize, replica.Prove:
 		}
 	}
-	if t := r.Tenure; t != nil && e.Term == r.Group.Standing().Term {
+	if t := r.LeaderState; t != nil && e.Term == r.Group.Standing().Term {
 		if t.Phase == keeper.Elected {
 			t.Phase = keeper.Vacant
 			r.Poke()
 		}
 		if proposed {
-			r.advanceTenure(&command, outcome, &mine)
+			r.advanceLeaderState(&command, outcome, &mine)
 		}
 	}
 	mine.finish(r, outcome.Refused)
@@ -307,7 +307,7 @@ func (r *Replica) applyMembership(before *ranges.Descriptor) {
 	s, desc := r.Set, r.State.Desc
 	if desc.Removed(r.Self) {
 		r.State.Desc = before
-		if r.Tenure != nil {
+		if r.LeaderState != nil {
 			r.Resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
 		s.Lifecycle.ApplyRemoval(r, desc)
@@ -317,10 +317,10 @@ func (r *Replica) applyMembership(before *ranges.Descriptor) {
 	s.Peers.Share(desc, +1)
 	s.Peers.Share(before, -1)
 	r.saveDescriptor()
-	if r.Tenure == nil {
+	if r.LeaderState == nil {
 		return
 	}
-	r.Tenure.Followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
+	r.LeaderState.Followers.quorum = quorum{} // Those that it counted on may no longer make a majority.
 	if before.Joint() {
 		r.noteDeparture(before)
 	}
@@ -344,7 +344,7 @@ func (r *Replica) saveDescriptor() {
 func (r *Replica) DescriptorChanged() {
 	r.Set.Index.update(r)
 	r.Poke()
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		r.Set.Index.publish()
 		loop.Signal(r.Set.changed)
 	}
@@ -360,7 +360,7 @@ func (r *Replica) Correspondent(to ranges.Replica) peer.Correspondent {
 
 // mayShelve reports whether a write's effects can wait.
 func (r *Replica) mayShelve(t *apply.Task) bool {
-	return t.Proposed == nil && r.Tenure == nil && r.State.Desc.Space == api.Space_SPACE_USER
+	return t.Proposed == nil && r.LeaderState == nil && r.State.Desc.Space == api.Space_SPACE_USER
 }
 
 // Damaged reports whether the replica waits to be refilled.

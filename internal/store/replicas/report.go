@@ -78,7 +78,7 @@ func (r *Replica) Report() stats.Report {
 	if r.State.Lease.Held() {
 		report.Holder = r.Member(r.State.Lease.Holder.Replica).Node
 	}
-	if r.Tenure == nil {
+	if r.LeaderState == nil {
 		return report
 	}
 	report.Followers = make([]stats.FollowerReport, 0, len(desc.Replicas)-1)

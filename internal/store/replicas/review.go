@@ -48,7 +48,7 @@ type Keeping struct {
 	// reclaiming puts it first in the order of candidates, until a leader is known.
 	reclaiming bool
 	// No move starts before movesResumeAt, unless the last one's target, sentTo, has had the
-	// lease. It outlives the tenure, since a target that stands and loses ends that.
+	// lease. It outlives the leader state, since a target that stands and loses ends that.
 	sentTo        ranges.ReplicaID
 	movesResumeAt clock.Mono
 	heldVote      *heldVote
@@ -135,7 +135,7 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 		d.Action = keeper.Wait
 	}
 	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
-	if r.Tenure == nil && r.Keeping.Campaigns == 0 {
+	if r.LeaderState == nil && r.Keeping.Campaigns == 0 {
 		r.Keeping.firstInLine = d.Target.ID
 	}
 	if held := r.Keeping.heldVote; held != nil {
@@ -175,7 +175,7 @@ func (r *Replica) expireProposals(reason keeper.Reason) clock.Mono {
 	if reason == keeper.NoMajority || reason == keeper.DiskStalled {
 		r.releaseWaiters()
 	}
-	if r.Tenure != nil || len(r.proposals) == 0 && r.transfer.done == nil {
+	if r.LeaderState != nil || len(r.proposals) == 0 && r.transfer.done == nil {
 		return clock.Never
 	}
 	if deadline := r.Since.Add(abandonAfter); r.Set.Loop.Now.Mono < deadline {
@@ -194,7 +194,7 @@ func (r *Replica) facts() *keeper.Range {
 		Leader: r.Leader(), Since: r.Since, BackoffUntil: r.Keeping.BackoffUntil, Damaged: r.Damaged(),
 		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt,
 	}
-	t := r.Tenure
+	t := r.LeaderState
 	if t == nil {
 		logged := r.loggedLease()
 		facts.Promised, facts.Outdated = max(logged.until, r.carriedUntil()), r.Group.Outdated()
@@ -205,18 +205,18 @@ func (r *Replica) facts() *keeper.Range {
 		}
 		return facts
 	}
-	facts.Tenure, facts.RenewAt, facts.DoubtedAt = t.Phase, t.renewAt, r.Takeover.doubtedAt
+	facts.Phase, facts.RenewAt, facts.DoubtedAt = t.Phase, t.renewAt, r.Takeover.doubtedAt
 	facts.Waited = s.Loop.Now.Mono.Sub(max(r.Since, t.phaseSetAt))
 	released := false
 	if t.Phase == keeper.Elected {
 		if inherited, plain := r.inherit(); plain {
-			facts.Tenure, released = keeper.Vacant, inherited.state.Lease.Released
+			facts.Phase, released = keeper.Vacant, inherited.state.Lease.Released
 		}
 	}
 	switch {
 	case released:
 		// The holder stopped before it logged the release, and the acquisition applies only if that does.
-	case facts.Tenure == keeper.Vacant:
+	case facts.Phase == keeper.Vacant:
 		facts.Free = r.Free()
 	case t.Phase == keeper.Holding && t.extendedAt < s.Peers.Self.SteppedAt:
 		facts.Unservable = true

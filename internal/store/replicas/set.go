@@ -120,7 +120,7 @@ func (s *Set) Open(st replica.State) (*Replica, error) {
 // Close stops r, and leaves its log and data alone.
 func (s *Set) Close(r *Replica) {
 	r.Cursor.Unshelve()
-	r.endTenure()
+	r.endLeadership()
 	r.abandonProposals()
 	r.Upkeep.Close()
 	r.Group.Close()

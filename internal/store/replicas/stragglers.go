@@ -32,7 +32,7 @@ func (r *Replica) noteStragglers() {
 	}
 }
 
-// stragglers outlast the tenure in which they were found, since only a later election can count a confirmed disk.
+// stragglers outlast the term of leadership in which they were found, since only a later election can count a confirmed disk.
 func (r *Replica) stragglers() []ranges.ReplicaID {
 	if r.holdup.applied != r.State.Applied.Index {
 		return nil

@@ -29,7 +29,7 @@ func (r *Replica) supportersThrough(epoch support.Epoch) *peer.Supporters {
 
 // recount follows a change in which streaks a leader may count, or in what they are worth.
 func (r *Replica) recount() {
-	if t := r.Tenure; t != nil && t.supporters != nil {
+	if t := r.LeaderState; t != nil && t.supporters != nil {
 		t.supporters = r.supportersThrough(t.provenIn)
 		r.PublishGrant()
 	}
@@ -38,7 +38,7 @@ func (r *Replica) recount() {
 // uncounted reports whether a holder has a streak that it can count only by
 // proposing another entry.
 func (r *Replica) uncounted() bool {
-	t := r.Tenure
+	t := r.LeaderState
 	return t.proposedIn < r.Set.Peers.Epoch && slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
 		streak := r.streakOf(member)
 		return streak != nil && streak.Epoch > t.proposedIn
@@ -49,7 +49,7 @@ func (r *Replica) uncounted() bool {
 // range's next write or renewal. Streaks begin when a node returns, and when nodes are so short of
 // CPU that promises lapse. Both are bad times to renew every lease, so a user range waits if it can.
 func (r *Replica) needsNewStreak() bool {
-	t := r.Tenure
+	t := r.LeaderState
 	majority := func(through support.Epoch) bool {
 		return r.supportersThrough(through).Majority(r.State.Desc, r.Set.Loop.Now)
 	}

@@ -139,7 +139,7 @@ func (r *Replica) answer(q support.Question, due clock.Mono) {
 }
 
 func (r *Replica) hearAnswer(q support.Question, voter ranges.ReplicaID, due clock.Mono) {
-	if r.Takeover.Inquiry.Hear(q, voter, due) && r.Tenure != nil && r.Tenure.Phase <= keeper.Vacant {
+	if r.Takeover.Inquiry.Hear(q, voter, due) && r.LeaderState != nil && r.LeaderState.Phase <= keeper.Vacant {
 		r.Poke()
 	}
 }
@@ -163,7 +163,7 @@ func (r *Replica) namedBy(node ranges.NodeID) bool {
 // doubtLeader follows a pre-vote that this replica refuses for its leader's sake. That leader
 // may have lost its majority, and the candidate may be unable to tell it so.
 func (r *Replica) doubtLeader() {
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		r.doubt()
 	} else {
 		r.notify(r.Group.Standing().Leader, consensus.Doubt)
@@ -171,7 +171,7 @@ func (r *Replica) doubtLeader() {
 }
 
 func (r *Replica) doubt() {
-	if r.Tenure != nil {
+	if r.LeaderState != nil {
 		r.Takeover.doubtedAt = r.Set.Loop.Now.Mono
 		r.Poke()
 	}

@@ -59,7 +59,7 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 // openPipeline starts to take writes, as soon as the engine has every write that has applied. One
 // that was evaluated any sooner would not see them, and would overwrite them.
 func (r *Replica) openPipeline() {
-	s, t := r.Set, r.Tenure
+	s, t := r.Set, r.LeaderState
 	changesData := func(p Proposal) bool { return p.write != nil }
 	switch {
 	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || t.kept != nil || t.opening:
@@ -68,7 +68,7 @@ func (r *Replica) openPipeline() {
 	case !s.applier.Reached(r.Cursor.Ticket):
 		t.opening = true
 		s.applier.After(r.Cursor.Ticket, func() {
-			if t.opening = false; r.Tenure == t {
+			if t.opening = false; r.LeaderState == t {
 				r.openPipeline()
 			}
 		})

@@ -25,10 +25,10 @@ import (
 // than a small share of its time.
 const failedMovePause = 5 * time.Second
 
-// Tenure is a leader's hold on its range's lease. It lives in memory and ends with
+// LeaderState is a leader's hold on its range's lease. It lives in memory and ends with
 // the Raft term, so a holder that restarts or is deposed cannot go on serving.
-type Tenure struct {
-	Phase keeper.Tenure
+type LeaderState struct {
+	Phase keeper.Phase
 	// phaseSetAt is when SetPhase last ran, or zero.
 	phaseSetAt clock.Mono
 	// acquired is the index of the acquisition, and data the last task that must
@@ -60,26 +60,30 @@ type Tenure struct {
 }
 
 // Holding reports whether the replica leads, and its acquisition has applied.
-func (r *Replica) Holding() bool { return r.Tenure != nil && r.Tenure.Phase == keeper.Holding }
+func (r *Replica) Holding() bool {
+	return r.LeaderState != nil && r.LeaderState.Phase == keeper.Holding
+}
 
 // Acquiring reports whether the replica leads, and its acquisition is in the log.
-func (r *Replica) Acquiring() bool { return r.Tenure != nil && r.Tenure.Phase == keeper.Acquiring }
+func (r *Replica) Acquiring() bool {
+	return r.LeaderState != nil && r.LeaderState.Phase == keeper.Acquiring
+}
 
 // leadsOn reports whether the replica leads, and is not handing over.
-func (r *Replica) leadsOn() bool { return r.Tenure != nil && r.Tenure.Phase != keeper.Moving }
+func (r *Replica) leadsOn() bool { return r.LeaderState != nil && r.LeaderState.Phase != keeper.Moving }
 
 // SetPhase is the only way into or out of Holding.
-func (r *Replica) SetPhase(phase keeper.Tenure) {
+func (r *Replica) SetPhase(phase keeper.Phase) {
 	count, planner := &r.Set.Peers.Self.Leases, &r.Set.Peers.Planner
 	if r.Holding() {
 		*count--
-		planner.Hold(r.State.Desc, r.Tenure.counted, -1)
+		planner.Hold(r.State.Desc, r.LeaderState.counted, -1)
 	}
-	r.Tenure.Phase, r.Tenure.phaseSetAt = phase, r.Set.Loop.Now.Mono
+	r.LeaderState.Phase, r.LeaderState.phaseSetAt = phase, r.Set.Loop.Now.Mono
 	if r.Holding() {
-		r.Tenure.counted = r.Keeping.load.Rate()
+		r.LeaderState.counted = r.Keeping.load.Rate()
 		*count++
-		planner.Hold(r.State.Desc, r.Tenure.counted, +1)
+		planner.Hold(r.State.Desc, r.LeaderState.counted, +1)
 	}
 	if !r.Holding() && !r.Acquiring() {
 		r.closePipeline()
@@ -90,16 +94,16 @@ func (r *Replica) SetPhase(phase keeper.Tenure) {
 	r.Poke()
 }
 
-func (r *Replica) endTenure() {
-	if r.Tenure != nil {
+func (r *Replica) endLeadership() {
+	if r.LeaderState != nil {
 		r.SetPhase(keeper.Vacant)
-		r.Tenure = nil
+		r.LeaderState = nil
 	}
 }
 
-// PublishGrant shows request goroutines what the tenure now allows.
+// PublishGrant shows request goroutines what the leader state now allows.
 func (r *Replica) PublishGrant() {
-	s, t := r.Set, r.Tenure
+	s, t := r.Set, r.LeaderState
 	if !r.Holding() || !s.applier.Reached(t.data) || r.State.Parts > 0 && r.Shared.Locks.Load() == nil {
 		r.Shared.Grant.Store(nil)
 		return
@@ -117,7 +121,7 @@ func (r *Replica) PublishGrant() {
 // ask seeks proof that the last holder has stopped: its own word if it can be
 // reached, and otherwise its supporters'.
 func (r *Replica) ask() {
-	now, t := r.Set.Loop.Now.Mono, r.Tenure
+	now, t := r.Set.Loop.Now.Mono, r.LeaderState
 	r.askVoters()
 	if l := r.Set.Peers.Links.Find(r.Subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
 		t.pingedAt = now
@@ -130,9 +134,9 @@ func (r *Replica) stamp(c *replica.Command) {
 	s, timing := r.Set, keeper.TimingOf(r.State.Desc)
 	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(timing.Lease), Length: timing.Lease}
 	if s.Loop.Version.Allows(version.Successions) {
-		c.Succession = lease.Succession{Heirs: r.Tenure.heirs, Load: uint32(r.load())}
+		c.Succession = lease.Succession{Heirs: r.LeaderState.heirs, Load: uint32(r.load())}
 	}
-	r.Tenure.extendedAt, r.Tenure.renewAt = s.Loop.Now.Mono, s.Loop.Now.Mono.Add(timing.Renew)
+	r.LeaderState.extendedAt, r.LeaderState.renewAt = s.Loop.Now.Mono, s.Loop.Now.Mono.Add(timing.Renew)
 }
 
 func (r *Replica) acquire() {
@@ -145,7 +149,7 @@ func (r *Replica) acquire() {
 	r.stamp(&c)
 	// Leases taken in one storm would otherwise be renewed in one, for ever.
 	renew := keeper.TimingOf(r.State.Desc).Renew
-	r.Tenure.renewAt = r.Tenure.renewAt.Add(-time.Duration(r.Set.Loop.Random.Int64N(int64(renew) * 4 / 5)))
+	r.LeaderState.renewAt = r.LeaderState.renewAt.Add(-time.Duration(r.Set.Loop.Random.Int64N(int64(renew) * 4 / 5)))
 	r.Cause = r.acquisitionCause(c.Seen)
 	r.gap.Finish(measure.Promises, r.Set.Loop.Now.Mono)
 	r.SetPhase(keeper.Acquiring)
@@ -175,7 +179,7 @@ func (r *Replica) Propose(c *replica.Command, priority consensus.Priority, p Pro
 		c.Sequence++
 	}
 	if c.Kind == replica.Write && s.Peers.Self.Condition != health.Silent &&
-		s.Loop.Now.Mono.Sub(r.Tenure.extendedAt) >= keeper.TimingOf(r.State.Desc).Piggyback() {
+		s.Loop.Now.Mono.Sub(r.LeaderState.extendedAt) >= keeper.TimingOf(r.State.Desc).Piggyback() {
 		r.stamp(c)
 	}
 	c.Signature = r.signature()
@@ -199,8 +203,8 @@ func (r *Replica) move(target ranges.Replica, reason keeper.Reason) {
 			slowest = max(slowest, link.RoundTrip)
 		}
 	}
-	r.Tenure.moveDeadline = s.Loop.Now.Mono.Add(keeper.MoveTime(slowest))
-	r.Keeping.sentTo, r.Keeping.movesResumeAt = target.ID, r.Tenure.moveDeadline.Add(failedMovePause)
+	r.LeaderState.moveDeadline = s.Loop.Now.Mono.Add(keeper.MoveTime(slowest))
+	r.Keeping.sentTo, r.Keeping.movesResumeAt = target.ID, r.LeaderState.moveDeadline.Add(failedMovePause)
 	r.Cause = string(reason)
 	s.Peers.Links.Find(target.Node).Balance.Give(r.load(), s.Loop.Now.Mono)
 	s.Loop.Counters.Moves++
@@ -232,9 +236,9 @@ func (r *Replica) Resign() {
 	r.Set.Loop.Counters.StepDowns++
 }
 
-// advanceTenure follows a command that was proposed in this tenure.
-func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *Proposal) {
-	s, t := r.Set, r.Tenure
+// advanceLeaderState follows a command that was proposed in this term of leadership.
+func (r *Replica) advanceLeaderState(c *replica.Command, outcome replica.Outcome, p *Proposal) {
+	s, t := r.Set, r.LeaderState
 	if outcome.Prolonged {
 		t.serveUntil = lease.ServeUntil(p.at, c.Period.Length)
 	}
@@ -253,7 +257,7 @@ func (r *Replica) advanceTenure(c *replica.Command, outcome replica.Outcome, p *
 		r.SetPhase(keeper.Holding)
 		if !s.applier.Reached(t.data) {
 			s.applier.After(t.data, func() {
-				if r.Tenure == t {
+				if r.LeaderState == t {
 					r.PublishGrant()
 					r.watchGap()
 				}
@@ -303,7 +307,7 @@ func (r *Replica) signature() replica.Signature {
 // first. Followers hear of its commit at once, so they pin without waiting for another
 // entry. It reports false if it should be tried again later.
 func (r *Replica) AnnounceMark() bool {
-	t := r.Tenure
+	t := r.LeaderState
 	switch {
 	case t == nil:
 		return true // The next holder's acquisition will be the mark.
