@@ -251,9 +251,9 @@ func TestOnlyATrickleStartsUntilTheLoopKeepsUp(t *testing.T) {
 			t.Errorf("%s: started %d and is %v, want %d and %v", when, got, n.Starvation(n.now()), started, strain)
 		}
 	}
-	n.EndRound(Round{Ended: n.now(), KeptUp: true, Next: health.Beat})
-	n.advance(health.Beat + grace)
-	expect("after an idle beat and a hiccup", 2*trickle, false, health.AtEase)
+	n.EndRound(Round{Ended: n.now(), KeptUp: true, Next: health.Tick})
+	n.advance(health.Tick + grace)
+	expect("after an idle tick and a hiccup", 2*trickle, false, health.AtEase)
 	n.advance(1)
 	expect("after two late rounds", trickle, false, health.Busy)
 	pacer := n.NewPacer()

@@ -74,7 +74,7 @@ func (g *gate) endRound(r Round) {
 
 func (g *gate) strain(now clock.Mono) health.Strain {
 	switch {
-	case !g.heldWithin(2*health.Beat, now):
+	case !g.heldWithin(2*health.Tick, now):
 		return health.AtEase
 	case g.shutFor(now) > strainedAfter:
 		return health.Strained

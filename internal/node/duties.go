@@ -61,8 +61,8 @@ func (m *member) saveViews(ctx context.Context) {
 	}
 }
 
-// beat reports to the liveness range.
-func (m *member) beat(ctx context.Context) {
+// heartbeat reports to the liveness range.
+func (m *member) heartbeat(ctx context.Context) {
 	// An unproved copy does no work, so its replicas should count as lost.
 	for m.dir.Identity().Copied {
 		if !system.Pause(ctx, datadir.PulseEvery) {
@@ -81,7 +81,7 @@ func (m *member) beat(ctx context.Context) {
 		}
 		return vitals
 	}}
-	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.BeatEvery, func(ctx context.Context) error {
+	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.HeartbeatEvery, func(ctx context.Context) error {
 		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
 		// A node with no replicas has no peers to hear.
 		if m.store.Peers.Stalled() || m.store.Monitor.Status().Replicas > 0 && !m.store.Peers.Working() {

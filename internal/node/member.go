@@ -146,7 +146,7 @@ func (m *member) run(stop context.Context) error {
 	for _, duty := range []func(context.Context){
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
-		m.directory.Run, m.allocate, m.announce, m.beat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
+		m.directory.Run, m.allocate, m.announce, m.heartbeat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
 		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions,
 	} {
 		work.Go(func() { duty(ctx) })

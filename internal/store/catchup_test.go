@@ -86,7 +86,7 @@ func TestFollowerDoesNotSayThatItHasCaughtUpAsItsStallEnds(t *testing.T) {
 	c.advance(4 * peer.FollowerCheck)
 	// The news takes a while to reach the holder, as it does from another region.
 	away.stalled[loop.LogLane], away.muted = false, true
-	for range 3 * health.Beat / step {
+	for range 3 * health.Tick / step {
 		if c.advance(step); away.Monitor.Status().CaughtUp {
 			t.Fatalf("it says so at entry %d of %d", away.applied(), holder.applied())
 		}
@@ -111,7 +111,7 @@ func TestAReturnRenewsNoLeaseThatHasAMajorityWithoutIt(t *testing.T) {
 	// The lease is now far from its next renewal, and cannot do without the node that returned.
 	third := c.other(returned)
 	third.deaf, third.muted = true, true
-	c.advance(health.Silence + 3*health.Beat)
+	c.advance(health.Silence + 3*health.Tick)
 	if !holder.serving() || holder.loop.Counters.Acquisitions != 1 {
 		t.Error("the holder does not count the promises of the node that returned")
 	}

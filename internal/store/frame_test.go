@@ -19,7 +19,7 @@ func overhearWrite(c *cluster, holder *node) map[bool][][]byte {
 		}
 	}
 	holder.add("k")
-	c.advance(health.Beat)
+	c.advance(health.Tick)
 	c.overhear = nil
 	return frames
 }

@@ -11,8 +11,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
-func TestMoreGapsThanABeatVisitsAreEachCountedOnce(t *testing.T) {
-	const count = replicas.GapsPerBeat + 1
+func TestMoreGapsThanATickVisitsAreEachCountedOnce(t *testing.T) {
+	const count = replicas.GapsPerTick + 1
 	c, holder := newCluster(t, voters(3)...)
 	// The keeper shares the leases out meanwhile, so every node is asked.
 	c.await("the splits", func() bool {

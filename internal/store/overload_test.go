@@ -21,7 +21,7 @@ func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
 			n = c.other(n)
 			n.Peers.SetDiskFull(true)
 		}
-		c.advance(2 * health.Beat)
+		c.advance(2 * health.Tick)
 		holder.Peers.SetDiskFull(true)
 		id := &api.RequestID{UnixMilli: clock.Wall(1e18).UnixMilli(), Nonce: make([]byte, 16)}
 		answer := holder.submit(id, &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte("k")}}})
@@ -44,7 +44,7 @@ func TestFullDiskStillGivesARepeatItsFirstResult(t *testing.T) {
 	for _, n := range c.nodes {
 		n.Peers.SetDiskFull(true)
 	}
-	c.advance(2 * health.Beat)
+	c.advance(2 * health.Tick)
 	if got := add(2); got.Error.GetCode() != api.Code_CODE_DISK_FULL {
 		t.Errorf("a new write got %v", got)
 	}

@@ -13,9 +13,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
-// beatSyncWait is how long a beat's frames wait for its sync, so that they can
+// tickSyncWait is how long a tick's frames wait for its sync, so that they can
 // carry the acknowledgements that it releases.
-const beatSyncWait = 20 * time.Millisecond
+const tickSyncWait = 20 * time.Millisecond
 
 // Run turns the loop until ctx ends or the store fails, and then stops it. The
 // error may wrap ErrOldDisk. It returns once no read or worker is in the engine.
@@ -74,7 +74,7 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 		return 0, s.loop.Failure // An old disk must not send even this turn's messages.
 	}
 	if s.loop.Now.Mono >= s.loop.Pulse.Next {
-		s.beat()
+		s.tick()
 	}
 	wake := min(s.Peers.Judge(), s.Cuts.TendCuts())
 	s.Replicas.Review()
@@ -100,10 +100,10 @@ func (s *Store) Turn() (idle time.Duration, err error) {
 	return wake.Sub(s.loop.Now.Mono), s.loop.Failure
 }
 
-func (s *Store) beat() {
-	const beat = clock.Mono(health.Beat)
-	s.loop.Pulse.Next = (s.loop.Now.Mono/beat + 1) * beat
-	s.loop.Pulse.FramesAt = s.loop.Now.Mono.Add(beatSyncWait)
+func (s *Store) tick() {
+	const tick = clock.Mono(health.Tick)
+	s.loop.Pulse.Next = (s.loop.Now.Mono/tick + 1) * tick
+	s.loop.Pulse.FramesAt = s.loop.Now.Mono.Add(tickSyncWait)
 
 	s.Monitor.Measure()
 	s.Peers.ExamineSelf()
@@ -118,17 +118,17 @@ func (s *Store) beat() {
 	}
 	s.loop.Pulse.SyncOwed = true
 	s.Monitor.StartHeartbeats()
-	s.Replicas.StartBeat()
+	s.Replicas.StartTick()
 	s.Server.PollWitnesses()
 	s.Repairer.TendRepairs()
-	s.applier.Shelves.Beat()
+	s.applier.Shelves.Tick()
 	s.checkpoints.StartIfDue()
 }
 
 // startSync returns when to try again, if it is too soon after the last one.
 func (s *Store) startSync() clock.Mono {
-	forBeat := s.loop.Pulse.SyncOwed
-	if s.loop.Host.Writing() || !s.Peers.Self.Vetted && !s.Peers.Self.Claiming || !forBeat && !s.loop.Host.SyncUrgent() {
+	forTick := s.loop.Pulse.SyncOwed
+	if s.loop.Host.Writing() || !s.Peers.Self.Vetted && !s.Peers.Self.Claiming || !forTick && !s.loop.Host.SyncUrgent() {
 		return clock.Never
 	}
 	if next := s.loop.Pulse.SyncedAt.Add(s.loop.Pulse.Round - loop.MinRound/8); s.loop.Now.Mono < next {
@@ -153,7 +153,7 @@ func (s *Store) startSync() clock.Mono {
 		s.Peers.Self.Disk.Synced(s.loop.Now.Mono.Add(-took), s.loop.Now.Mono)
 		s.loop.Timings.Syncs.Add(took, 1)
 		s.loop.Pulse.SyncTook = s.loop.Now.Mono.Sub(started)
-		if forBeat {
+		if forTick {
 			s.loop.Pulse.FramesAt = s.loop.Now.Mono
 		}
 	})

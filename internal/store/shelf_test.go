@@ -41,7 +41,7 @@ func TestShelvesEmptyWithNoMoreTraffic(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	follower := c.other(holder)
 	written := c.shelved(holder, follower).State.Applied.Index
-	c.advance(2 * apply.SweepBeats * health.Beat)
+	c.advance(2 * apply.SweepTicks * health.Tick)
 	if stored, left := follower.stored(), follower.applier.Shelves.Bytes; stored < written || left != 0 {
 		t.Errorf("the engine is at entry %d of %d, with %d bytes shelved", stored, written, left)
 	}

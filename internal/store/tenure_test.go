@@ -21,7 +21,7 @@ func TestNewHolderWaitsForItsEngine(t *testing.T) {
 	c.await("the acquisition", target.Replicas.Get(theRange).Holding)
 
 	answer := target.get("k")
-	c.advance(health.Beat)
+	c.advance(health.Tick)
 	target.stalled[loop.ApplyLane] = false
 	if kvs := c.result(answer).Kvs; len(kvs) != 1 {
 		t.Errorf("a read missed an acknowledged write: got %v", kvs)

@@ -66,7 +66,7 @@ func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
 			t.Errorf("%s: held is %t", tc.name, held)
 		}
 		holder.muted = false
-		if c.advance(health.Beat); answer.GetResult() == nil {
+		if c.advance(health.Tick); answer.GetResult() == nil {
 			t.Errorf("%s: the answer is %v", tc.name, answer)
 		}
 	}

@@ -47,9 +47,9 @@ func TestStampSparesAReadTheWitness(t *testing.T) {
 		if held := *answer == nil; held != tc.held {
 			t.Errorf("%s: held is %t", tc.name, held)
 		}
-		// The request for the time was lost, and the next beat sends another.
+		// The request for the time was lost, and the next tick sends another.
 		holder.muted = false
-		c.advance(health.Beat)
+		c.advance(health.Tick)
 		if (*answer).GetResult() == nil {
 			t.Errorf("%s: the answer is %v", tc.name, *answer)
 		}
@@ -122,7 +122,7 @@ func TestHeldReadsAreBoundedAndEndWithTheStore(t *testing.T) {
 }
 
 // The nearest peer may be in a far region. A reply then arrives after later requests have
-// gone out, and after its reads have waited for a whole beat.
+// gone out, and after its reads have waited for a whole tick.
 func TestDistantWitnessClearsEveryRead(t *testing.T) {
 	for _, tc := range []struct {
 		trip time.Duration
@@ -131,7 +131,7 @@ func TestDistantWitnessClearsEveryRead(t *testing.T) {
 	}{{60 * time.Millisecond, 0}, {150 * time.Millisecond, 0}, {60 * time.Millisecond, 5 * step}, {150 * time.Millisecond, 5 * step}} {
 		trip, limit := tc.trip, tc.trip+step
 		if tc.doubt > 0 {
-			limit += tc.doubt + health.Beat
+			limit += tc.doubt + health.Tick
 		}
 		c, holder := newCluster(t, voters(2)...)
 		c.advance(time.Second)

@@ -15,9 +15,9 @@ func TestALateLoopIsNeitherAStallNorASlowDisk(t *testing.T) {
 	c.await("a sync", holder.syncing)
 	holder.jobs[loop.LogLane][0]()
 	holder.jobs[loop.LogLane] = nil
-	c.now = c.now.Add(3 * health.Beat)
+	c.now = c.now.Add(3 * health.Tick)
 	if !holder.Peers.Working() {
-		t.Error("a node whose loop is three beats late sends its clients away")
+		t.Error("a node whose loop is three ticks late sends its clients away")
 	}
 	c.advance(step)
 	if holder.Peers.Self.Disk.Slow(c.now.Mono) {
@@ -40,7 +40,7 @@ func TestANodeThatHearsOnlyAMinoritySendsClientsAway(t *testing.T) {
 	for _, n := range c.nodes {
 		n.muted = n != holder && n != c.other(holder)
 	}
-	c.advance(health.Silence + 2*health.Beat)
+	c.advance(health.Silence + 2*health.Tick)
 	if holder.Peers.Working() {
 		t.Error("it says that it works, since it hears its neighbour")
 	}

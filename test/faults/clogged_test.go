@@ -141,7 +141,7 @@ func TestPostsGoRoundACutLink(t *testing.T) {
 	for i := range posts {
 		check(t, post(c.ctx, i))
 	}
-	c.hold(t, 200*time.Millisecond) // Counters are published once a beat.
+	c.hold(t, 200*time.Millisecond) // Counters are published once a tick.
 	if parked := c.metric(t, "lease_waits_total", entry) - before; parked > posts/2 {
 		t.Errorf("the node parked %d requests for %d posts", parked, posts)
 	}

@@ -41,7 +41,7 @@ func TestGrowShrinkAndRestart(t *testing.T) {
 		t.Log(c.awaitEven(t, nodes+3))
 	})
 	// Any bouncing follows the next heartbeats.
-	c.plan("staying at twelve", func() { c.hold(t, 2*membership.BeatEvery) })
+	c.plan("staying at twelve", func() { c.hold(t, 2*membership.HeartbeatEvery) })
 	moved, share := c.added(t), placement.Replicas*c.Ranges/4
 	t.Logf("%d replicas moved, for a share of %d", moved, share)
 	if moved > share+share/5 {
@@ -137,7 +137,7 @@ func TestLostDisksAndDeadNodesAreRebuilt(t *testing.T) {
 	})
 
 	dead := c.Nodes[5]
-	if took := rebuild("a dead node", dead, nodes-1, func() { kill(dead) }); took < deadAfter-membership.BeatEvery {
+	if took := rebuild("a dead node", dead, nodes-1, func() { kill(dead) }); took < deadAfter-membership.HeartbeatEvery {
 		t.Errorf("the node's replicas were gone after %v, and it had %v to come back", took, deadAfter)
 	}
 	// It comes back with replicas that nobody will tell it about.
@@ -159,7 +159,7 @@ func TestLostRegionIsRebuiltOnlyOnCommand(t *testing.T) {
 		ids = append(ids, c.nodeID(t, must(c.Node(n))(t)))
 	}
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Kill, Nodes: west}))
-	c.hold(t, deadAfter+2*membership.BeatEvery)
+	c.hold(t, deadAfter+2*membership.HeartbeatEvery)
 	if moved := c.added(t); moved > 0 {
 		t.Errorf("%d replicas moved with no command", moved)
 	}

@@ -131,7 +131,7 @@ func TestHotGroupMovesNoLightLeases(t *testing.T) {
 		}
 		return nil
 	})
-	c.hold(t, time.Second) // Counters are published a beat after the leases that they count.
+	c.hold(t, time.Second) // Counters are published a tick after the leases that they count.
 	before := c.figure(t, "lease_moves_total", east...)
 	reading, stop := context.WithCancel(c.ctx)
 	var readers errgroup.Group

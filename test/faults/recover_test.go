@@ -78,7 +78,7 @@ func (c estate) confirmRecovery(t *testing.T, args ...string) {
 	t.Logf("recovered in %v:\n%s", round(time.Since(began)), out)
 }
 
-// letFollowersHear outlasts the beats on which the slowest followers get an entry.
+// letFollowersHear outlasts the ticks on which the slowest followers get an entry.
 func (c estate) letFollowersHear(t *testing.T) { c.hold(t, time.Second) }
 
 // TestThreeWipedDisksOfFiveAreRecovered follows docs/recovery.md. One survivor has missed a

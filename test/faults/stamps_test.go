@@ -43,7 +43,7 @@ func timeReads(ctx context.Context, read keyReader, callers int, length time.Dur
 // readUsage returns the CPU time of all the nodes, and how many reads the holder has held.
 // A build that holds none has no such metric.
 func (c cluster) readUsage(t *testing.T, holder lab.Node) (cpu time.Duration, held float64, counted bool) {
-	c.hold(t, 200*time.Millisecond) // Counters are published once a beat.
+	c.hold(t, 200*time.Millisecond) // Counters are published once a tick.
 	for _, n := range c.Nodes {
 		cpu += time.Duration(must(n.Meter(c.ctx))(t).CPUSeconds * float64(time.Second))
 	}

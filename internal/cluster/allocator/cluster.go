@@ -47,7 +47,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 	// What this node hears is fresher than any heartbeat.
 	silentFor := func(node membership.Node, d time.Duration) bool { return !heard[node.ID] && live.Silence(node) > d }
 	willing := func(node membership.Node) bool {
-		return node.Staying() && !silentFor(node, restAfter) && !node.Draining && !live.Beats[node.ID].Full
+		return node.Staying() && !silentFor(node, restAfter) && !node.Draining && !live.Heartbeats[node.ID].Full
 	}
 	regions := map[string]*region{}
 	for _, node := range view.Nodes {
@@ -70,9 +70,9 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		if !node.Staying() {
 			continue
 		}
-		beat, reported := live.Beats[node.ID]
+		heartbeat, reported := live.Heartbeats[node.ID]
 		region := regions[node.Region]
-		standing := placement.Standing{Replicas: beat.Replicas, Burdened: beat.Tight || region.overburdens(beat.Vitals)}
+		standing := placement.Standing{Replicas: heartbeat.Replicas, Burdened: heartbeat.Tight || region.overburdens(heartbeat.Vitals)}
 		switch healthy, peer := heard[node.ID]; {
 		// In a lost region nothing is rebuilt, so calling its nodes lost early only
 		// spares the decommissioning of one a wait for the others.
@@ -80,7 +80,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 			standing.Condition = placement.Lost
 		case silentFor(node, deadAfter):
 			standing.Condition = placement.Dead
-		case beat.Full && !silentFor(node, restAfter):
+		case heartbeat.Full && !silentFor(node, restAfter):
 			standing.Condition = placement.Full
 		case !willing(node), peer && !healthy:
 			standing.Condition = placement.Resting
@@ -95,8 +95,8 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		if standing, staying := c.nodes[node.ID]; staying && standing.Condition < placement.Dead || c.unsettled[node.Region] {
 			continue
 		}
-		for id, beat := range live.Beats {
-			if witness, staying := c.nodes[id]; staying && witness.Condition == placement.Usable && slices.Contains(beat.Peers, node.ID) {
+		for id, heartbeat := range live.Heartbeats {
+			if witness, staying := c.nodes[id]; staying && witness.Condition == placement.Usable && slices.Contains(heartbeat.Peers, node.ID) {
 				c.unsettled[node.Region] = true
 			}
 		}

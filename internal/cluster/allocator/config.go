@@ -34,7 +34,7 @@ const (
 	minRangeBytes = 16 << 10
 	minSplitLoad  = 10
 	// minDeadAfter outlasts two lost heartbeats.
-	minDeadAfter = 3 * membership.BeatEvery
+	minDeadAfter = 3 * membership.HeartbeatEvery
 )
 
 // Limits are an operator's settings. Each is its default if zero.

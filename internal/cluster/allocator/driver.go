@@ -122,16 +122,16 @@ func (d *driver) glance() {
 		return
 	}
 
-	beats := d.heartbeats.latest.Load()
-	d.cluster = assess(d.cfg.Node, view, beats.Liveness, status.Peers, d.cfg.Limits.DeadAfter)
+	latest := d.heartbeats.latest.Load()
+	d.cluster = assess(d.cfg.Node, view, latest.Liveness, status.Peers, d.cfg.Limits.DeadAfter)
 	d.unreached.forgive(status.Peers, now)
 	d.cluster.unreached = d.unreached
-	if status.Draining || now.Sub(beats.at) > 3*readPeriod(view) {
+	if status.Draining || now.Sub(latest.at) > 3*readPeriod(view) {
 		for _, region := range view.Regions() {
 			d.cluster.unsettled[region] = true
 		}
 	}
-	d.flow.recount(len(status.Peers)+1, beats.countedAt, now)
+	d.flow.recount(len(status.Peers)+1, latest.countedAt, now)
 	d.surveyedAt, d.view, d.requests = now, view, requests
 	reports := await(d.cfg.Store.Reports)
 	if d.stirred = d.survey(reports, now); d.stirred {

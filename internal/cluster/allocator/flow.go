@@ -12,7 +12,7 @@ import (
 )
 
 // redrawEvery is long enough for the moves of one draw to show in the counts.
-const redrawEvery = 2 * membership.BeatEvery
+const redrawEvery = 2 * membership.HeartbeatEvery
 
 // flow corrects nodes' replica counts, which are seconds old, for the moves since.
 //

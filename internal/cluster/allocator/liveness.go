@@ -64,5 +64,5 @@ func (h *heartbeats) follow(ctx context.Context, cfg Config) {
 
 // countedAt returns a time by which the node had not yet counted its replicas.
 func (r *reading) countedAt(id ranges.NodeID) clock.Mono {
-	return r.at.Add(r.Beats[id].At - r.Now - clockSlack)
+	return r.at.Add(r.Heartbeats[id].At - r.Now - clockSlack)
 }

@@ -30,17 +30,17 @@ func leaving(ids ...ranges.NodeID) change {
 func joins(replicas int) change { return func(w *world) { w.join(replicas) } }
 
 func has(id ranges.NodeID, replicas int) change {
-	return func(w *world) { w.beat(id, func(b *membership.Beat) { b.Replicas = replicas }) }
+	return func(w *world) { w.heartbeat(id, func(b *membership.Heartbeat) { b.Replicas = replicas }) }
 }
 
-func reports(id ranges.NodeID, edit func(*membership.Beat)) change {
-	return func(w *world) { w.beat(id, edit) }
+func reports(id ranges.NodeID, edit func(*membership.Heartbeat)) change {
+	return func(w *world) { w.heartbeat(id, edit) }
 }
 
 func upFor(d time.Duration, ids ...ranges.NodeID) change {
 	return func(w *world) {
 		for _, id := range ids {
-			w.beat(id, func(b *membership.Beat) { b.Since = w.live.Now - d })
+			w.heartbeat(id, func(b *membership.Heartbeat) { b.Since = w.live.Now - d })
 		}
 	}
 }
@@ -53,8 +53,8 @@ func TestPlanMove(t *testing.T) {
 	const settled = "1 4 2 5 3"
 	replaced := func(w *world) { w.join(0); w.node(4).ReplacedBy = 10 }
 	toWest := func(w *world) { w.place(placement.Policy{Regions: []string{"west"}}) }
-	full, tight := func(b *membership.Beat) { b.Full = true }, func(b *membership.Beat) { b.Tight = true }
-	busy := func(b *membership.Beat) { b.Load = 25_000 }
+	full, tight := func(b *membership.Heartbeat) { b.Full = true }, func(b *membership.Heartbeat) { b.Tight = true }
+	busy := func(b *membership.Heartbeat) { b.Load = 25_000 }
 	toFifteen := func(w *world) {
 		for range 6 {
 			w.join(100)
@@ -97,7 +97,7 @@ func TestPlanMove(t *testing.T) {
 		{"decommissioning", settled, []change{leaving(4)}, waited{}, "add 7 for 4"},
 		{"decommissioning waits for a node that is restarting", settled, []change{leaving(4), hears(7, false)}, waited{}, "rest"},
 		{"and for one that is drained", settled, []change{leaving(4), func(w *world) { w.node(7).Draining = true }}, waited{}, "rest"},
-		{"and for one that is full", settled, []change{leaving(4), func(w *world) { w.beat(7, func(b *membership.Beat) { b.Full = true }) }}, waited{}, "rest"},
+		{"and for one that is full", settled, []change{leaving(4), func(w *world) { w.heartbeat(7, func(b *membership.Heartbeat) { b.Full = true }) }}, waited{}, "rest"},
 		{"but not for one that is dead", settled, []change{leaving(4), dead(7), has(6, 99)}, waited{}, "add 6 for 4"},
 		{"decommissioning in a region just lost", "1 4 2 5 3?", []change{silent(time.Minute, 3, 6, 9), leaving(3)}, waited{}, "add 8 for 3"},
 		{"too few nodes would stay", settled, []change{leaving(4, 6, 7, 8, 9)}, waited{}, "rest"},
@@ -109,9 +109,9 @@ func TestPlanMove(t *testing.T) {
 		{"a gap of 4%", settled, []change{has(7, 96)}, waited{}, "rest"},
 		{"a gap of 5%", settled, []change{has(7, 96), has(4, 101)}, waited{}, "add 7 for 4"},
 		{"a new node, and a voter that is behind", "1 4 2 5? 3", []change{joins(0)}, waited{}, "rest"},
-		{"a node that has not reported", settled, []change{func(w *world) { delete(w.live.Beats, 7); w.node(7).Joined = w.live.Now }}, waited{}, "postpone"},
+		{"a node that has not reported", settled, []change{func(w *world) { delete(w.live.Heartbeats, 7); w.node(7).Joined = w.live.Now }}, waited{}, "postpone"},
 		{"others' repairs are filling the new node", "1 7 2 5 3", []change{replaced, func(w *world) {
-			w.beat(8, func(b *membership.Beat) { b.Peers = []ranges.NodeID{4} })
+			w.heartbeat(8, func(b *membership.Heartbeat) { b.Peers = []ranges.NodeID{4} })
 		}}, waited{}, "postpone"},
 
 		{"a learner that is behind", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerPatience - 1, unfit: unfitPatience - 1}, "watch"},

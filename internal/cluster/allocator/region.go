@@ -24,11 +24,11 @@ type region struct {
 }
 
 func (r *region) countLive(node membership.Node, live membership.Liveness) {
-	beat := live.Beats[node.ID]
-	r.live, r.replicas, r.load = r.live+1, r.replicas+beat.Replicas, r.load+beat.Load
+	heartbeat := live.Heartbeats[node.ID]
+	r.live, r.replicas, r.load = r.live+1, r.replicas+heartbeat.Replicas, r.load+heartbeat.Load
 	// A node that is heard here, and has no recent heartbeat, has only just come back.
 	if live.Silence(node) <= restAfter {
-		r.upFor = max(r.upFor, live.Now-beat.Since)
+		r.upFor = max(r.upFor, live.Now-heartbeat.Since)
 	}
 }
 

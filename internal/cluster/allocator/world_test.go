@@ -27,7 +27,7 @@ type world struct {
 }
 
 func newWorld(nodes int) *world {
-	w := &world{view: &membership.View{}, live: membership.Liveness{Now: time.Hour, Beats: map[ranges.NodeID]membership.Beat{}}}
+	w := &world{view: &membership.View{}, live: membership.Liveness{Now: time.Hour, Heartbeats: map[ranges.NodeID]membership.Heartbeat{}}}
 	w.place(placement.Policy{Regions: []string{"east"}})
 	for range nodes {
 		w.join(100)
@@ -46,20 +46,20 @@ func (w *world) place(policies ...placement.Policy) {
 func (w *world) join(replicas int) {
 	id := ranges.NodeID(len(w.view.Nodes) + 1)
 	w.view.Nodes = append(w.view.Nodes, membership.Node{ID: id, Region: regionOf(id), Seat: uint32(id-1) / 3, Version: 1})
-	w.live.Beats[id] = membership.Beat{Node: id, At: w.live.Now, Vitals: membership.Vitals{Replicas: replicas}}
+	w.live.Heartbeats[id] = membership.Heartbeat{Node: id, At: w.live.Now, Vitals: membership.Vitals{Replicas: replicas}}
 }
 
 func (w *world) node(id ranges.NodeID) *membership.Node { return &w.view.Nodes[id-1] }
 
-func (w *world) beat(id ranges.NodeID, edit func(*membership.Beat)) {
-	beat := w.live.Beats[id]
-	edit(&beat)
-	w.live.Beats[id] = beat
+func (w *world) heartbeat(id ranges.NodeID, edit func(*membership.Heartbeat)) {
+	heartbeat := w.live.Heartbeats[id]
+	edit(&heartbeat)
+	w.live.Heartbeats[id] = heartbeat
 }
 
 func (w *world) silence(d time.Duration, ids ...ranges.NodeID) {
 	for _, id := range ids {
-		w.beat(id, func(b *membership.Beat) { b.At = w.live.Now - d })
+		w.heartbeat(id, func(b *membership.Heartbeat) { b.At = w.live.Now - d })
 	}
 }
 

@@ -15,20 +15,20 @@ import (
 )
 
 const (
-	// BeatEvery is how often a node reports to the liveness range.
-	BeatEvery = 5 * time.Second
+	// HeartbeatEvery is how often a node reports to the liveness range.
+	HeartbeatEvery = 5 * time.Second
 	// BreakAfter is a silence that one lost heartbeat does not explain.
-	BreakAfter = 5 * BeatEvery / 2
+	BreakAfter = 5 * HeartbeatEvery / 2
 	// DefaultDeadAfter outlasts a reboot, which should not cost a node's data.
 	DefaultDeadAfter = 5 * time.Minute
 
 	// Silence is measured on a clock in the liveness range, which only heartbeats
 	// advance, each by the monotonic time since its node's last. So it stands still
 	// while the range is down, and no wall clock has any say.
-	clockKey   = system.Liveness + "{beats}/clock"
-	beatPrefix = system.Liveness + "{beats}/node/"
+	clockKey        = system.Liveness + "{beats}/clock"
+	heartbeatPrefix = system.Liveness + "{beats}/node/"
 	// maxAdvance is all that an outage of any length adds to anyone's silence.
-	maxAdvance = 2 * BeatEvery
+	maxAdvance = 2 * HeartbeatEvery
 )
 
 // Vitals is what a node says of itself, for deciding where replicas go.
@@ -45,12 +45,12 @@ type Vitals struct {
 	Peers []ranges.NodeID `json:"peers"`
 }
 
-// Beat is a node's latest heartbeat.
-type Beat struct {
+// Heartbeat is a node's latest heartbeat.
+type Heartbeat struct {
 	Node ranges.NodeID `json:"node"`
 	// At is on the liveness clock.
 	At time.Duration `json:"at"`
-	// Since is the first of the beats that the node has made without a break.
+	// Since is the first of the heartbeats that the node has made without a break.
 	Since time.Duration `json:"since,omitempty"`
 	Vitals
 }
@@ -68,7 +68,7 @@ type Heart struct {
 	since    time.Duration
 }
 
-// Beat writes one heartbeat. Call it every BeatEvery.
+// Beat writes one heartbeat. Call it every HeartbeatEvery.
 func (h *Heart) Beat(ctx context.Context) error {
 	at, err := readClock(ctx, h.Do)
 	if err != nil {
@@ -82,15 +82,15 @@ func (h *Heart) Beat(ctx context.Context) error {
 	if h.lastMono == 0 || at-h.lastAt > BreakAfter {
 		since = at
 	}
-	value, err := json.Marshal(Beat{h.Node, at, since, h.Vitals()})
+	value, err := json.Marshal(Heartbeat{h.Node, at, since, h.Vitals()})
 	if err != nil {
 		return err
 	}
-	beat := system.Put(beatKey(h.Node), value)
+	heartbeat := system.Put(heartbeatKey(h.Node), value)
 	_, err = h.Do(ctx, &api.Request{Space: api.Space_SPACE_SYSTEM, Background: true, Batch: &api.Batch{
 		Conditions: system.If([]byte(clockKey), api.Comparison_COMPARISON_LESS, encodeReading(at)),
-		ThenOps:    []*api.Op{beat, system.Put([]byte(clockKey), encodeReading(at))},
-		ElseOps:    []*api.Op{beat},
+		ThenOps:    []*api.Op{heartbeat, system.Put([]byte(clockKey), encodeReading(at))},
+		ElseOps:    []*api.Op{heartbeat},
 	}})
 	if err != nil {
 		return fmt.Errorf("writing to the liveness range: %w", err)
@@ -99,7 +99,9 @@ func (h *Heart) Beat(ctx context.Context) error {
 	return nil
 }
 
-func beatKey(node ranges.NodeID) []byte { return fmt.Appendf(nil, "%s%010d", beatPrefix, node) }
+func heartbeatKey(node ranges.NodeID) []byte {
+	return fmt.Appendf(nil, "%s%010d", heartbeatPrefix, node)
+}
 
 // encodeReading makes readings compare as bytes.
 func encodeReading(at time.Duration) []byte { return binary.BigEndian.AppendUint64(nil, uint64(at)) }
@@ -119,8 +121,8 @@ func readClock(ctx context.Context, do system.Do) (time.Duration, error) {
 // replacing a node's replicas. Leases never depend on it.
 type Liveness struct {
 	// Now is on the liveness clock.
-	Now   time.Duration
-	Beats map[ranges.NodeID]Beat
+	Now        time.Duration
+	Heartbeats map[ranges.NodeID]Heartbeat
 }
 
 // ReadLiveness reads about 200 bytes for each node, so call it seldom.
@@ -130,22 +132,22 @@ func ReadLiveness(ctx context.Context, do system.Do) (Liveness, error) {
 	if err != nil {
 		return Liveness{}, err
 	}
-	kvs, err := do.Scan(ctx, keys.Prefix([]byte(beatPrefix)), 0)
+	kvs, err := do.Scan(ctx, keys.Prefix([]byte(heartbeatPrefix)), 0)
 	if err != nil {
 		return Liveness{}, fmt.Errorf("reading the liveness range: %w", err)
 	}
-	l := Liveness{now, make(map[ranges.NodeID]Beat, len(kvs))}
+	l := Liveness{now, make(map[ranges.NodeID]Heartbeat, len(kvs))}
 	for _, kv := range kvs {
-		var beat Beat
-		if err := json.Unmarshal(kv.Value, &beat); err != nil {
+		var heartbeat Heartbeat
+		if err := json.Unmarshal(kv.Value, &heartbeat); err != nil {
 			return Liveness{}, fmt.Errorf("heartbeat %q: %w", kv.Key, err)
 		}
-		l.Beats[beat.Node] = beat
+		l.Heartbeats[heartbeat.Node] = heartbeat
 	}
 	return l, nil
 }
 
 // Silence returns how long others have been beating since the node last did.
 func (l Liveness) Silence(n Node) time.Duration {
-	return max(0, l.Now-max(n.Joined, l.Beats[n.ID].At))
+	return max(0, l.Now-max(n.Joined, l.Heartbeats[n.ID].At))
 }

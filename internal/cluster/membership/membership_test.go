@@ -205,8 +205,8 @@ func TestOnlySilenceAmongWorkingNodesIsDeath(t *testing.T) {
 	}
 	expect := func(story string, d time.Duration, beating []*membership.Heart, want ...ranges.NodeID) {
 		t.Helper()
-		for range d / membership.BeatEvery {
-			now = now.Add(membership.BeatEvery)
+		for range d / membership.HeartbeatEvery {
+			now = now.Add(membership.HeartbeatEvery)
 			for _, heart := range beating {
 				if err := heart.Beat(ctx); (err != nil) != c.Down.Load() {
 					t.Fatalf("%s: %v", story, err)
@@ -222,7 +222,7 @@ func TestOnlySilenceAmongWorkingNodesIsDeath(t *testing.T) {
 				dead = append(dead, node.ID)
 			}
 		}
-		if !slices.Equal(dead, want) || liveness.Beats[1].Replicas != 7 {
+		if !slices.Equal(dead, want) || liveness.Heartbeats[1].Replicas != 7 {
 			t.Fatalf("%s: dead %v, want %v, in %+v", story, dead, want, liveness)
 		}
 	}

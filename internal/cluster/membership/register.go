@@ -103,9 +103,9 @@ func (t *Tracker) untaken(ctx context.Context, v *View, former ranges.NodeID) (i
 		if former == 0 || n.Former != former || n.Gone() {
 			continue
 		}
-		if beat, err := t.do.Get(ctx, beatKey(n.ID)); err != nil {
+		if heartbeat, err := t.do.Get(ctx, heartbeatKey(n.ID)); err != nil {
 			return nil, fmt.Errorf("reading the liveness range: %w", err)
-		} else if beat == nil {
+		} else if heartbeat == nil {
 			ids = append(ids, n.ID)
 		}
 	}

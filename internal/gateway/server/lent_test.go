@@ -112,9 +112,9 @@ func TestALentStreamShowsThatTheNodeHasStalled(t *testing.T) {
 	c.send(getOf(1, 1), getOf(0, 1))
 	c.collect(t, 1)
 	to.stalled.Store(true)
-	for beats := 0; beats < 3; {
+	for keepalives := 0; keepalives < 3; {
 		if c.receive().Stalled {
-			beats++
+			keepalives++
 		}
 	}
 }

@@ -127,8 +127,8 @@ func TestSlowReadsHoldUpNothingElse(t *testing.T) {
 		t.Fatalf("while ten reads wait: %v", got)
 	}
 	for range 2 {
-		if beat := must(stream.Recv()); len(beat.Responses) > 0 || beat.Stalled {
-			t.Fatalf("got %v, want an empty frame", beat)
+		if keepalive := must(stream.Recv()); len(keepalive.Responses) > 0 || keepalive.Stalled {
+			t.Fatalf("got %v, want an empty frame", keepalive)
 		}
 	}
 	s.stalled.Store(true)

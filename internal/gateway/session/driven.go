@@ -43,9 +43,9 @@ func (s *Session) Divert(out Outlet) {
 	s.outlet.Store(nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.beats.due = s.beats.due || s.requests > 0
+	s.keepalives.due = s.keepalives.due || s.requests > 0
 	signal(s.replies.ready) // The outlet may have been woken for something that it never sent.
-	s.startBeats()
+	s.startKeepalives()
 }
 
 // wake tells whoever sends the session's frames that there is something to send.
@@ -91,7 +91,7 @@ func (s *Session) Queue(frame *api.Requests, memory Memories) (taken int) {
 	defer s.mu.Unlock()
 	if s.requests == 0 {
 		// The caller has been owed nothing until now, so its wait for a sign of life starts here.
-		s.beats.lastFrame = monotonic()
+		s.keepalives.lastFrame = monotonic()
 	}
 	for ; taken < len(frame.Requests) && !s.full(); taken++ {
 		s.accept(frame.Requests[taken], memory.of(taken), now)
@@ -106,11 +106,11 @@ func (s *Session) Flush(out Outlet, now clock.Mono) (again clock.Mono) {
 	s.mu.Lock()
 	again = clock.Never
 	if s.requests > 0 {
-		if again = s.beats.lastFrame.Add(beatEvery); again <= now || r.queue.len() > 0 {
-			again, s.beats.due = now.Add(beatEvery), true
+		if again = s.keepalives.lastFrame.Add(keepaliveEvery); again <= now || r.queue.len() > 0 {
+			again, s.keepalives.due = now.Add(keepaliveEvery), true
 		}
 	}
-	due := s.beats.due || r.queue.len() > 0 || s.client.WindowGrew()
+	due := s.keepalives.due || r.queue.len() > 0 || s.client.WindowGrew()
 	// Encoding and encrypting more than a frame would hold up the caller's other sessions.
 	brief := r.queued <= frameBytes
 	s.mu.Unlock()

@@ -134,7 +134,7 @@ func (s *Session) take(working bool, frame *api.Responses) (*api.Responses, erro
 	now := s.cfg.Store.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if due := s.beats.take(); !due && s.replies.queue.len() == 0 && !s.client.WindowGrew() {
+	if due := s.keepalives.take(); !due && s.replies.queue.len() == 0 && !s.client.WindowGrew() {
 		if s.lastSent && s.requests == 0 {
 			return nil, io.EOF
 		}
@@ -143,7 +143,7 @@ func (s *Session) take(working bool, frame *api.Responses) (*api.Responses, erro
 	if frame == nil {
 		frame = new(api.Responses)
 	}
-	s.beats.lastFrame = monotonic()
+	s.keepalives.lastFrame = monotonic()
 	*frame = api.Responses{Stalled: !working, Responses: s.replies.nextFrame(frame.Responses), Clock: s.sample, UnixMilli: now.UnixMilli()}
 	frame.SpareWindow, frame.Parked = s.client.Window()
 	s.sample = nil

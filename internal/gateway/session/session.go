@@ -55,12 +55,12 @@ type Session struct {
 	// outlet is nil unless the session is diverted.
 	outlet atomic.Pointer[Outlet]
 
-	mu       sync.Mutex // never held across a call to the store
-	requests int        // taken and not answered
-	lastSent bool       // CloseSend has been called
-	ended    bool       // the context has ended, so responses are dropped
-	replies  replies
-	beats    beats
+	mu         sync.Mutex // never held across a call to the store
+	requests   int        // taken and not answered
+	lastSent   bool       // CloseSend has been called
+	ended      bool       // the context has ended, so responses are dropped
+	replies    replies
+	keepalives keepalives
 	// sample was asked for, and goes in the next frame.
 	sample *api.ClockSample
 }
@@ -71,7 +71,7 @@ func New(ctx context.Context, cfg Config) *Session {
 	s.replies = replies{ready: make(chan struct{}, 1), room: make(chan struct{}, 1)}
 	s.replies.reading.Lock()
 	s.client = s.controller.NewClient(s.wake)
-	s.beats.greet = true
+	s.keepalives.greet = true
 	context.AfterFunc(ctx, s.end)
 	return s
 }
@@ -109,7 +109,7 @@ func (s *Session) SendIn(frame *api.Requests, memory Memories) error {
 			signal(s.replies.ready)
 		}
 	}
-	s.startBeats()
+	s.startKeepalives()
 	return nil
 }
 
@@ -122,7 +122,7 @@ func (s *Session) noteFrame(frame *api.Requests) {
 	if empty := len(frame.Requests) == 0; empty || sample != nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.sample, s.beats.due = cmp.Or(sample, s.sample), s.beats.due || empty
+		s.sample, s.keepalives.due = cmp.Or(sample, s.sample), s.keepalives.due || empty
 	}
 }
 

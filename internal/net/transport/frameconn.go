@@ -21,7 +21,7 @@ import (
 // versions and a gRPC status. From then on the caller sends frames, and the callee may too: see
 // duplex.go. An empty one is the caller's ping, which the callee sends back.
 const (
-	// A connection that goes dead is pinged within pingEvery and a beat, and is silent after
+	// A connection that goes dead is pinged within pingEvery and a tick, and is silent after
 	// silentAfter more. With the jitter, three round trips and lastChance, that is under 2 s.
 	pingEvery   = 400 * time.Millisecond
 	silentAfter = 800 * time.Millisecond

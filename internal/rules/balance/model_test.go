@@ -18,7 +18,7 @@ import (
 
 // This file models 90 nodes that run the real planner and keeper, with no Raft, disk or network.
 // Requests are Poisson, merchants follow Zipf's law, machines differ by a factor of two, readings
-// of the CPU are noisy, and reports and leases take two beats to arrive.
+// of the CPU are noisy, and reports and leases take two ticks to arrive.
 
 var (
 	modelRanges = flag.Int("ranges", 9000, "how many ranges the model has")
@@ -31,7 +31,7 @@ const (
 	hottest = 25_000
 	// writeShare of the requests are followed by four other nodes.
 	writeShare = 0.2
-	transit    = 2 * health.Beat
+	transit    = 2 * health.Tick
 )
 
 var policies = [][]string{{"east", "central", "west"}, {"central", "east", "west"}, {"west", "central", "east"}}
@@ -57,7 +57,7 @@ type modelNode struct {
 	replicated float64
 	down       bool
 	measuredAt clock.Mono
-	// sent has its reports to each peer on the last three beats, oldest first.
+	// sent has its reports to each peer on the last three ticks, oldest first.
 	sent [3][modelNodes + 1]health.Work
 }
 
@@ -121,14 +121,14 @@ func (m *model) offer(load float64) {
 func (m *model) run(d time.Duration) int {
 	before := m.moves
 	for end := m.now.Add(d); m.now < end; {
-		m.now = m.now.Add(health.Beat)
+		m.now = m.now.Add(health.Tick)
 		m.gather()
 		for _, n := range m.nodes[1:] {
 			n.sent[0], n.sent[1] = n.sent[1], n.sent[2]
 		}
 		for _, n := range m.nodes[1:] {
 			if !n.down {
-				m.beat(n)
+				m.tick(n)
 			}
 		}
 	}
@@ -148,7 +148,7 @@ func (m *model) gather() {
 	}
 }
 
-func (m *model) beat(n *modelNode) {
+func (m *model) tick(n *modelNode) {
 	if n.peers == nil {
 		m.meet(n)
 	}
@@ -306,7 +306,7 @@ func (m *model) heal() {
 		}
 	}
 	for _, r := range m.ranges {
-		r.reviewAt = max(m.now.Add(transit+health.Beat), r.acquiredAt)
+		r.reviewAt = max(m.now.Add(transit+health.Tick), r.acquiredAt)
 	}
 }
 

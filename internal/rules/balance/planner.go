@@ -88,7 +88,7 @@ func (p *Planner) WorkOf(peer *Peer) health.Work {
 	return work
 }
 
-// Survey takes in the peers' latest reports. It runs on each beat.
+// Survey takes in the peers' latest reports. It runs on each tick.
 func (p *Planner) Survey(peers []*Peer, now clock.Mono) {
 	p.peers = peers
 	// Leases are evened out within a region. Only those that have no policy cross to another.

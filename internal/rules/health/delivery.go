@@ -19,7 +19,7 @@ type Delivery struct {
 	clogged bool
 }
 
-// Transit is what one beat shows of the way to a peer.
+// Transit is what one tick shows of the way to a peer.
 type Transit struct {
 	// Wait is the age of the oldest frame or request whose arrival the peer has yet to confirm,
 	// less a heartbeat's round trip. Time spent on serving a request is no part of it.
@@ -32,7 +32,7 @@ type Transit struct {
 	Busy bool
 }
 
-// Sample must be called once in each beat.
+// Sample must be called once in each tick.
 func (d *Delivery) Sample(t Transit) {
 	var overdue float64
 	if t.Wait > UsableTrip && t.Alive {
@@ -41,7 +41,7 @@ func (d *Delivery) Sample(t Transit) {
 		}
 		overdue = 1
 	}
-	d.overdue += (overdue - d.overdue) * Beat.Seconds() / lateMemory.Seconds()
+	d.overdue += (overdue - d.overdue) * Tick.Seconds() / lateMemory.Seconds()
 	d.clogged = d.overdue > cloggedShare || d.clogged && d.overdue > clearShare
 }
 
@@ -49,7 +49,7 @@ func (d *Delivery) Sample(t Transit) {
 func (d *Delivery) Clogged() bool { return d.clogged }
 
 // Suspect reports whether the peer is clogged, or is on its way to that. A fault that every link
-// has does not show on all of them in the same beat.
+// has does not show on all of them in the same tick.
 func (d *Delivery) Suspect() bool { return d.overdue > clearShare }
 
 // MayBlame reports whether a node that finds so many of its live peers suspect may say which are

@@ -21,7 +21,7 @@ func TestOnlyALastingWaitAtALiveIdlePeerClogsIt(t *testing.T) {
 		{"a node is busy", Transit{Wait: time.Minute, Alive: true, Busy: true}, time.Second, time.Second, false},
 	} {
 		var d Delivery
-		for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += Beat {
+		for elapsed := time.Duration(0); elapsed < 30*time.Second; elapsed += Tick {
 			if elapsed%tc.every < tc.lasts {
 				d.Sample(tc.transit)
 			} else {
@@ -31,7 +31,7 @@ func TestOnlyALastingWaitAtALiveIdlePeerClogsIt(t *testing.T) {
 				t.Fatalf("%s: clogged is %t after %v", tc.name, d.Clogged(), elapsed)
 			}
 		}
-		for range 4 * time.Second / Beat {
+		for range 4 * time.Second / Tick {
 			d.Sample(Transit{Alive: true})
 		}
 		if d.Clogged() {

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// QuickBeat is how often a node that is serving requests sends each peer a quick heartbeat.
-	QuickBeat = 30 * time.Millisecond
+	// QuickInterval is how often a node that is serving requests sends each peer a quick heartbeat.
+	QuickInterval = 30 * time.Millisecond
 	// MinTimeout is the least time without one after which it counts as silent. It outlasts a
 	// hiccup of 200 ms that begins just before a heartbeat is due.
 	MinTimeout = 250 * time.Millisecond
@@ -54,7 +54,7 @@ func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
 	if gap >= MinTimeout+d.allowance {
 		d.falseAlarmAt = end
 	}
-	late := max(gap-QuickBeat-usualJitter, 0)
+	late := max(gap-QuickInterval-usualJitter, 0)
 	d.allowance = max(d.allowance-gap/forgetting, min(late*3/2, Silence-MinTimeout))
 	d.overdue += (late.Seconds() - d.overdue*gap.Seconds()) / lateMemory.Seconds()
 }

@@ -18,7 +18,7 @@ type beating struct {
 
 func newBeating() *beating {
 	b := &beating{now: start}
-	b.every(QuickBeat, time.Second)
+	b.every(QuickInterval, time.Second)
 	return b
 }
 
@@ -35,7 +35,7 @@ func TestTimeoutFollowsLateness(t *testing.T) {
 		gap, since time.Duration
 		want       time.Duration
 	}{
-		{"usual jitter", QuickBeat + usualJitter, 0, MinTimeout},
+		{"usual jitter", QuickInterval + usualJitter, 0, MinTimeout},
 		{"a late heartbeat", 145 * ms, 0, MinTimeout + 150*ms},
 		{"which is soon forgotten", 145 * ms, 3 * time.Second, MinTimeout},
 		{"a false alarm", MinTimeout, 0, Silence},
@@ -45,7 +45,7 @@ func TestTimeoutFollowsLateness(t *testing.T) {
 	} {
 		b := newBeating()
 		b.every(c.gap, c.gap)
-		if b.every(QuickBeat, c.since); b.Timeout() != c.want {
+		if b.every(QuickInterval, c.since); b.Timeout() != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
 		}
 	}
@@ -58,14 +58,14 @@ func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
 		began := b.now
 		b.now = began.Add(failure)
 		b.Hear(began.Add(worked), b.now)
-		if b.every(QuickBeat, QuickBeat); b.Timeout() != MinTimeout {
+		if b.every(QuickInterval, QuickInterval); b.Timeout() != MinTimeout {
 			t.Errorf("with a heartbeat from %v into the failure, the timeout is %v", worked, b.Timeout())
 		}
 	}
 }
 
 func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
-	for gap, timeout := range map[time.Duration]time.Duration{QuickBeat: MinTimeout, MinTimeout: Silence} {
+	for gap, timeout := range map[time.Duration]time.Duration{QuickInterval: MinTimeout, MinTimeout: Silence} {
 		b := newBeating()
 		b.every(gap, gap)
 		if before, at := b.Quiet(b.now.Add(timeout-ms)), b.Quiet(b.now.Add(timeout)); before >= Silence || at != Silence {
@@ -81,7 +81,7 @@ func TestOnlyAPeerThatIsOftenOverdueIsLate(t *testing.T) {
 		if hiccuping.every(500*ms, 500*ms); hiccuping.Late() {
 			t.Fatal("a hiccup every 1.5 s makes a peer late")
 		}
-		hiccuping.every(QuickBeat, time.Second)
+		hiccuping.every(QuickInterval, time.Second)
 	}
 	if !throttled.Late() {
 		t.Error("a peer that runs once in 200 ms is not late")
@@ -111,23 +111,23 @@ func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 	var d Degradation
 	now, holding := start, true
 	judge := func(accused bool, length time.Duration) bool {
-		for range length / Beat {
-			now = now.Add(Beat)
+		for range length / Tick {
+			now = now.Add(Tick)
 			d.Judge(accused, holding, now)
 		}
 		return d.Degraded(now)
 	}
-	if judge(true, degradedAfter-Beat) || judge(false, Beat) {
+	if judge(true, degradedAfter-Tick) || judge(false, Tick) {
 		t.Error("a short accusation degrades it")
 	}
 	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, 4 * minDegraded} {
-		if !judge(true, degradedAfter+Beat) || !judge(false, wait-Beat) || judge(false, Beat) {
+		if !judge(true, degradedAfter+Tick) || !judge(false, wait-Tick) || judge(false, Tick) {
 			t.Errorf("it is not degraded for exactly %v", wait)
 		}
 	}
 	d, holding = Degradation{}, false
 	for spell := range 3 {
-		if !judge(true, degradedAfter+Beat) || !judge(false, minDegraded-Beat) || judge(false, Beat) {
+		if !judge(true, degradedAfter+Tick) || !judge(false, minDegraded-Tick) || judge(false, Tick) {
 			t.Errorf("with no leases, spell %d does not cost exactly %v", spell, minDegraded)
 		}
 	}
@@ -135,21 +135,21 @@ func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 
 func TestPeerThatKeepsCrashingWaitsLongerEachTime(t *testing.T) {
 	r, process := fit(t), 20
-	r.beat(shortLife)
+	r.tick(shortLife)
 	// life restarts the peer, and returns how long it took to be fit.
 	life := func(length time.Duration) (waited time.Duration) {
 		process++
 		r.spoil = func(h *Header) { h.Process = ranges.ProcessID(process) }
 		r.wait(time.Second)
-		for range length / Beat {
-			if r.beat(Beat) != Fit {
-				waited += Beat
+		for range length / Tick {
+			if r.tick(Tick) != Fit {
+				waited += Tick
 			}
 		}
 		return waited
 	}
 	const lifetime = 12 * time.Second
-	if waited := life(lifetime); waited > minProbation+Beat {
+	if waited := life(lifetime); waited > minProbation+Tick {
 		t.Errorf("after one crash it waits %v", waited)
 	}
 	for range 3 {
@@ -158,10 +158,10 @@ func TestPeerThatKeepsCrashingWaitsLongerEachTime(t *testing.T) {
 	if waited := life(lifetime); waited != lifetime {
 		t.Errorf("after five crashes it waits only %v", waited)
 	}
-	if waited := life(2 * shortLife); waited > maxCrashProbation+Beat {
+	if waited := life(2 * shortLife); waited > maxCrashProbation+Tick {
 		t.Errorf("once it stays up it waits %v", waited)
 	}
-	if waited := life(lifetime); waited > minProbation+Beat {
+	if waited := life(lifetime); waited > minProbation+Tick {
 		t.Errorf("after a long life it waits %v", waited)
 	}
 }
@@ -170,8 +170,8 @@ func TestHiccupsAreRememberedForAsLongAsTheyGoOn(t *testing.T) {
 	var d Detector
 	now := clock.Mono(time.Hour)
 	for hiccup := range 20 {
-		for range 10 * time.Second / QuickBeat {
-			now = now.Add(QuickBeat)
+		for range 10 * time.Second / QuickInterval {
+			now = now.Add(QuickInterval)
 			d.Hear(now, now)
 		}
 		if hiccup > 0 && d.Timeout() != Silence {
@@ -186,9 +186,9 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 	var h Hearing
 	var near, far Detector
 	now := start
-	beat := func(length time.Duration, heard ...*Detector) {
-		for range length / QuickBeat {
-			now = now.Add(QuickBeat)
+	tick := func(length time.Duration, heard ...*Detector) {
+		for range length / QuickInterval {
+			now = now.Add(QuickInterval)
 			for _, d := range heard {
 				h.Touch(d, now, now)
 				d.Hear(now, now)
@@ -201,15 +201,15 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 			t.Errorf("%s, the timeout is %v, want %v", when, d.Timeout(), want)
 		}
 	}
-	beat(time.Second, &near, &far)
-	beat(400 * ms)
+	tick(time.Second, &near, &far)
+	tick(400 * ms)
 	expect("while it is deaf and is given the shortest", MinTimeout, MinTimeout)
 	expect("while it is deaf and is given the longest", Silence, Silence)
-	beat(QuickBeat, &near)
+	tick(QuickInterval, &near)
 	expect("just after it hears again", MinTimeout, Silence)
-	beat(MinTimeout+QuickBeat, &near, &far)
+	tick(MinTimeout+QuickInterval, &near, &far)
 	expect("after its own hiccup", Silence, MinTimeout)
-	beat(400*ms, &near)
-	beat(QuickBeat, &near, &far)
+	tick(400*ms, &near)
+	tick(QuickInterval, &near, &far)
 	expect("after the peer's hiccup", MinTimeout, Silence)
 }

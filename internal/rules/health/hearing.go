@@ -8,7 +8,7 @@ import (
 
 // deafAfter is how long a node must be out of touch with every peer before it takes the fault
 // for its own.
-const deafAfter = 4 * QuickBeat
+const deafAfter = 4 * QuickInterval
 
 // Hearing tells a node's own network hiccups from its peers'.
 //

@@ -25,9 +25,9 @@ func TestOnlySteadyLossMakesALinkLossy(t *testing.T) {
 		now := start
 		for _, second := range test.each {
 			total.Sent, total.Lost = total.Sent+second.Sent, total.Lost+second.Lost
-			for range lossSampleEvery / Beat {
+			for range lossSampleEvery / Tick {
 				l.Sample(now, test.silent, func() Packets { return total })
-				now = now.Add(Beat)
+				now = now.Add(Tick)
 			}
 		}
 		if l.Lossy() != test.want {

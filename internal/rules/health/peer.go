@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// Beat is how often a node syncs its log and sends each peer a frame, at least.
-	Beat = 100 * time.Millisecond
+	// Tick is how often a node syncs its log and sends each peer a frame, at least.
+	Tick = 100 * time.Millisecond
 	// Silence is how long a node may go without a heartbeat before its ranges
-	// elect others. It outlasts a hiccup of 500 ms, with a beat on either side.
+	// elect others. It outlasts a hiccup of 500 ms, with a tick on either side.
 	Silence = 750 * time.Millisecond
 
 	// A peer that is slower than slowRoundTrip gets no new leases, and its clock is not judged,

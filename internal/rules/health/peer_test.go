@@ -34,10 +34,10 @@ func (r *remote) header() Header {
 	return h
 }
 
-// beat sends a frame after each Beat of the given time.
-func (r *remote) beat(length time.Duration) Condition {
-	for range length / Beat {
-		r.now = r.now.Add(Beat)
+// tick sends a frame after each Tick of the given time.
+func (r *remote) tick(length time.Duration) Condition {
+	for range length / Tick {
+		r.now = r.now.Add(Tick)
 		h := r.header()
 		r.Hear(&h, r.now, self)
 		r.Judge(r.now)
@@ -54,7 +54,7 @@ func (r *remote) wait(length time.Duration) Condition {
 func fit(t *testing.T) *remote {
 	t.Helper()
 	r := &remote{now: start, roundTrip: 30 * time.Millisecond}
-	if got := r.beat(minProbation + Beat); got != Fit {
+	if got := r.tick(minProbation + Tick); got != Fit {
 		t.Fatalf("a steady peer has condition %d", got)
 	}
 	return r
@@ -91,7 +91,7 @@ func TestWhatCountsAsAHeartbeat(t *testing.T) {
 	} {
 		r := fit(t)
 		r.roundTrip, r.spoil = c.roundTrip, c.spoil
-		if r.beat(5*time.Second) != c.want {
+		if r.tick(5*time.Second) != c.want {
 			t.Errorf("%s: got condition %d, want %d", c.name, r.Condition(), c.want)
 		}
 	}
@@ -101,7 +101,7 @@ func TestHeartbeatIsAsOldAsItsOlderHalf(t *testing.T) {
 	r := fit(t)
 	last, arrived := r.Latest, r.now
 	r.spoil = func(h *Header) { h.Progress = last.Progress }
-	r.beat(3 * Beat)
+	r.tick(3 * Tick)
 	if sent, at := r.Heartbeat(); sent != last.Sent || at != arrived {
 		t.Errorf("got one sent at %v that arrived at %v, want %v and %v", sent, at, last.Sent, arrived)
 	}
@@ -130,7 +130,7 @@ func TestOvertakenFrames(t *testing.T) {
 func TestNewProcessInheritsNoHeartbeat(t *testing.T) {
 	r := fit(t)
 	r.spoil = func(h *Header) { *h = Header{Process: h.Process + 1, Sent: h.Sent} }
-	if got := r.beat(Beat); got != Silent {
+	if got := r.tick(Tick); got != Silent {
 		t.Errorf("got condition %d", got)
 	}
 }
@@ -140,9 +140,9 @@ func TestProbationDoublesWhileAPeerFlaps(t *testing.T) {
 	for i, c := range []struct{ steady, want time.Duration }{
 		{0, 2 * time.Second}, {0, 4 * time.Second}, {0, 8 * time.Second}, {0, 8 * time.Second}, {flapWindow, 2 * time.Second},
 	} {
-		r.beat(c.steady)
+		r.tick(c.steady)
 		r.wait(Silence)
-		if before, after := r.beat(c.want), r.beat(Beat); before != Healthy || after != Fit {
+		if before, after := r.tick(c.want), r.tick(Tick); before != Healthy || after != Fit {
 			t.Fatalf("return %d: the condition is %d just before %v, and %d at it", i+1, before, c.want, after)
 		}
 	}

@@ -112,19 +112,19 @@ func (u Urgency) Compare(other Urgency) int {
 }
 
 // Budget limits how much the keeper starts at once. What it refuses is asked
-// again at the next beat. Elections are the caller's to allow, and to queue.
+// again at the next tick. Elections are the caller's to allow, and to queue.
 type Budget struct {
 	Renewals, Elections, Moves, Balances int
 }
 
-// Refill starts a beat for a node that holds the given number of leases.
+// Refill starts a tick for a node that holds the given number of leases.
 func (b *Budget) Refill(leases int) {
 	// Three times the steady rate, so that renewals which a pause has bunched are
 	// all done within a third of the interval, and stay spread out afterwards.
-	b.Renewals = 32 + 3*leases/int(userTiming.Renew/health.Beat)
+	b.Renewals = 32 + 3*leases/int(userTiming.Renew/health.Tick)
 	// 1,333 leases leave a draining node within three seconds.
 	b.Moves = 48 + leases/100
-	// Several nodes may balance towards one, by counts that are a few beats old.
+	// Several nodes may balance towards one, by counts that are a few ticks old.
 	b.Balances = 1 + leases/150
 }
 

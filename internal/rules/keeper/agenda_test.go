@@ -95,7 +95,7 @@ func TestBudgetKeepsUp(t *testing.T) {
 	} {
 		var b Budget
 		left := leases
-		for range c.within / health.Beat {
+		for range c.within / health.Tick {
 			b.Refill(leases)
 			if c.decision.Action == Move {
 				b.Refill(left)

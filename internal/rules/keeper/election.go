@@ -29,7 +29,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		// This catches a single stuck range on a node whose heartbeats are fine.
 		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
 		if now < vacant {
-			return wait(Following, onBeat(vacant))
+			return wait(Following, onTick(vacant))
 		}
 	}
 
@@ -40,11 +40,11 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	switch {
 	case r.Outdated:
 		_, first := rank(r, nodes)
-		return Decision{Reason: CatchingUp, Target: first, Next: onBeat(now.Add(grace))}
+		return Decision{Reason: CatchingUp, Target: first, Next: onTick(now.Add(grace))}
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case nodes(r.Self.Node).Stalled:
-		return wait(DiskStalled, onBeat(now+1))
+		return wait(DiskStalled, onTick(now+1))
 	case unproved && r.Desc.Joint():
 		// Only a campaign can show that the outgoing voter has gone, and needs no proof.
 		reason = AwaitingProof
@@ -54,7 +54,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 		if r.Desc.System() {
 			// Its peers may be healthy by patience, so that no event will come.
-			return wait(reason, onBeat(now+1))
+			return wait(reason, onTick(now+1))
 		}
 		return wait(reason, clock.Never)
 	}

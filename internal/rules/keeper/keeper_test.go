@@ -12,7 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
-// now is on a beat.
+// now is on a tick.
 const now = clock.Mono(time.Hour)
 
 // capacity is every node's.
@@ -125,7 +125,7 @@ func TestLeaderOfASystemRangeResignsOnTime(t *testing.T) {
 		s := newScene(1, 1)
 		s.Desc.Space, s.Phase = api.Space_SPACE_SYSTEM, phase
 		s.quiet(resignAfter-1, 3, 4, 5)
-		if next := s.decide(now).Next.Sub(now); next > health.Beat {
+		if next := s.decide(now).Next.Sub(now); next > health.Tick {
 			t.Errorf("in phase %d it looks again after %v", phase, next)
 		}
 	}

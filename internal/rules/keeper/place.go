@@ -46,7 +46,7 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 	}
 	if r.Busy {
-		return wait(Committing, now.Add(health.Beat))
+		return wait(Committing, now.Add(health.Tick))
 	}
 	leaving := r.leaving(self) || r.Self.Role == api.Role_ROLE_OUTGOING
 	if leaving {

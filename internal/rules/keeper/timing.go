@@ -84,7 +84,7 @@ func StormTime(desc *ranges.Descriptor, holder health.Work) time.Duration {
 
 // MoveTime returns how long a holder waits for a target to take over before it
 // takes the lease back.
-func MoveTime(roundTrip time.Duration) time.Duration { return 4*roundTrip + 2*health.Beat }
+func MoveTime(roundTrip time.Duration) time.Duration { return 4*roundTrip + 2*health.Tick }
 
 // syncTime returns how much longer an election takes where each sync takes pace. The candidate
 // and then its voters each finish the sync that is under way, and make one more.

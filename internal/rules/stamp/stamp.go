@@ -24,8 +24,8 @@ const (
 	// clock runs slow. That is 10 ms over a sample's life.
 	drift = 500
 
-	// Every is how often a sample is worth taking. It is a little under a beat, so that
-	// each beat's frame gives one.
+	// Every is how often a sample is worth taking. It is a little under a tick, so that
+	// each tick's frame gives one.
 	Every = 80 * time.Millisecond
 	// ripe is the age from which a sample is older than every promise that still counts.
 	// A younger one may be newer than them all, and its stamp would then be wasted.

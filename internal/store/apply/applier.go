@@ -39,7 +39,7 @@ type Applier struct {
 	batch   []Task
 	commits uint64
 	Shelves Shelves
-	// marks has the latest user's task as of each beat, until the engine has it.
+	// marks has the latest user's task as of each tick, until the engine has it.
 	marks []mark
 }
 
@@ -53,14 +53,14 @@ type mark struct {
 	at     clock.Mono
 }
 
-// Mark runs on each beat.
+// Mark runs on each tick.
 func (a *Applier) Mark(now clock.Mono) {
 	if t := a.Latest(api.Space_SPACE_USER); !a.Reached(t) && (len(a.marks) == 0 || a.marks[len(a.marks)-1].ticket != t) {
 		a.marks = append(a.marks, mark{t, now})
 	}
 }
 
-// Wait returns how long the oldest task has been waiting, less up to a beat.
+// Wait returns how long the oldest task has been waiting, less up to a tick.
 func (a *Applier) Wait(now clock.Mono) time.Duration {
 	if len(a.marks) == 0 {
 		return 0

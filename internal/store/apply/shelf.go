@@ -22,8 +22,8 @@ const (
 	MaxShelfBytes = 1 << 20
 	// shelfStep is the least that is taken off the shelves when they are full.
 	shelfStep = 256 << 10
-	// SweepBeats is the longest that one pass over the shelves takes.
-	SweepBeats = 32
+	// SweepTicks is the longest that one pass over the shelves takes.
+	SweepTicks = 32
 	// Emptied shelves are used again, since under even traffic most hold only a few writes.
 	// The spare ones take at most 2 MB.
 	maxSpareShelves, maxSpareTasks = 1024, 8
@@ -47,8 +47,8 @@ type Shelves struct {
 	Sweep, later []*Shelf
 	// spare has empty shelves that are in neither list.
 	spare []*Shelf
-	// perBeat is the pace that finishes this pass in SweepBeats.
-	perBeat int
+	// perTick is the pace that finishes this pass in SweepTicks.
+	perTick int
 }
 
 // take returns an empty shelf.
@@ -116,7 +116,7 @@ func (all *Shelves) emptyNext() {
 	if len(all.Sweep) == 0 {
 		all.Sweep, all.later = all.later, nil
 		slices.SortStableFunc(all.Sweep, func(a, b *Shelf) int { return bytes.Compare(a.start, b.start) })
-		all.perBeat = len(all.Sweep) / SweepBeats
+		all.perTick = len(all.Sweep) / SweepTicks
 	}
 	if len(all.Sweep) == 0 {
 		return
@@ -130,10 +130,10 @@ func (all *Shelves) emptyNext() {
 	all.Sweep[0], all.Sweep = nil, all.Sweep[1:]
 }
 
-// Beat moves the pass on, so that no write waits for the shelves to fill.
-func (all *Shelves) Beat() {
+// Tick moves the pass on, so that no write waits for the shelves to fill.
+func (all *Shelves) Tick() {
 	all.emptyNext()
-	for range min(all.perBeat, len(all.Sweep)) {
+	for range min(all.perTick, len(all.Sweep)) {
 		all.emptyNext()
 	}
 }

@@ -89,7 +89,7 @@ func (s *Scheduler) keep() loop.LogSize {
 	return s.loop.Retention.Usual
 }
 
-// StartIfDue runs on each beat.
+// StartIfDue runs on each tick.
 func (s *Scheduler) StartIfDue() {
 	keep, growth := s.keep(), s.loop.Retention.Growth
 	if s.peers.Self.DiskFull {

@@ -69,7 +69,7 @@ func (h *Host) Process() {
 }
 
 // SyncUrgent reports whether the next log write should start without waiting
-// for the node's beat.
+// for the node's tick.
 func (h *Host) SyncUrgent() bool { return h.syncUrgent }
 
 // StartSync returns the log write that makes everything so far durable. The

@@ -18,9 +18,9 @@ const (
 	askedFor = time.Second
 	// endingFor is how long heartbeats go on after they have stopped being wanted. By then the
 	// peer has had frames which tell it to expect no more.
-	endingFor = 5 * health.Beat
+	endingFor = 5 * health.Tick
 	// fresh is how recent a heartbeat must be to show that they get through.
-	fresh = 4 * health.QuickBeat
+	fresh = 4 * health.QuickInterval
 	// suspicion is the share of its timeout for which a peer must be quiet to be reported.
 	suspicion = health.Silence / 2
 )
@@ -162,13 +162,13 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 	// Heartbeats that all arrive seconds late keep coming in order, and prove nothing about the present.
 	if trip := now.Mono.Sub(m.echo) - m.held; m.echo != 0 && trip < health.UsableTrip {
 		// It shows that the peer worked when it last heard us, or last had its disk answer.
-		unheard := max(m.held-health.QuickBeat, 0)
+		unheard := max(m.held-health.QuickInterval, 0)
 		age := max(unheard, m.stalled-l.set.excuse(now.Mono))
 		l.set.touch(&l.detector, awake.Add(-unheard), awake)
 		l.detector.Hear(awake.Add(-age), awake)
 		l.workedAt, l.trip = max(l.workedAt, now.Mono.Add(-age)), max(trip, 0)
 		// The holder times a promise from when it sent the heartbeat, so a round trip and two
-		// quick beats of it are gone before the next arrives.
+		// quick intervals of it are gone before the next arrives.
 		length := max(l.detector.Timeout(), 2*trip)
 		if m.ending {
 			length = support.MaxLength

@@ -26,7 +26,7 @@ const (
 	// linger is how long after its last request a node counts as serving.
 	linger = 10 * time.Second
 	// longestTick is the most that one tick adds to the time by which peers are judged.
-	longestTick = 2 * health.QuickBeat
+	longestTick = 2 * health.QuickInterval
 )
 
 // Config connects a Set to its store. No function may block.
@@ -143,7 +143,7 @@ func (s *Set) adjust(peer health.Detector, given time.Duration, awake clock.Mono
 }
 
 // Tick sends a heartbeat to each peer that is due one. It reports whether it must be called again
-// after health.QuickBeat. If not, it must be called once Wanted is true.
+// after health.QuickInterval. If not, it must be called once Wanted is true.
 func (s *Set) Tick() (again bool) {
 	now := s.cfg.Clock.Now()
 	again = s.Wanted(now.Mono)

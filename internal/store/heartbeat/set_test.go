@@ -65,8 +65,8 @@ func (p *pair) join(e *end, id ranges.NodeID, other *end, otherID ranges.NodeID)
 }
 
 func (p *pair) run(length time.Duration) {
-	for range length / health.QuickBeat {
-		p.now = p.now.Add(health.QuickBeat)
+	for range length / health.QuickInterval {
+		p.now = p.now.Add(health.QuickInterval)
 		for _, e := range []*end{p.holder, p.voter} {
 			if !e.paused {
 				e.Tick()
@@ -98,13 +98,13 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 		p.run(200 * time.Millisecond)
 		hasty := p.timedOut()
 		harm(p, false)
-		if p.run(15 * health.QuickBeat); hasty || !p.supported() || p.holder.epoch != 1 {
+		if p.run(15 * health.QuickInterval); hasty || !p.supported() || p.holder.epoch != 1 {
 			t.Errorf("%s for 200 ms: timed out %t, supported %t, in streak %d", name, hasty, p.supported(), p.holder.epoch)
 		}
 
 		p = newPair(t)
 		harm(p, true)
-		p.run(health.MinTimeout + 3*health.QuickBeat)
+		p.run(health.MinTimeout + 3*health.QuickInterval)
 		until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
 		if !p.timedOut() || p.supported() || until > p.now.Mono {
 			t.Errorf("%s for good: timed out %t, supported %t, and promised %v more", name, p.timedOut(), p.supported(), until.Sub(p.now.Mono))
@@ -115,7 +115,7 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 func TestNoPromiseOutlastsTheDataConnection(t *testing.T) {
 	p := newPair(t)
 	p.voter.link.Accept(1, p.now.Mono)
-	if p.run(health.MinTimeout + health.QuickBeat); p.supported() {
+	if p.run(health.MinTimeout + health.QuickInterval); p.supported() {
 		t.Error("the holder is still supported")
 	}
 }
@@ -130,11 +130,11 @@ func TestAPauseOfItsOwnTimesNobodyOut(t *testing.T) {
 
 func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 	p := newPair(t)
-	p.run(linger - time.Second + 2*health.QuickBeat)
+	p.run(linger - time.Second + 2*health.QuickInterval)
 	if until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
 		t.Errorf("the last promises end in %v, before frames can take over", until.Sub(p.now.Mono))
 	}
-	p.run(askedFor + endingFor + health.Beat)
+	p.run(askedFor + endingFor + health.Tick)
 	sent := p.holder.sent + p.voter.sent
 	if p.run(time.Second); p.holder.sent+p.voter.sent != sent || p.voter.Wanted(p.now.Mono) {
 		t.Error("idle nodes go on sending heartbeats")

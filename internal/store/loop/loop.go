@@ -32,7 +32,7 @@ type Loop struct {
 	Pulse    Pulse
 	Counters stats.Counters
 
-	// Woken means that something in a queue should not wait for a beat.
+	// Woken means that something in a queue should not wait for a tick.
 	Woken atomic.Bool
 	Calls Queue[Call]
 }

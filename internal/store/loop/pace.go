@@ -30,13 +30,13 @@ func NextRound(round, late time.Duration) time.Duration {
 }
 
 // Pulse times what a node does whether or not anybody asks: one sync, and then
-// one frame to each peer, on every beat.
+// one frame to each peer, on every tick.
 type Pulse struct {
 	Next  clock.Mono
 	Round time.Duration
-	// SyncOwed means that this beat's sync has not started.
+	// SyncOwed means that this tick's sync has not started.
 	SyncOwed bool
-	// FramesAt is when this beat's frames go out, or zero once they have.
+	// FramesAt is when this tick's frames go out, or zero once they have.
 	FramesAt clock.Mono
 	// SyncedAt is when the latest sync started, and SyncTook how long the last one took.
 	SyncedAt clock.Mono

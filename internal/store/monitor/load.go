@@ -28,7 +28,7 @@ type Service struct {
 	lifecycle *lifecycle.Service
 	repairer  *repair.Service
 
-	// userAttempts is how many of users' requests had come by the last beat.
+	// userAttempts is how many of users' requests had come by the last tick.
 	userAttempts uint64
 	status       atomic.Pointer[stats.Status]
 }
@@ -77,7 +77,7 @@ func (s *Service) ReportBacklog() {
 	s.loop.Admission.SetBacklog(admission.Backlog{Bytes: s.Backlog(), Age: s.applier.Wait(s.loop.Now.Mono), PeersBusy: busy > 0 && 2*busy >= live})
 }
 
-// Measure runs on each beat, before the node judges its own health.
+// Measure runs on each tick, before the node judges its own health.
 func (s *Service) Measure() {
 	me, now := &s.peers.Self, s.loop.Now.Mono
 	// In this order, no read counts as finished that does not count as started.
@@ -91,7 +91,7 @@ func (s *Service) Measure() {
 	s.applier.Mark(now)
 }
 
-// StartHeartbeats runs on each beat.
+// StartHeartbeats runs on each tick.
 func (s *Service) StartHeartbeats() {
 	if attempts := s.server.Counts.UserAttempts.Load(); attempts != s.userAttempts {
 		s.userAttempts = attempts

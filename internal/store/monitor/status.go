@@ -10,7 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
-// PublishStatus runs on each beat.
+// PublishStatus runs on each tick.
 func (s *Service) PublishStatus() {
 	me, now := &s.peers.Self, s.loop.Now.Mono
 	cluster := s.peers.PublishTime()

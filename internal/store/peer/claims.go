@@ -16,7 +16,7 @@ type Claims struct {
 	Naming bool
 }
 
-// WatchVersion runs on each beat.
+// WatchVersion runs on each tick.
 func (s *Set) WatchVersion() {
 	if !s.Claims.Naming && s.loop.Version.Allows(version.IncarnationProofs) {
 		s.Claims.Naming, s.Claims.Sent = true, true

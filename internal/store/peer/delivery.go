@@ -40,7 +40,7 @@ type Clogging struct {
 }
 
 // NoteTransit says that the requests which this node is passing to a peer have been on their way
-// for so long. It counts for a beat or two, so the caller must repeat it.
+// for so long. It counts for a tick or two, so the caller must repeat it.
 func (s *Set) NoteTransit(to ranges.NodeID, wait time.Duration) {
 	s.loop.Post(func() {
 		if l := s.Links.Find(to); l != nil {
@@ -62,13 +62,13 @@ func (l *Link) transit(now clock.Mono, self ranges.ProcessID, busy bool) health.
 	if l.Latest.EchoProcess == self {
 		wait = now.Sub(l.Latest.Echo)
 	}
-	if now.Sub(d.reportedAt) < 2*health.Beat {
+	if now.Sub(d.reportedAt) < 2*health.Tick {
 		wait = max(wait, d.requestsWait)
 	}
 	return health.Transit{Wait: wait - l.Heartbeats.RoundTrip(), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil}
 }
 
-// blame runs on each beat. It finds the peers that are clogged, which their next frames tell them.
+// blame runs on each tick. It finds the peers that are clogged, which their next frames tell them.
 // ownFault means that this node is clogged or degraded itself.
 func (ls Links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool) {
 	alive, suspect := 0, 0
@@ -84,7 +84,7 @@ func (ls Links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool
 	}
 }
 
-// judgeDelivery runs on each beat. It judges the peers, and then this node by what they say of it.
+// judgeDelivery runs on each tick. It judges the peers, and then this node by what they say of it.
 func (s *Set) judgeDelivery() {
 	c, now := &s.Self.Clogging, s.loop.Now.Mono
 	if s.crowded() || s.Hooks.Strain() >= health.Busy {

@@ -90,13 +90,13 @@ func (s *Set) hear(l *Link, h *health.Header, a Arrival) bool {
 
 // SendFrames returns when it will next have one to send.
 func (s *Set) SendFrames() (next clock.Mono) {
-	beat := s.loop.Pulse.FramesAt != 0 && s.loop.Now.Mono >= s.loop.Pulse.FramesAt
-	if beat {
+	tick := s.loop.Pulse.FramesAt != 0 && s.loop.Now.Mono >= s.loop.Pulse.FramesAt
+	if tick {
 		s.loop.Pulse.FramesAt = 0
 	}
 	next = clock.Never
 	for _, l := range s.Links {
-		for owed := beat; owed || l.Out.due(s.loop.Now.Mono) <= s.loop.Now.Mono; owed = false {
+		for owed := tick; owed || l.Out.due(s.loop.Now.Mono) <= s.loop.Now.Mono; owed = false {
 			s.sendFrame(l)
 		}
 		next = min(next, l.Out.due(s.loop.Now.Mono))
@@ -168,7 +168,7 @@ type Arrival struct {
 }
 
 // Deliver takes a frame of any kind but the two for the time, on the network's goroutine. One that
-// nobody waits for does not wake the loop, so an idle node wakes for its own beats only.
+// nobody waits for does not wake the loop, so an idle node wakes for its own ticks only.
 func (s *Set) Deliver(from ranges.NodeID, frame []byte) {
 	if frame[0] == heartbeatFrame {
 		if s.Heartbeats.Receive(from, frame[1:]) != nil {

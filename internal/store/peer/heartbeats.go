@@ -62,12 +62,12 @@ func (s *Set) EndSync() time.Duration {
 }
 
 // Heartbeat sends the quick heartbeats that are due. It is for callers that do not use Run,
-// which must call it every health.QuickBeat.
+// which must call it every health.QuickInterval.
 func (s *Set) Heartbeat() { s.Heartbeats.Tick() }
 
 // RunHeartbeats sleeps while the node is idle.
 func (s *Set) RunHeartbeats(ctx context.Context) {
-	ticker := time.NewTicker(health.QuickBeat)
+	ticker := time.NewTicker(health.QuickInterval)
 	defer ticker.Stop()
 	for {
 		ticks, wanted := ticker.C, s.Published.HeartbeatsWanted
@@ -105,7 +105,7 @@ func (l *Link) lateness(now clock.Mono) health.Lateness {
 	return health.Lateness{Region: l.region, Late: l.Heartbeats.Late(now) || l.loss.Lossy()}
 }
 
-// compareLateness runs on each beat. It finds the peers that are slower than the rest of their
+// compareLateness runs on each tick. It finds the peers that are slower than the rest of their
 // region, which their next frames tell them, and counts those that say the same of this node.
 func (s *Set) compareLateness() {
 	now := s.loop.Now.Mono

@@ -12,7 +12,7 @@ import (
 // nodes' goroutines. Elections and frames that go on at full speed through a lag
 // lengthen it, until peers take each other for failed and elect again.
 const (
-	// A link forgets one part in lagMemory of its lag on each beat, so that a route
+	// A link forgets one part in lagMemory of its lag on each tick, so that a route
 	// which has become longer stops counting within a minute.
 	lagMemory = 200
 	// From StormLag on, a node slows its elections.
@@ -45,7 +45,7 @@ func (l *Link) measureLag() {
 	}
 }
 
-// gaugeLag runs on each beat. A peer that is silent and still sends frames counts as
+// gaugeLag runs on each tick. A peer that is silent and still sends frames counts as
 // lagging, and a dead one not at all.
 func (s *Set) gaugeLag() {
 	lags := make([]time.Duration, 0, 32)
@@ -71,7 +71,7 @@ func (s *Set) gaugeLag() {
 	for _, l := range s.Links {
 		l.Patience = g.Patience()
 		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
-		l.Out.gap = min(min(l.lag(), g.lasting)/4, health.Beat/2)
+		l.Out.gap = min(min(l.lag(), g.lasting)/4, health.Tick/2)
 	}
 }
 
@@ -89,8 +89,8 @@ func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(2*Soo
 // the given time may still be in its queues. A ping would then repair nothing, and thousands of
 // them would lengthen those queues.
 func (l *Link) MayYetAnswer(sent, now clock.Mono) bool {
-	// The last round trip does not show a queue that has grown since. A frame waits up to a beat at each end.
-	lag := max(l.lag(), now.Sub(l.Latest.Echo)-l.bestTrip-2*health.Beat)
+	// The last round trip does not show a queue that has grown since. A frame waits up to a tick at each end.
+	lag := max(l.lag(), now.Sub(l.Latest.Echo)-l.bestTrip-2*health.Tick)
 	// An entry waits for the follower's loop twice, before its sync and after.
 	return lag >= StormLag && now.Sub(sent) < FollowerCheck+2*min(lag, maxPatience)
 }

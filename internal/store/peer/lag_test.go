@@ -15,7 +15,7 @@ func TestAnAnswerIsAwaitedOnlyWhileALagExplainsIt(t *testing.T) {
 		trip, echoAge, waited time.Duration
 		want                  bool
 	}{
-		{"no lag", best, best + 2*health.Beat, FollowerCheck, false},
+		{"no lag", best, best + 2*health.Tick, FollowerCheck, false},
 		{"a small lag", best + StormLag - ms, best, FollowerCheck, false},
 		{"a long round trip", best + 300*ms, best, FollowerCheck + 599*ms, true},
 		{"which has passed twice", best + 300*ms, best, FollowerCheck + 600*ms, false},

@@ -17,7 +17,7 @@ import (
 
 const (
 	// FollowerCheck is how long followers get to acknowledge an entry before the
-	// leader pings them. A renewal takes up to three beats and a round trip.
+	// leader pings them. A renewal takes up to three ticks and a round trip.
 	FollowerCheck = 500 * time.Millisecond
 	// linkLinger is how long a node answers one with which it shares no range.
 	linkLinger = 2 * time.Second
@@ -122,7 +122,7 @@ func (s *Set) Share(desc *ranges.Descriptor, delta int) {
 // wanted reports whether either end has lately had a range with a replica at the other.
 func (l *Link) wanted(now clock.Mono) bool { return l.Shared > 0 || now.Sub(l.wantedAt) <= linkLinger }
 
-// PruneLinks runs on each beat. It drops the links that neither end wants, and what has expired in the others.
+// PruneLinks runs on each tick. It drops the links that neither end wants, and what has expired in the others.
 func (s *Set) PruneLinks() {
 	now := s.loop.Now.Mono
 	s.Links = slices.DeleteFunc(s.Links, func(l *Link) bool {
@@ -145,5 +145,5 @@ func (ls Links) HeardMillisAgo(now clock.Mono) map[uint32]int64 {
 }
 
 // RedirectQuiet is how recently a leader must have been heard for requests to be
-// sent its way. Between beats it is quiet for up to two.
-const RedirectQuiet = 2*health.Beat + health.Beat/2
+// sent its way. Between ticks it is quiet for up to two.
+const RedirectQuiet = 2*health.Tick + health.Tick/2

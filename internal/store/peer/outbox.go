@@ -19,7 +19,7 @@ const (
 	maxQueuedBytes = 8 << 20
 
 	// The window grows while the peer echoes frames within slowEcho, and shrinks
-	// when it does not. That is a beat and the usual longest round trip, with slack.
+	// when it does not. That is a tick and the usual longest round trip, with slack.
 	startWindow = 256 << 10
 	maxWindow   = 8 << 20
 	slowEcho    = 350 * time.Millisecond
@@ -130,7 +130,7 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 // Congested reports whether the peer gets messages later than they are sent.
 func (o *Outbox) Congested() bool { return o.queued > o.window || o.parcels.queued > maxParcelBytes/2 }
 
-// due returns when the next frame should go, if that is before the next beat.
+// due returns when the next frame should go, if that is before the next tick.
 func (o *Outbox) due(now clock.Mono) clock.Mono { return min(o.messagesDue(now), o.pieceDue(now)) }
 
 func (o *Outbox) pieceDue(now clock.Mono) clock.Mono { return o.parcels.due(o.sent, now) }

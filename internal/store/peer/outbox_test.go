@@ -38,7 +38,7 @@ func TestOutboxDue(t *testing.T) {
 		system  bool
 		want    clock.Mono
 	}{
-		{"lazy waits for the beat", 0, bulky(1, 0, consensus.Lazy), false, clock.Never},
+		{"lazy waits for the tick", 0, bulky(1, 0, consensus.Lazy), false, clock.Never},
 		{"unless it fills a chunk", 0, bulky(1, chunkBytes, consensus.Lazy), false, then},
 		{"soon", 0, bulky(1, 0, consensus.Soon), false, then.Add(Soon)},
 		{"urgent, with the window just open", startWindow - 1, bulky(1, 0, consensus.Urgent), false, then},

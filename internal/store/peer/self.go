@@ -22,7 +22,7 @@ const (
 type Self struct {
 	StartedAt     clock.Mono
 	startPosition ranges.LogPosition
-	// synced is the log's position at the last beat, for other goroutines.
+	// synced is the log's position at the last tick, for other goroutines.
 	synced atomic.Uint64
 	// Vetted means that no peer in reach has found the disk old. Until then the
 	// node does not vote, acknowledge or write its log.
@@ -41,7 +41,7 @@ type Self struct {
 	// everKnewTime means that time has been Known since the process started.
 	everKnewTime bool
 	Condition    health.Condition
-	// wallLead is the wall clock less the monotonic one at the last beat, and
+	// wallLead is the wall clock less the monotonic one at the last tick, and
 	// SteppedAt is when it last jumped.
 	wallLead  time.Duration
 	SteppedAt clock.Mono
@@ -64,7 +64,7 @@ type Self struct {
 	Load, Work stats.Meter
 }
 
-// ExamineSelf runs on each beat.
+// ExamineSelf runs on each tick.
 func (s *Set) ExamineSelf() {
 	me, now := &s.Self, s.loop.Now.Mono
 	me.synced.Store(uint64(s.loop.Log.Position()))
@@ -145,7 +145,7 @@ func (s *Set) Judge() (next clock.Mono) {
 		}
 	}
 	if !me.everKnewTime {
-		// It could win a lease before the next beat, and would judge request IDs by its own clock.
+		// It could win a lease before the next tick, and would judge request IDs by its own clock.
 		s.compareClocks()
 		s.PublishTime()
 	}

@@ -11,9 +11,9 @@ import (
 
 // far reports whether the link's heartbeats must be read and answered at once, or its
 // holders' promises would run out on the way. An idle holder's heartbeats are up to two
-// beats apart, and its peer takes one more to answer. The answer can lie unread for a
+// ticks apart, and its peer takes one more to answer. The answer can lie unread for a
 // fourth, but a request has the loop read it.
-func (l *Link) far() bool { return l.RoundTrip > support.Counted(support.MaxLength)-3*health.Beat }
+func (l *Link) far() bool { return l.RoundTrip > support.Counted(support.MaxLength)-3*health.Tick }
 
 // Supporters are the streaks that a holder may count for one range.
 type Supporters struct {

@@ -45,7 +45,7 @@ func OnlyCopies(self ranges.NodeID) string {
 // Started returns the position at which this process found the log.
 func (s *Set) Started() ranges.LogPosition { return s.Self.startPosition }
 
-// Synced returns a position that the log has durably reached, which is a beat old, or zero.
+// Synced returns a position that the log has durably reached, which is a tick old, or zero.
 func (s *Set) Synced() ranges.LogPosition { return ranges.LogPosition(s.Self.synced.Load()) }
 
 // Witness returns the furthest that this node has seen a peer's log reach.

@@ -6,7 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-// SurveyWork runs on each beat. It gives the planner the reports of the nodes that share ranges with this one.
+// SurveyWork runs on each tick. It gives the planner the reports of the nodes that share ranges with this one.
 func (s *Set) SurveyWork() {
 	peers := make([]*balance.Peer, 0, len(s.Links))
 	for _, l := range s.Links {

@@ -34,7 +34,7 @@ func (s *Set) Now() clock.Wall {
 	return clock.Wall(int64(s.loop.Clock.Now().Mono) + s.Published.clusterAhead.Load())
 }
 
-// PublishTime runs on each beat, and returns the cluster's time.
+// PublishTime runs on each tick, and returns the cluster's time.
 func (s *Set) PublishTime() clock.Wall {
 	me, now := &s.Self, s.loop.Now.Mono
 	// A node that hears too few peers to check its clock carries their last time forward.

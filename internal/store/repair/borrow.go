@@ -79,7 +79,7 @@ func (b *borrower) peers(r *Upkeep) (heard []ranges.Replica, all bool) {
 	return heard, len(heard) == len(r.State.Desc.Replicas)-1
 }
 
-// tend runs on each beat.
+// tend runs on each tick.
 func (b *borrower) tend() {
 	s, r := b.service, Of(b.service.replicas.Get(b.Desc.ID))
 	if r == nil || !r.Damaged() || b.askedAt != 0 && s.loop.Now.Mono.Sub(b.askedAt) < askAgainAfter {

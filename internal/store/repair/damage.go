@@ -116,7 +116,7 @@ func (r *Upkeep) MarkDamaged() {
 	r.Poke()
 }
 
-// tendDamaged runs on each beat.
+// tendDamaged runs on each tick.
 func (s *Service) tendDamaged() {
 	s.damaged = slices.DeleteFunc(s.damaged, func(r *Upkeep) bool { return r.Closed })
 	for _, b := range s.Borrowers.all {

@@ -159,7 +159,7 @@ func (r *Upkeep) FollowCatchUp(h *Hold) {
 	}
 }
 
-// tendHolds runs on each beat.
+// tendHolds runs on each tick.
 func (s *Service) tendHolds() {
 	now := s.loop.Now.Mono
 	s.holding = slices.DeleteFunc(s.holding, func(r *Upkeep) bool {
@@ -184,7 +184,7 @@ func (s *Service) tendHolds() {
 
 // paceWrites slows a range that has outrun a snapshot, so that its target is sure to catch up.
 func (r *Upkeep) paceWrites() {
-	const step = int64(slowedWrites * health.Beat / time.Second)
+	const step = int64(slowedWrites * health.Tick / time.Second)
 	hs, limit, written := &r.holds, r.service.loop.Retention.Extended, int64(r.Written)
 	slowed := slices.ContainsFunc(hs.all, func(h *Hold) bool {
 		return int64(r.Written-h.written) > limit.Bytes || int(r.State.Applied.Index-h.applied) > limit.Entries

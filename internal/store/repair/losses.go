@@ -22,7 +22,7 @@ type lossWatch struct {
 	serial, installs uint64
 }
 
-// WatchLosses runs on each beat.
+// WatchLosses runs on each tick.
 func (s *Service) WatchLosses() {
 	w, engine := &s.losses, s.loop.Engine
 	s.loop.Fail(engine.MustReopen())

@@ -64,7 +64,7 @@ type salvage struct {
 	pieces  []state.Piece
 }
 
-// tendSalvage runs on each beat for a damaged replica.
+// tendSalvage runs on each tick for a damaged replica.
 func (r *Upkeep) tendSalvage() {
 	s, d := r.service, r.damage
 	// A leader has applied all that is committed once it is past Elected. A candidate that

@@ -17,7 +17,7 @@ const (
 	maxMatching = 8
 	// matchAgainAfter follows a comparison in which no replica agreed.
 	matchAgainAfter = 500 * time.Millisecond
-	// SealBytes is what a node reads in one step to give records checksums. At a step a beat, that is 5 MiB a second.
+	// SealBytes is what a node reads in one step to give records checksums. At a step a tick, that is 5 MiB a second.
 	SealBytes = 512 << 10
 	// noteSealedEvery spaces out the flushes that take keys off the engine's list.
 	noteSealedEvery = time.Minute
@@ -107,7 +107,7 @@ func (r *Upkeep) AwaitsMatch() bool {
 	return true
 }
 
-// tendSealing runs on each beat.
+// tendSealing runs on each tick.
 func (s *Service) tendSealing() {
 	s.startMatching()
 	q := &s.sealing

@@ -34,7 +34,7 @@ type Service struct {
 	// These are under way.
 	pins []*Pin
 	sums []*summing
-	// sumBytes is what paced checksums may still read in this beat.
+	// sumBytes is what paced checksums may still read in this tick.
 	sumBytes             int
 	comparisons          []*comparison
 	salvages, pieceReads int
@@ -87,7 +87,7 @@ func (r *Upkeep) Close() {
 	r.failPins()
 }
 
-// TendRepairs runs on each beat.
+// TendRepairs runs on each tick.
 func (s *Service) TendRepairs() {
 	s.tendHolds()
 	s.replicas.CheckFollowers()

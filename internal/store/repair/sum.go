@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// pacedBytes is what a node reads in a beat for checksums that nobody is in a hurry
+	// pacedBytes is what a node reads in a tick for checksums that nobody is in a hurry
 	// for. At 40 MiB a second, 500 GiB take under four hours.
 	pacedBytes = 4 << 20
-	// stepBytes is the least that a step counts for, so a beat has room for 32 small ranges.
+	// stepBytes is the least that a step counts for, so a tick has room for 32 small ranges.
 	stepBytes = 128 << 10
 	// maxSums bounds the checksums of each kind, paced or not, that a node works on for its
 	// peers. It ignores further requests, which are repeated.
@@ -96,13 +96,13 @@ func (m *summing) finish(sum state.Sum, err error) {
 	m.done(sum, err)
 }
 
-// paceSums runs on each beat.
+// paceSums runs on each tick.
 func (s *Service) paceSums() {
 	s.sumBytes = s.loop.Admission.Share(pacedBytes)
 	s.stepPaced()
 }
 
-// stepPaced takes a step of the oldest paced checksum, if the beat has room for one.
+// stepPaced takes a step of the oldest paced checksum, if the tick has room for one.
 func (s *Service) stepPaced() {
 	s.sums = slices.DeleteFunc(s.sums, func(m *summing) bool { return m.released })
 	i := slices.IndexFunc(s.sums, func(m *summing) bool { return m.paced && m.summer != nil })

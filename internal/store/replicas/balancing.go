@@ -36,7 +36,7 @@ func newBalancing(l *loop.Loop) balancing {
 	return balancing{random: rand.New(rand.NewPCG(uint64(l.Process), uint64(l.Node)))}
 }
 
-// balance runs on each beat.
+// balance runs on each tick.
 func (s *Set) balance() {
 	s.Peers.SurveyWork()
 	if s.Peers.Planner.Due(s.Loop.Now.Mono, s.balancing.random.Float64) {

@@ -17,7 +17,7 @@ const (
 	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
 	// that system ranges and heartbeats never wait long for the next.
 	electionsPerTurn = 128
-	// The allowance for a beat is halved while campaigns meet peer.StormLag, and rises by a
+	// The allowance for a tick is halved while campaigns meet peer.StormLag, and rises by a
 	// quarter while the node has under half of that. It starts low, since all of a new
 	// cluster's nodes want theirs at once. At the least, four peers still share out
 	// 1,333 leases within 9 s.
@@ -26,14 +26,14 @@ const (
 
 // elections paces the campaigns of user ranges.
 type elections struct {
-	// left is the rest of this beat's allowance.
+	// left is the rest of this tick's allowance.
 	allowance, left int
 	// queues have the replicas that were refused a campaign. They cost nothing there, whereas
-	// deciding for thousands again on each beat would take most of a core. The first has those with callers.
+	// deciding for thousands again on each tick would take most of a core. The first has those with callers.
 	queues [2][]*Replica
 }
 
-// refill starts a beat. A node that is out of touch keeps to the first allowance: most
+// refill starts a tick. A node that is out of touch keeps to the first allowance: most
 // of its ranges have leaders and leases, which its logs do not show yet.
 func (e *elections) refill(lag time.Duration, outOfTouch bool) {
 	switch used := e.left < e.allowance; {
@@ -99,7 +99,7 @@ func (e *elections) release() int {
 	return room
 }
 
-// due returns when to release more, if that is before the next beat.
+// due returns when to release more, if that is before the next tick.
 func (e *elections) due(now clock.Mono) clock.Mono {
 	if len(e.queues[0])+len(e.queues[1]) > 0 && e.left > 0 {
 		return now.Add(loop.MinRound)

@@ -17,7 +17,7 @@ const (
 	// is sent a snapshot for lack of one.
 	absentGrace = 300 * time.Millisecond
 	// maxTakeOverLag is what 5,000 posts a second put in flight to the farthest
-	// follower, whose appends and replies each wait for a beat.
+	// follower, whose appends and replies each wait for a tick.
 	maxTakeOverLag = 2500
 )
 
@@ -63,7 +63,7 @@ func (r *Replica) FollowerStates() []consensus.Follower {
 	return *scratch
 }
 
-// CheckFollowers runs on each beat, and makes the checks that are due.
+// CheckFollowers runs on each tick, and makes the checks that are due.
 func (s *Set) CheckFollowers() {
 	// A silent peer is sent no entries. Were it not told so, it would say that it has caught up
 	// from the moment that it hears us again until we have heard it.

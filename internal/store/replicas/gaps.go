@@ -77,12 +77,12 @@ func (r *Replica) closeGap() {
 // holder that had released it.
 func (r *Replica) handedOver(after clock.Mono) bool {
 	n, now := len(r.history), r.Set.Loop.Now
-	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Beat
+	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Tick
 }
 
-// GapsPerBeat bounds the cost of counting. It is highest when no range has a lease,
+// GapsPerTick bounds the cost of counting. It is highest when no range has a lease,
 // and the loop has least to spare.
-const GapsPerBeat = 1024
+const GapsPerTick = 1024
 
 // gapCount goes round the replicas that have gaps.
 type gapCount struct {
@@ -101,7 +101,7 @@ func (s *Set) SumGaps() [2]stats.Gaps {
 	if len(c.left) == 0 {
 		c.left, c.next, c.sums = c.next, nil, [2]stats.Gaps{}
 	}
-	turn := c.left[:min(len(c.left), GapsPerBeat)]
+	turn := c.left[:min(len(c.left), GapsPerTick)]
 	for _, r := range turn {
 		g := &r.gap
 		if !r.Closed {

@@ -25,7 +25,7 @@ func (r *Replica) holdsVote(m *consensus.Message) bool {
 	if m.Kind != consensus.Vote || m.From != k.sentTo || k.heldVote != nil || !r.movingWithWrites() {
 		return false
 	}
-	k.heldVote = &heldVote{*m, r.Set.Loop.Now.Mono.Add(health.Beat)}
+	k.heldVote = &heldVote{*m, r.Set.Loop.Now.Mono.Add(health.Tick)}
 	r.Poke()
 	return true
 }

@@ -123,7 +123,7 @@ func (r *Replica) PublishGrant() {
 func (r *Replica) ask() {
 	now, t := r.Set.Loop.Now.Mono, r.LeaderState
 	r.askVoters()
-	if l := r.Set.Peers.Links.Find(r.Subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Beat {
+	if l := r.Set.Peers.Links.Find(r.Subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Tick {
 		t.pingedAt = now
 		r.Group.Ping(r.State.Lease.Holder.Replica)
 	}

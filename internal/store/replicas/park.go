@@ -62,7 +62,7 @@ func (r *Replica) longestParked() time.Duration {
 func (r *Replica) HearsQuorum() bool { return r.Doubts().Quorum(r.State.Desc, r.Set.Peers.Hears) }
 
 // stillVacant reports whether routing the parked requests afresh would only park
-// them again. Finding that out for each of 25,000 would take the loop's whole beat.
+// them again. Finding that out for each of 25,000 would take the loop's whole tick.
 func (r *Replica) stillVacant() bool {
 	_, elsewhere := r.holderElsewhere()
 	return !elsewhere && !r.Closed && !r.Acquiring() && r.parkedUnder == r.State.Desc && !r.Serving() && r.HearsQuorum()

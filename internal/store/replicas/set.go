@@ -64,8 +64,8 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 	}
 }
 
-// StartBeat renews the allowances of a node that takes part.
-func (s *Set) StartBeat() {
+// StartTick renews the allowances of a node that takes part.
+func (s *Set) StartTick() {
 	s.balance()
 	s.schedule.budget.Refill(s.Peers.Self.Leases)
 	if !s.Peers.Node(s.Loop.Node).Leaving {

@@ -13,8 +13,8 @@ import (
 )
 
 // unevenFor is how long before a leader's last frame its entries may have reached only some followers.
-// Those that no write waits for are sent theirs once a beat.
-const unevenFor = health.Beat + health.Beat/2
+// Those that no write waits for are sent theirs once a tick.
+const unevenFor = health.Tick + health.Tick/2
 
 // watchLeaders uses the time between suspecting a peer and timing it out, to get ready for taking over its ranges.
 func (s *Set) watchLeaders() {

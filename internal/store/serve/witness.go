@@ -21,8 +21,8 @@ const (
 	// askGap is how long new reads gather behind a request for the time that has had no
 	// reply. It spares them a second round trip when the nearest peer is in another region.
 	askGap = time.Millisecond
-	// candidates is how many peers each beat's first request goes to. The quickest of them
-	// gets the rest, so a witness that fails holds reads up for no more than a beat.
+	// candidates is how many peers each tick's first request goes to. The quickest of them
+	// gets the rest, so a witness that fails holds reads up for no more than a tick.
 	candidates = 3
 	// MaxHeldBytes bounds the responses that wait, each counted with heldOverhead.
 	MaxHeldBytes = 128 << 20
@@ -41,7 +41,7 @@ type Witnesses struct {
 	// mu is never held while sending or answering.
 	mu    sync.Mutex
 	peers map[ranges.NodeID]*witness
-	// nearest has the candidates, and Chosen is the first to reply in this beat, or zero.
+	// nearest has the candidates, and Chosen is the first to reply in this tick, or zero.
 	nearest []ranges.NodeID
 	Chosen  ranges.NodeID
 
@@ -239,12 +239,12 @@ func refuseHeld(reads []heldRead, why string) {
 	}
 }
 
-// PollWitnesses runs on each beat. It chooses the candidates afresh, and asks them all on
+// PollWitnesses runs on each tick. It chooses the candidates afresh, and asks them all on
 // behalf of any reads that are still held.
 func (s *Server) PollWitnesses() {
 	w, now := &s.Witnesses, s.loop.Now.Mono
 	s.peers.AskWhereabouts()
-	// A peer that has missed its beats is probably down, however near it was.
+	// A peer that has missed its heartbeats is probably down, however near it was.
 	distance := func(l *peer.Link) time.Duration { return l.RoundTrip + max(now.Sub(l.LatestAt)-peer.RedirectQuiet, 0) }
 	byDistance := slices.SortedStableFunc(slices.Values(s.peers.Links), func(a, b *peer.Link) int { return cmp.Compare(distance(a), distance(b)) })
 	heard := slices.DeleteFunc(byDistance, func(l *peer.Link) bool {

@@ -15,7 +15,7 @@ const NoMajority = "too few peers are heard: none of its ranges has a majority"
 // CloggedLinks is the NotReady of a node that has given its leases away, because its peers' work does not get through.
 const CloggedLinks = "its links to other nodes are too slow, or lose large packets"
 
-// Status is a node's view of itself, at most a beat old.
+// Status is a node's view of itself, at most a tick old.
 type Status struct {
 	// NotReady says why the node cannot serve, and is empty if it can.
 	NotReady string
@@ -62,7 +62,7 @@ type Status struct {
 	// Waiting lists the ranges that wait for proof, as of the last half second.
 	Waiting []Waiting
 
-	// Gaps is by key space. It is a beat older for each replicas.GapsPerBeat that it counts.
+	// Gaps is by key space. It is a tick older for each replicas.GapsPerTick that it counts.
 	Gaps [2]Gaps
 
 	Sizes Sizes

@@ -208,11 +208,11 @@ func (s *script) answers() {
 }
 
 func (s *script) queueRequests(args []string) {
-	for range duration(args[2]) / health.Beat {
+	for range duration(args[2]) / health.Tick {
 		for _, m := range s.some(args[0]) {
 			m.process.do(func() { m.process.store.Peers.NoteTransit(s.one(args[1]).node, time.Second) })
 		}
-		s.advance(health.Beat)
+		s.advance(health.Tick)
 	}
 }
 

@@ -22,18 +22,18 @@ func (s *script) crowd(args []string) {
 
 // hammer leaves its reads out of the history, which they would swamp.
 func (s *script) hammer(args []string) {
-	for range duration(args[2]) / health.Beat {
+	for range duration(args[2]) / health.Tick {
 		for name := range strings.SplitSeq(args[0], ",") {
 			read := operation{group: groupNamed(name), verb: get}
 			if p := s.leases.holder(read.group); p != nil {
 				p.do(func() {
-					for range number(args[1]) / int(time.Second/health.Beat) {
+					for range number(args[1]) / int(time.Second/health.Tick) {
 						p.store.Server.Submit(read.request(0), func(*api.Response) {})
 					}
 				})
 			}
 		}
-		s.advance(health.Beat)
+		s.advance(health.Tick)
 	}
 }
 
@@ -76,7 +76,7 @@ func (s *script) probe(args []string) {
 		}
 	})
 	// The longer promises to an idle holder run out meanwhile.
-	s.advance(2*time.Second + s.between(0, health.Beat))
+	s.advance(2*time.Second + s.between(0, health.Tick))
 }
 
 func (s *script) probed(args []string) {

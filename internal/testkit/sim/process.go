@@ -95,7 +95,7 @@ func (m *machine) start() {
 // heartbeat stands for the goroutine that sends quick heartbeats.
 func (p *process) heartbeat() {
 	p.store.Peers.Heartbeat()
-	p.after(health.QuickBeat+p.between(0, p.lag), func() { p.do(p.heartbeat) })
+	p.after(health.QuickInterval+p.between(0, p.lag), func() { p.do(p.heartbeat) })
 }
 
 // stop shuts the process down. Unless it is dead, its last answers get out.
