@@ -121,7 +121,7 @@ func (s *Store) tick() {
 	s.Replicas.StartTick()
 	s.Server.PollWitnesses()
 	s.Repairer.TendRepairs()
-	s.applier.Shelves.Tick()
+	s.applier.DeferredQueues.Tick()
 	s.checkpoints.StartIfDue()
 }
 

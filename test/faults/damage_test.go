@@ -32,8 +32,8 @@ const (
 	vaultRanges = 30
 	// repairLimit is ample for refilling a few small ranges.
 	repairLimit = 45 * time.Second
-	// shelfTime is longer than a follower puts off its writes, which is two sweeps of 3.2 s.
-	shelfTime = 7 * time.Second
+	// deferredApplyTime is longer than a follower puts off its writes, which is two sweeps of 3.2 s.
+	deferredApplyTime = 7 * time.Second
 )
 
 // vault is five nodes, with one value in each range that is in every node's tables.
@@ -60,7 +60,7 @@ func newVault(t *testing.T, value func() []byte) *vault {
 	for i := range vaultRanges {
 		must(v.kv.Delete(v.ctx, vaultKey(i)+"/none"))(t)
 	}
-	v.hold(t, shelfTime)
+	v.hold(t, deferredApplyTime)
 	return v
 }
 

@@ -135,7 +135,7 @@ func TestABackupIsOneInstantWhileReplicasAreRefilled(t *testing.T) {
 		name: "bad blocks are repaired", outlasted: true, rate: "20kB",
 		before: func(t *testing.T, c cluster) {
 			values = c.probeValues(t, c.connect(t))
-			c.hold(t, shelfTime)
+			c.hold(t, deferredApplyTime)
 			for _, id := range c.IDs() {
 				c.whileStopped(t, func(lab.Node) {}, id)
 			}

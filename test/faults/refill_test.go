@@ -18,7 +18,7 @@ import (
 // flushTables returns once every node has what has been written in its tables. Writing until
 // a checkpoint is due would miss a follower that had fallen behind.
 func (c cluster) flushTables(t *testing.T) {
-	c.hold(t, 6*time.Second+shelfTime) // Followers apply the last write with the next renewal.
+	c.hold(t, 6*time.Second+deferredApplyTime) // Followers apply the last write with the next renewal.
 	for _, id := range c.IDs() {
 		c.whileStopped(t, func(lab.Node) {}, id)
 	}

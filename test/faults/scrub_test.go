@@ -46,7 +46,7 @@ func (c cluster) fillWithEntries(t *testing.T) {
 func TestScrubUnderLoadFindsNothingAndCostsNoLease(t *testing.T) {
 	c := newClusterOf(t, 5, vaultRanges)
 	c.fillWithEntries(t)
-	c.hold(t, shelfTime)
+	c.hold(t, deferredApplyTime)
 	check(t, c.AwaitHome(c.ctx, vaultRanges))
 	const window = 12 * time.Second
 	measure := func(name string, meanwhile func(context.Context)) {

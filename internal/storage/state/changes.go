@@ -22,7 +22,7 @@ type changes struct {
 	// deleted says that a key has been deleted since the last commit, and written that a user's key has changed.
 	deleted, written bool
 	// held and heldTails list the rows and tails of the keys that have been moved and not committed.
-	rows      *rows
+	rows      *rowCache
 	tails     *tails
 	held      []*row
 	heldTails []*tail

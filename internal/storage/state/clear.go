@@ -39,7 +39,7 @@ func (w *Writer) clear(data extent, find func() ([]extent, error)) {
 	if w.fail(w.look()) {
 		return
 	}
-	w.suspendRows(data)
+	w.suspendRowCache(data)
 	extents, err := find()
 	if !IsDamage(err) {
 		w.fail(err)

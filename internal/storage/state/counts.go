@@ -32,7 +32,7 @@ type spanCount struct {
 }
 
 // rangeVersion names one content of a range. Every write that changes a key raises the revision.
-// A refill may change keys without that, and then begins a new era of the rows.
+// A refill may change keys without that, and then begins a new era of the row cache.
 type rangeVersion struct {
 	id         ranges.ID
 	generation uint64

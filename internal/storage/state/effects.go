@@ -53,7 +53,7 @@ func (w *Writer) Store(effects Effects) {
 		case deleteEffect:
 			w.changes.delete(key)
 		case clearEffect:
-			w.suspendRows(extent{key, second})
+			w.suspendRowCache(extent{key, second})
 			// The changes that are still gathered are older, and must not land on top.
 			if !w.fail(w.changes.moveTo(w.batch)) {
 				w.fail(w.batch.DeleteRange(key, second, nil))

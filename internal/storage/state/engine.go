@@ -36,7 +36,7 @@ var (
 type Options struct {
 	FS  vfs.FS
 	Dir string
-	// CacheBytes is the block cache, the rows and the tails together, 256 MiB if zero.
+	// CacheBytes is the block cache, the row cache and the tails together, 256 MiB if zero.
 	CacheBytes int64
 	// MemTableBytes is the size of one write buffer, 32 MiB if zero. Two are
 	// usually in use, on top of the cache. The sizes of levels and tables follow from it.
@@ -62,7 +62,7 @@ type Engine struct {
 	dir     string
 	spare   uint64
 	log     *slog.Logger
-	rows    rows
+	rows    rowCache
 	tails   tails
 	exports exports
 	horizon horizon
@@ -102,7 +102,7 @@ func Open(opts Options) (*Engine, error) {
 	tailTable := make([]tail, min(max(opts.CacheBytes/tailShare/tailBytes, 1), maxTails))
 	opts.CacheBytes -= int64(len(table))*rowBytes + min(opts.CacheBytes/tailShare, maxTails*tailBytes)
 	e := &Engine{
-		fs: opts.FS, dir: opts.Dir, spare: opts.SpareBytes, log: opts.Logger, rows: rows{table: table}, horizon: horizon{slots: slots},
+		fs: opts.FS, dir: opts.Dir, spare: opts.SpareBytes, log: opts.Logger, rows: rowCache{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)

@@ -16,7 +16,7 @@ import (
 type reader struct {
 	view      view
 	evaluator batch.Evaluator
-	// counts is the engine's, and era is that of its rows before the read began.
+	// counts is the engine's, and era is that of its row cache before the read began.
 	counts *counts
 	era    era
 	// Only a write uses the rest.

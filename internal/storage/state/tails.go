@@ -22,11 +22,11 @@ const (
 // newest entries. Pebble would seek in every level for them. Each key group has one tail that it may
 // use, and a write to the end of the span extends that tail, so it survives the merchant's posts.
 //
-// It never shows anything but what Pebble would, by the same rules as rows, whose record of changed
+// It never shows anything but what Pebble would, by the same rules as rowCache, whose record of changed
 // spans it shares. It is safe for concurrent use.
 type tails struct {
 	table []tail
-	rows  *rows
+	rows  *rowCache
 }
 
 type tail struct {

@@ -23,7 +23,7 @@ type view struct {
 	// Keys of one kind tend to have one length and one fate. A wrong guess costs only time.
 	existed uint64
 	// rows, if set, is asked first. The view must then show the latest commit.
-	rows  *rows
+	rows  *rowCache
 	tail  tailUse
 	space api.Space
 	// spent counts the work of the request that is using the view.

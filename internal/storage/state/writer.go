@@ -21,7 +21,7 @@ type Writer struct {
 	// changes come after all that is in batch, which is written directly only after look.
 	batch   *pebble.Batch
 	changes changes
-	// clearing has the spans that the batch clears. The rows are suspended unless it is empty.
+	// clearing has the spans that the batch clears. The row cache is suspended unless it is empty.
 	clearing []extent
 	// The view's cursor is opened on demand, and shows the first seen commits.
 	view view
@@ -92,8 +92,8 @@ func (w *Writer) SaveDescriptor(desc *ranges.Descriptor) {
 	w.setBoth(rangeKey(nil, desc.ID, descriptorSuffix), replica.EncodeDescriptor(desc))
 }
 
-// suspendRows must come before a change to the whole of x.
-func (w *Writer) suspendRows(x extent) {
+// suspendRowCache must come before a change to the whole of x.
+func (w *Writer) suspendRowCache(x extent) {
 	if len(w.clearing) == 0 {
 		w.engine.rows.suspend()
 	}
@@ -126,7 +126,7 @@ func (w *Writer) Commit() error {
 	return nil
 }
 
-// releaseRows follows a commit. After a failure the rows would show what Pebble lacks.
+// releaseRows follows a commit. After a failure the row cache would show what Pebble lacks.
 func (w *Writer) releaseRows() {
 	w.changes.committed()
 	if len(w.clearing) > 0 {

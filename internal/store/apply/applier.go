@@ -36,9 +36,9 @@ type Applier struct {
 	// Bytes counts what is queued or being applied.
 	Bytes int
 	// batch is reused for each commit.
-	batch   []Task
-	commits uint64
-	Shelves Shelves
+	batch          []Task
+	commits        uint64
+	DeferredQueues DeferredQueues
 	// marks has the latest user's task as of each tick, until the engine has it.
 	marks []mark
 }

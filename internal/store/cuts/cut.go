@@ -216,7 +216,7 @@ func (s *Service) PinAtMark(r *replicas.Replica, before replica.State) {
 	for _, c := range s.open {
 		if cut.IsMark(c.epoch, before.Epoch, r.State.Epoch) && !r.Damaged() {
 			at := before
-			r.Cursor.Unshelve()
+			r.Cursor.ApplyDeferred()
 			r.Cursor.Submit(&apply.Task{State: at, Alone: func() { c.add(&at) }})
 		}
 	}

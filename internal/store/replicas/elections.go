@@ -116,7 +116,7 @@ func (r *Replica) campaign(rank int) {
 	r.gap.Finish(measure.Turn, s.Loop.Now.Mono)
 	r.Takeover.standsIn = r.Group.Standing().Term + 1
 	r.considerOverride()
-	r.Cursor.Unshelve() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
+	r.Cursor.ApplyDeferred() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
 	// Only the best-placed follower does so, or two that timed out together would split the vote.
 	if rank == 0 && k.Campaigns == 1 && r.leaderSuspected() {
 		r.Group.Stand()

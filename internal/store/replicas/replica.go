@@ -207,7 +207,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 		r.HoldBack() // An election is under way.
 	}
 	if r.Group.Leading() {
-		r.Cursor.Unshelve()
+		r.Cursor.ApplyDeferred()
 		r.LeaderState = new(LeaderState)
 		r.inheritLoad()
 		r.gap.Finish(measure.Election, r.Since)
@@ -288,9 +288,9 @@ func (r *Replica) applyWrite(effects state.Effects, mine *Proposal, before *repl
 	}
 	t := apply.Task{Effects: effects, Proposed: mine.write, Respond: mine.respond}
 	mine.respond = nil
-	if r.mayShelve(&t) {
+	if r.mayDefer(&t) {
 		t.State = r.State
-		r.Cursor.Shelve(t, before)
+		r.Cursor.Defer(t, before)
 	} else {
 		r.Enqueue(t)
 	}
@@ -298,7 +298,7 @@ func (r *Replica) applyWrite(effects state.Effects, mine *Proposal, before *repl
 
 // Enqueue has the applier do t and save the replica's progress, in one commit.
 func (r *Replica) Enqueue(t apply.Task) {
-	r.Cursor.Unshelve()
+	r.Cursor.ApplyDeferred()
 	t.State = r.State
 	r.Cursor.Submit(&t)
 }
@@ -358,8 +358,8 @@ func (r *Replica) Correspondent(to ranges.Replica) peer.Correspondent {
 	})
 }
 
-// mayShelve reports whether a write's effects can wait.
-func (r *Replica) mayShelve(t *apply.Task) bool {
+// mayDefer reports whether a write's effects can wait.
+func (r *Replica) mayDefer(t *apply.Task) bool {
 	return t.Proposed == nil && r.LeaderState == nil && r.State.Desc.Space == api.Space_SPACE_USER
 }
 

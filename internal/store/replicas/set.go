@@ -119,7 +119,7 @@ func (s *Set) Open(st replica.State) (*Replica, error) {
 
 // Close stops r, and leaves its log and data alone.
 func (s *Set) Close(r *Replica) {
-	r.Cursor.Unshelve()
+	r.Cursor.ApplyDeferred()
 	r.endLeadership()
 	r.abandonProposals()
 	r.Upkeep.Close()

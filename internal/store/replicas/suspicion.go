@@ -39,9 +39,9 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 		if relays {
 			r.Group.Relay(leader.LatestAt.Add(-unevenFor))
 		}
-		// A new holder serves nothing until its engine has the writes on its shelf.
+		// A new holder serves nothing until its engine has its deferred writes.
 		if r.Keeping.succession.Load > 0 && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
-			r.Cursor.Unshelve()
+			r.Cursor.ApplyDeferred()
 		}
 	}
 }

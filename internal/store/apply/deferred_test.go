@@ -11,18 +11,18 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-func TestFullShelvesGiveWayInKeyOrder(t *testing.T) {
+func TestFullDeferredQueuesGiveWayInKeyOrder(t *testing.T) {
 	const count = 1000
 	a, write := new(Applier), Task{Effects: make([]byte, 10<<10)}
 	for i := count - 1; i >= 0; i-- {
 		write.State.Desc = &ranges.Descriptor{ID: ranges.ID(i), Span: keys.Span{Start: fmt.Appendf(nil, "%03d", i)}}
-		new(a.NewCursor(0)).Shelve(write, &write.State)
-		if a.Shelves.Bytes > maxShelvedBytes {
-			t.Fatalf("%d bytes are shelved", a.Shelves.Bytes)
+		new(a.NewCursor(0)).Defer(write, &write.State)
+		if a.DeferredQueues.Bytes > maxDeferredBytes {
+			t.Fatalf("%d bytes are deferred", a.DeferredQueues.Bytes)
 		}
 	}
-	if total := a.Bytes + a.Shelves.Bytes; total != count*write.size() {
-		t.Errorf("%d bytes are shelved or queued, of %d", total, count*write.size())
+	if total := a.Bytes + a.DeferredQueues.Bytes; total != count*write.size() {
+		t.Errorf("%d bytes are deferred or queued, of %d", total, count*write.size())
 	}
 	if queued := a.queues[api.Space_SPACE_USER].tasks; !slices.IsSortedFunc(queued, func(a, b Task) int { return cmp.Compare(a.State.Desc.ID, b.State.Desc.ID) }) {
 		t.Error("the ranges were taken out of order")

@@ -18,12 +18,12 @@ func (n *node) put(serial int, key string, value []byte) {
 	n.cluster.result(n.submit(id, &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(key), Value: value}}}))
 }
 
-// shelved writes until follower has something on its shelf.
-func (c *cluster) shelved(holder, follower *node) *replicas.Replica {
+// writeUntilDeferred writes until follower has a deferred write.
+func (c *cluster) writeUntilDeferred(holder, follower *node) *replicas.Replica {
 	r := follower.Replicas.Get(theRange)
-	for serial := 0; r.Cursor.Shelf == nil; serial++ {
+	for serial := 0; r.Cursor.DeferredQueue == nil; serial++ {
 		if serial == 100 {
-			c.t.Fatal("the follower shelves nothing")
+			c.t.Fatal("the follower defers nothing")
 		}
 		holder.put(serial, "k", []byte("v"))
 	}
@@ -37,44 +37,44 @@ func (n *node) stored() uint64 {
 	return states[0].Applied.Index
 }
 
-func TestShelvesEmptyWithNoMoreTraffic(t *testing.T) {
+func TestDeferredQueuesEmptyWithNoMoreTraffic(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	follower := c.other(holder)
-	written := c.shelved(holder, follower).State.Applied.Index
+	written := c.writeUntilDeferred(holder, follower).State.Applied.Index
 	c.advance(2 * apply.SweepTicks * health.Tick)
-	if stored, left := follower.stored(), follower.applier.Shelves.Bytes; stored < written || left != 0 {
-		t.Errorf("the engine is at entry %d of %d, with %d bytes shelved", stored, written, left)
+	if stored, left := follower.stored(), follower.applier.DeferredQueues.Bytes; stored < written || left != 0 {
+		t.Errorf("the engine is at entry %d of %d, with %d bytes deferred", stored, written, left)
 	}
 }
 
-func TestProgressIsNotSavedPastAShelf(t *testing.T) {
+func TestProgressIsNotSavedPastADeferredWrite(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
-	r := c.shelved(holder, c.other(holder))
+	r := c.writeUntilDeferred(holder, c.other(holder))
 	r.Cursor.SaveProgress(&r.State)
-	if first := r.Cursor.Shelf.Tasks[0].State.Applied.Index; r.Cursor.Saved != first-1 {
-		t.Errorf("entry %d is saved, and the first on the shelf is %d", r.Cursor.Saved, first)
+	if first := r.Cursor.DeferredQueue.Tasks[0].State.Applied.Index; r.Cursor.Saved != first-1 {
+		t.Errorf("entry %d is saved, and the first deferred one is %d", r.Cursor.Saved, first)
 	}
 }
 
-func TestAShelfIsBounded(t *testing.T) {
+func TestADeferredQueueIsBounded(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	for serial := range 20 {
-		holder.put(serial, strconv.Itoa(serial), make([]byte, apply.MaxShelfBytes/2))
-		if shelved := c.other(holder).applier.Shelves.Bytes; shelved > apply.MaxShelfBytes {
-			t.Fatalf("one range has %d bytes shelved", shelved)
+		holder.put(serial, strconv.Itoa(serial), make([]byte, apply.MaxDeferredPerRange/2))
+		if deferred := c.other(holder).applier.DeferredQueues.Bytes; deferred > apply.MaxDeferredPerRange {
+			t.Fatalf("one range has %d bytes deferred", deferred)
 		}
 	}
 }
 
-func TestANewHolderServesWhatItHadShelved(t *testing.T) {
+func TestANewHolderServesWhatItHadDeferred(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == holder })
 	for _, n := range others {
-		n.applier.Shelves.Sweep = slices.Repeat([]*apply.Shelf{{}}, 1000) // No pass will reach the range.
+		n.applier.DeferredQueues.Sweep = slices.Repeat([]*apply.DeferredQueue{{}}, 1000) // No pass will reach the range.
 	}
 	holder.put(1, "k", []byte("v"))
-	c.await("a shelf", func() bool {
-		return others[0].Replicas.Get(theRange).Cursor.Shelf != nil && others[1].Replicas.Get(theRange).Cursor.Shelf != nil
+	c.await("a deferred write", func() bool {
+		return others[0].Replicas.Get(theRange).Cursor.DeferredQueue != nil && others[1].Replicas.Get(theRange).Cursor.DeferredQueue != nil
 	})
 
 	holder.stalled[loop.LogLane] = true

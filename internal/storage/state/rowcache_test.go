@@ -23,67 +23,67 @@ func TestARowHasItsStatedSize(t *testing.T) {
 
 func TestWhatARowRemembers(t *testing.T) {
 	key, other := []byte("uk"), []byte("uo")
-	learn := func(c *rows, key []byte, record string) {
+	learn := func(c *rowCache, key []byte, record string) {
 		_, _, claim := c.get(key, nil)
 		claim.fill(key, []byte(record))
 	}
 	around, elsewhere := extent{key, []byte("ul")}, extent{[]byte("ua"), key}
-	change := func(c *rows, spans ...extent) {
+	change := func(c *rowCache, spans ...extent) {
 		c.suspend()
 		c.resume(spans...)
 	}
 	const miss = "a miss"
 	for name, test := range map[string]struct {
-		do   func(*rows)
+		do   func(*rowCache)
 		want string
 	}{
-		"what was read":             {func(c *rows) { learn(c, key, "1") }, "1"},
-		"a missing key":             {func(c *rows) { learn(c, key, "") }, ""},
-		"the most that fits":        {func(c *rows) { learn(c, key, strings.Repeat("x", rowRoom-2)) }, strings.Repeat("x", rowRoom-2)},
-		"not a byte more":           {func(c *rows) { learn(c, key, strings.Repeat("x", rowRoom-1)) }, miss},
-		"a committed write":         {func(c *rows) { learn(c, key, "1"); c.release(c.hold(key, []byte("2"))) }, "2"},
-		"a committed deletion":      {func(c *rows) { learn(c, key, "1"); c.release(c.hold(key, nil)) }, ""},
-		"nothing during a commit":   {func(c *rows) { learn(c, key, "1"); c.hold(key, []byte("2")) }, miss},
-		"nothing once it has grown": {func(c *rows) { learn(c, key, "1"); c.release(c.hold(key, make([]byte, rowRoom))) }, miss},
-		"nothing read during a commit": {func(c *rows) {
+		"what was read":             {func(c *rowCache) { learn(c, key, "1") }, "1"},
+		"a missing key":             {func(c *rowCache) { learn(c, key, "") }, ""},
+		"the most that fits":        {func(c *rowCache) { learn(c, key, strings.Repeat("x", rowRoom-2)) }, strings.Repeat("x", rowRoom-2)},
+		"not a byte more":           {func(c *rowCache) { learn(c, key, strings.Repeat("x", rowRoom-1)) }, miss},
+		"a committed write":         {func(c *rowCache) { learn(c, key, "1"); c.release(c.hold(key, []byte("2"))) }, "2"},
+		"a committed deletion":      {func(c *rowCache) { learn(c, key, "1"); c.release(c.hold(key, nil)) }, ""},
+		"nothing during a commit":   {func(c *rowCache) { learn(c, key, "1"); c.hold(key, []byte("2")) }, miss},
+		"nothing once it has grown": {func(c *rowCache) { learn(c, key, "1"); c.release(c.hold(key, make([]byte, rowRoom))) }, miss},
+		"nothing read during a commit": {func(c *rowCache) {
 			r := c.hold(key, []byte("2"))
 			learn(c, key, "1")
 			c.release(r)
 		}, miss},
-		"nothing read before a commit": {func(c *rows) {
+		"nothing read before a commit": {func(c *rowCache) {
 			_, _, claim := c.get(key, nil)
 			c.release(c.hold(key, []byte("2")))
 			claim.fill(key, []byte("1"))
 		}, miss},
-		"nothing while a span changes": {func(c *rows) { learn(c, key, "1"); c.suspend() }, miss},
-		"nothing read meanwhile":       {func(c *rows) { c.suspend(); learn(c, key, "1"); c.resume(around) }, miss},
-		"nothing read before that": {func(c *rows) {
+		"nothing while a span changes": {func(c *rowCache) { learn(c, key, "1"); c.suspend() }, miss},
+		"nothing read meanwhile":       {func(c *rowCache) { c.suspend(); learn(c, key, "1"); c.resume(around) }, miss},
+		"nothing read before that": {func(c *rowCache) {
 			_, _, claim := c.get(key, nil)
 			c.suspend()
 			c.resume(around)
 			claim.fill(key, []byte("1"))
 		}, miss},
-		"nothing once its span has changed": {func(c *rows) { learn(c, key, "1"); change(c, around); change(c, elsewhere) }, miss},
-		"its key, when other spans change": {func(c *rows) {
+		"nothing once its span has changed": {func(c *rowCache) { learn(c, key, "1"); change(c, around); change(c, elsewhere) }, miss},
+		"its key, when other spans change": {func(c *rowCache) {
 			change(c, around)
 			learn(c, key, "1")
 			change(c, slices.Repeat([]extent{elsewhere}, recentSpans)...)
 		}, "1"},
-		"nothing after more changes than are listed": {func(c *rows) {
+		"nothing after more changes than are listed": {func(c *rowCache) {
 			learn(c, key, "1")
 			change(c, around)
 			change(c, slices.Repeat([]extent{elsewhere}, recentSpans)...)
 		}, miss},
-		"nothing that is filled in after another reader has come by": {func(c *rows) {
+		"nothing that is filled in after another reader has come by": {func(c *rowCache) {
 			_, _, claim := c.get(key, nil)
 			change(c, around)
 			c.get(key, nil)
 			claim.fill(key, []byte("1"))
 		}, miss},
-		"its key, against one that missed once": {func(c *rows) { learn(c, key, "1"); learn(c, other, "2") }, "1"},
-		"not against one that missed twice":     {func(c *rows) { learn(c, key, "1"); learn(c, other, "2"); learn(c, other, "2") }, miss},
+		"its key, against one that missed once": {func(c *rowCache) { learn(c, key, "1"); learn(c, other, "2") }, "1"},
+		"not against one that missed twice":     {func(c *rowCache) { learn(c, key, "1"); learn(c, other, "2"); learn(c, other, "2") }, miss},
 	} {
-		c := &rows{table: make([]row, 1), commits: new(atomic.Uint64)}
+		c := &rowCache{table: make([]row, 1), commits: new(atomic.Uint64)}
 		test.do(c)
 		got := miss
 		if record, hit, _ := c.get(key, nil); hit {
@@ -97,32 +97,32 @@ func TestWhatARowRemembers(t *testing.T) {
 
 func TestWhenALookupMaySkipTheWriteBuffers(t *testing.T) {
 	key, around, elsewhere := []byte("uk"), extent{[]byte("uk"), []byte("ul")}, extent{[]byte("ua"), []byte("ub")}
-	write := func(c *rows, key []byte) {
+	write := func(c *rowCache, key []byte) {
 		r := c.hold(key, []byte("1"))
 		c.commits.Add(1)
 		c.release(r)
 	}
-	change := func(c *rows, x extent) {
+	change := func(c *rowCache, x extent) {
 		c.suspend()
 		c.commits.Add(1)
 		c.resume(x)
 	}
-	flush := func(c *rows) { c.flushed.Store(c.commits.Load()) }
+	flush := func(c *rowCache) { c.flushed.Store(c.commits.Load()) }
 	for name, test := range map[string]struct {
-		do   func(*rows)
+		do   func(*rowCache)
 		want bool
 	}{
-		"never written":                      {func(*rows) {}, true},
-		"written":                            {func(c *rows) { write(c, key) }, false},
-		"being written":                      {func(c *rows) { c.hold(key, nil) }, false},
-		"written and flushed":                {func(c *rows) { write(c, key); flush(c) }, true},
-		"another key of its row written":     {func(c *rows) { write(c, []byte("uo")) }, true},
-		"written, and then another":          {func(c *rows) { write(c, key); write(c, []byte("uo")) }, false},
-		"flushed, and then another written":  {func(c *rows) { write(c, key); flush(c); write(c, []byte("uo")) }, true},
-		"cleared, and then another span":     {func(c *rows) { change(c, around); change(c, elsewhere) }, false},
-		"another span cleared":               {func(c *rows) { change(c, elsewhere) }, true},
-		"cleared and flushed before another": {func(c *rows) { change(c, around); flush(c); change(c, elsewhere) }, true},
-		"held during a flush, and beside another": {func(c *rows) {
+		"never written":                      {func(*rowCache) {}, true},
+		"written":                            {func(c *rowCache) { write(c, key) }, false},
+		"being written":                      {func(c *rowCache) { c.hold(key, nil) }, false},
+		"written and flushed":                {func(c *rowCache) { write(c, key); flush(c) }, true},
+		"another key of its row written":     {func(c *rowCache) { write(c, []byte("uo")) }, true},
+		"written, and then another":          {func(c *rowCache) { write(c, key); write(c, []byte("uo")) }, false},
+		"flushed, and then another written":  {func(c *rowCache) { write(c, key); flush(c); write(c, []byte("uo")) }, true},
+		"cleared, and then another span":     {func(c *rowCache) { change(c, around); change(c, elsewhere) }, false},
+		"another span cleared":               {func(c *rowCache) { change(c, elsewhere) }, true},
+		"cleared and flushed before another": {func(c *rowCache) { change(c, around); flush(c); change(c, elsewhere) }, true},
+		"held during a flush, and beside another": {func(c *rowCache) {
 			first := c.hold(key, nil)
 			flush(c)
 			second := c.hold([]byte("uo"), nil)
@@ -132,7 +132,7 @@ func TestWhenALookupMaySkipTheWriteBuffers(t *testing.T) {
 		}, false},
 	} {
 		// The marks wrap around in the course of each case.
-		c := &rows{table: make([]row, 1), commits: new(atomic.Uint64)}
+		c := &rowCache{table: make([]row, 1), commits: new(atomic.Uint64)}
 		c.commits.Store(1<<32 - 1)
 		flush(c)
 		test.do(c)
@@ -176,7 +176,7 @@ func TestWritesSeeEveryChangeAcrossFlushes(t *testing.T) {
 	}
 }
 
-func TestRowsForgetASpanThatIsReplaced(t *testing.T) {
+func TestTheRowCacheForgetsASpanThatIsReplaced(t *testing.T) {
 	for _, filler := range []int{0, 8} { // Small snapshots go in as a batch, and large ones as tables.
 		from, to := newNode(t), newNode(t)
 		source, stale := from.create(1, "", ""), to.create(1, "", "")
@@ -199,7 +199,7 @@ func TestRowsForgetASpanThatIsReplaced(t *testing.T) {
 	}
 }
 
-// Scans do not use the rows. The cache is so small that the counters compete for two.
+// Scans do not use the row cache. It is so small that the counters compete for two.
 func TestRowsAndScansAgreeUnderConcurrentWrites(t *testing.T) {
 	n := open(t, Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 2 * rowShare * rowBytes, MemTableBytes: 8 << 20})
 	st := n.create(1, "", "")

@@ -22,7 +22,7 @@ const (
 	rowRoom  = rowBytes - 32
 )
 
-// rows remembers what small keys hold, or that they are missing. It answers in one
+// rowCache remembers what small keys hold, or that they are missing. It answers in one
 // cache miss, where Pebble takes dozens. Each key has one row that it may be in.
 //
 // A row is also a small Bloom filter of its keys that have been written since the last flush.
@@ -32,7 +32,7 @@ const (
 // It never shows anything but what Pebble would. A writer holds a key's row from before
 // its change can be seen until after, and meanwhile the row neither answers nor learns.
 // It is safe for concurrent use.
-type rows struct {
+type rowCache struct {
 	table []row
 	// changing counts the changes to whole spans that are under way. No row is used meanwhile.
 	changing atomic.Int32
@@ -50,9 +50,11 @@ type commitMark uint32
 
 // buffered reports whether the commits up to mark may not all be in tables. It errs only
 // towards yes, for a mark that is two billion commits old.
-func (c *rows) buffered(mark commitMark) bool { return int32(mark-commitMark(c.flushed.Load())) > 0 }
+func (c *rowCache) buffered(mark commitMark) bool {
+	return int32(mark-commitMark(c.flushed.Load())) > 0
+}
 
-func (c *rows) mark() commitMark { return commitMark(c.commits.Load()) }
+func (c *rowCache) mark() commitMark { return commitMark(c.commits.Load()) }
 
 // spanChanges lists the latest changes to whole spans. Each voids only the rows of its own
 // keys, so one range's snapshots or bulk deletes do not send every range's reads to the disk.
@@ -118,13 +120,13 @@ type claim struct {
 
 var noSpanChanges spanChanges
 
-func (c *rows) spans() *spanChanges { return cmp.Or(c.changed.Load(), &noSpanChanges) }
+func (c *rowCache) spans() *spanChanges { return cmp.Or(c.changed.Load(), &noSpanChanges) }
 
 // suspend must come before a change to keys whose rows are not held, and resume after it.
-func (c *rows) suspend() { c.changing.Add(1) }
+func (c *rowCache) suspend() { c.changing.Add(1) }
 
 // resume is told where keys have changed, and keeps the extents.
-func (c *rows) resume(changed ...extent) {
+func (c *rowCache) resume(changed ...extent) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	was := c.spans()
@@ -141,7 +143,7 @@ func (c *rows) resume(changed ...extent) {
 }
 
 // find returns nil for a key that no row can have.
-func (c *rows) find(key []byte) (r *row, stamp uint32) {
+func (c *rowCache) find(key []byte) (r *row, stamp uint32) {
 	if len(key) > rowRoom || key[0] != dataPrefix {
 		return nil, 0
 	}
@@ -156,7 +158,7 @@ func (r *row) has(key []byte) bool { return bytes.Equal(r.data[:r.keySize], key)
 
 // get appends key's record to buf, which is nothing for a missing key. After a miss the
 // caller reads the latest commit, and offers what it finds to the claim.
-func (c *rows) get(key, buf []byte) (record []byte, hit bool, _ claim) {
+func (c *rowCache) get(key, buf []byte) (record []byte, hit bool, _ claim) {
 	r, stamp := c.find(key)
 	if r == nil {
 		return buf, false, claim{}
@@ -200,7 +202,7 @@ func (c claim) fill(key, record []byte) {
 
 // hold notes that key is about to have record, which is empty for a deletion. It returns
 // the row to release once that is committed, or nil. If it never is, neither is the row.
-func (c *rows) hold(key, record []byte) *row {
+func (c *rowCache) hold(key, record []byte) *row {
 	r, stamp := c.find(key)
 	if r == nil {
 		return nil
@@ -223,7 +225,7 @@ func (c *rows) hold(key, record []byte) *row {
 	return r
 }
 
-func (c *rows) release(r *row) {
+func (c *rowCache) release(r *row) {
 	r.mu.Lock()
 	r.holds, r.mark = r.holds-1, c.mark()
 	r.mu.Unlock()

@@ -1,0 +1,139 @@
+package apply
+
+import (
+	"bytes"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+// Nobody reads a follower's keys, so its committed writes wait in a deferred queue, and go to
+// the applier a range at a time and in key order. A write that is applied by itself
+// spends most of its time waiting for memory. Together they find their way through the
+// memtable cached, and a key that several of them change is written once.
+//
+// To the rest of the store this is only a slow applier: whatever else is asked of the
+// engine for a range first empties its deferred queue.
+const (
+	// A write stays for up to twice maxDeferredBytes of the log, of which a node keeps 32 MiB.
+	maxDeferredBytes = 8 << 20
+	// MaxDeferredPerRange is what one range's new holder may have to apply first, and what a
+	// holder's write may wait behind. It takes a few milliseconds.
+	MaxDeferredPerRange = 1 << 20
+	// drainStep is the least that is taken off the queues when they are full.
+	drainStep = 256 << 10
+	// SweepTicks is the longest that one pass over the queues takes.
+	SweepTicks = 32
+	// Emptied queues are used again, since under even traffic most hold only a few writes.
+	// The spare ones take at most 2 MB.
+	maxSpareQueues, maxSpareTasks = 1024, 8
+)
+
+// DeferredQueue holds writes of one range, in log order.
+type DeferredQueue struct {
+	// owner is nil once the queue has been emptied.
+	owner *Cursor
+	start []byte
+	// before is the range as it was ahead of the first write.
+	before replica.State
+	Tasks  []Task
+	bytes  int
+}
+
+// DeferredQueues lists every queue that is in use, and some that have been emptied.
+type DeferredQueues struct {
+	Bytes int
+	// Sweep is the rest of the present pass, in key order. later waits for the next.
+	Sweep, later []*DeferredQueue
+	// spare has empty queues that are in neither list.
+	spare []*DeferredQueue
+	// perTick is the pace that finishes this pass in SweepTicks.
+	perTick int
+}
+
+// take returns an empty queue.
+func (all *DeferredQueues) take() *DeferredQueue {
+	last := len(all.spare) - 1
+	if last < 0 {
+		return new(DeferredQueue)
+	}
+	queue := all.spare[last]
+	all.spare[last], all.spare = nil, all.spare[:last]
+	return queue
+}
+
+// Defer puts off the write that has just moved the replica on from before to t.state.
+func (c *Cursor) Defer(t Task, before *replica.State) {
+	all := &c.applier.DeferredQueues
+	if c.DeferredQueue == nil {
+		c.DeferredQueue = all.take()
+		c.DeferredQueue.owner, c.DeferredQueue.start, c.DeferredQueue.before = c, before.Desc.Span.Start, *before
+		all.later = append(all.later, c.DeferredQueue)
+	}
+	c.DeferredQueue.Tasks = append(c.DeferredQueue.Tasks, t)
+	c.DeferredQueue.bytes += t.size()
+	all.Bytes += t.size()
+	if c.DeferredQueue.bytes > MaxDeferredPerRange {
+		c.ApplyDeferred()
+	}
+	if all.Bytes > maxDeferredBytes {
+		for all.Bytes > maxDeferredBytes-drainStep {
+			all.emptyNext()
+		}
+	}
+}
+
+// ApplyDeferred gives the applier whatever the replica has put off.
+func (c *Cursor) ApplyDeferred() {
+	queue := c.DeferredQueue
+	if queue == nil {
+		return
+	}
+	for i := range queue.Tasks {
+		c.Submit(&queue.Tasks[i])
+	}
+	c.applier.DeferredQueues.Bytes -= queue.bytes
+	clear(queue.Tasks)
+	*queue, c.DeferredQueue = DeferredQueue{start: queue.start, Tasks: queue.Tasks[:0]}, nil
+	if cap(queue.Tasks) > maxSpareTasks {
+		queue.Tasks = nil
+	}
+}
+
+// SaveProgress has the applier save that the replica has come to at, or to the start of its deferred queue.
+// A checkpoint that emptied every queue at once would hold up the holders' writes.
+func (c *Cursor) SaveProgress(at *replica.State) {
+	if c.DeferredQueue != nil {
+		at = &c.DeferredQueue.before
+	}
+	if c.Saved < at.Applied.Index {
+		c.Submit(&Task{State: *at})
+	}
+}
+
+// emptyNext starts a new pass if the last has ended.
+func (all *DeferredQueues) emptyNext() {
+	if len(all.Sweep) == 0 {
+		all.Sweep, all.later = all.later, nil
+		slices.SortStableFunc(all.Sweep, func(a, b *DeferredQueue) int { return bytes.Compare(a.start, b.start) })
+		all.perTick = len(all.Sweep) / SweepTicks
+	}
+	if len(all.Sweep) == 0 {
+		return
+	}
+	if c := all.Sweep[0].owner; c != nil {
+		c.ApplyDeferred()
+	}
+	if len(all.spare) < maxSpareQueues {
+		all.spare = append(all.spare, all.Sweep[0])
+	}
+	all.Sweep[0], all.Sweep = nil, all.Sweep[1:]
+}
+
+// Tick moves the pass on, so that no write waits for the queues to fill.
+func (all *DeferredQueues) Tick() {
+	all.emptyNext()
+	for range min(all.perTick, len(all.Sweep)) {
+		all.emptyNext()
+	}
+}
