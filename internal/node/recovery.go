@@ -155,7 +155,7 @@ func (m *member) barLost(ctx context.Context) {
 		view, outdated := m.tracker.Watch()
 		var lost []ranges.NodeID
 		for _, node := range view.Nodes {
-			if node.Lost && node.ID != m.id.Node && m.store.Peers.Witness(node.ID) != ranges.Barred {
+			if node.Lost && node.ID != m.id.Node && m.store.Peers.HighWater(node.ID) != ranges.Barred {
 				lost = append(lost, node.ID)
 			}
 		}

@@ -55,7 +55,7 @@ func (m *member) checkFiles() error {
 
 // party is what the member shows a peer in each handshake.
 func (m *member) party(peer ranges.NodeID) health.Party {
-	return health.Party{History: m.id.History, Saw: m.store.Peers.Witness(peer), Voting: m.store.Monitor.Status().Vetted}
+	return health.Party{History: m.id.History, Saw: m.store.Peers.HighWater(peer), Voting: m.store.Monitor.Status().Vetted}
 }
 
 func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", loop.ErrOldDisk, proof)) }

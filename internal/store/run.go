@@ -119,7 +119,7 @@ func (s *Store) tick() {
 	s.loop.Pulse.SyncOwed = true
 	s.Monitor.StartHeartbeats()
 	s.Replicas.StartTick()
-	s.Server.PollWitnesses()
+	s.Server.PollClockPeers()
 	s.Repairer.TendRepairs()
 	s.applier.DeferredQueues.Tick()
 	s.checkpoints.StartIfDue()
@@ -167,7 +167,7 @@ func (s *Store) Stop() error {
 	requests, evaluated, calls := s.Server.Requests.Close(), s.Server.Evaluated.Close(), s.loop.Calls.Close()
 	s.Peers.Frames.Close()
 	requests = slices.Concat(requests, s.Replicas.CloseAll(), s.Cuts.HeldRequests())
-	s.Server.Witnesses.Stop()
+	s.Server.ClockPeers.Stop()
 	s.Peers.Self.Stopped = true
 	s.Monitor.PublishStatus()
 

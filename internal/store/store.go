@@ -72,7 +72,7 @@ func assemble(l *loop.Loop) *Store {
 	s.Monitor = monitor.New(l, s.Peers, s.Server, s.applier, s.Replicas, s.Lifecycle, s.Repairer)
 
 	s.Peers.Hooks = peer.Hooks{
-		Replicas: s.Replicas, Dispatch: s.dispatch, Strain: s.Monitor.Strain, SampleClock: s.Server.Witnesses.Sample,
+		Replicas: s.Replicas, Dispatch: s.dispatch, Strain: s.Monitor.Strain, SampleClock: s.Server.ClockPeers.Sample,
 		ReceivingSnapshots: s.Lifecycle.ReceivingSnapshots, OldDisk: s.Lifecycle.NoteOldDisk, FellSilent: s.Repairer.ForsakeAll,
 	}
 	s.Server.Hooks = serve.Hooks{Find: s.Replicas.FindSharedState, ReportDamage: s.Repairer.ReportDamage}

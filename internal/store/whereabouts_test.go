@@ -74,7 +74,7 @@ func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
 
 // A machine that has just thawed sees this: its own nodes answer, no other does, and its clocks
 // say that every promise still runs.
-func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
+func TestAClockPeerOnTheHoldersMachineClearsNoRead(t *testing.T) {
 	c, holder, peers := housed(t, version.V3, holdersMachine, otherMachine, otherMachine, otherMachine)
 	neighbour := peers[0]
 	c.overhear = func(_, to ranges.NodeID, frame []byte) {
@@ -86,7 +86,7 @@ func TestAWitnessOnTheHoldersMachineClearsNoRead(t *testing.T) {
 		t.Fatalf("with other machines in reach, the answer is %v", *answer)
 	}
 
-	c.overhear, holder.Server.Witnesses.Chosen = nil, neighbour.loop.Node
+	c.overhear, holder.Server.ClockPeers.Chosen = nil, neighbour.loop.Node
 	for _, n := range peers[1:] {
 		n.deaf, n.muted = true, true
 	}

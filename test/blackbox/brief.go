@@ -16,7 +16,7 @@ var brief = []fault{
 		t.pause(t.victim, d)
 		t.wait(time.Second)
 	}),
-	// The neighbour is the holder's witness, and its likely successor.
+	// The neighbour is the holder's clock peer, and its likely successor.
 	briefly("brief-pause-both", func(t *trial, d time.Duration) {
 		t.signal(t.victim, syscall.SIGSTOP)
 		t.waitUpTo(400 * time.Millisecond)

@@ -22,7 +22,7 @@ func TestAMisledPeerIsToldAfterTheOldNodeHasGone(t *testing.T) {
 		},
 	} {
 		a, b := pair(t)
-		a.party.Store(&rules.Party{History: original, Saw: ranges.Witness{Process: 2, Position: 20}})
+		a.party.Store(&rules.Party{History: original, Saw: ranges.HighWater{Process: 2, Position: 20}})
 		b.party.Store(&rules.Party{History: fork, Voting: true})
 		// Nobody heeds the refusal of the call that brings the proof.
 		if err := a.sendSnapshot(2, []byte("x")); err == nil || !b.old.Load() {
@@ -41,7 +41,7 @@ func TestAMisledPeerIsToldAfterTheOldNodeHasGone(t *testing.T) {
 }
 
 func TestACallerTellsOfAThirdNodeThatWentBack(t *testing.T) {
-	saw := ranges.Witness{Process: 2, Position: 20}
+	saw := ranges.HighWater{Process: 2, Position: 20}
 	for name, c := range map[string]struct {
 		third   rules.History
 		written ranges.ProcessID
@@ -54,11 +54,11 @@ func TestACallerTellsOfAThirdNodeThatWentBack(t *testing.T) {
 	} {
 		a, b := pair(t)
 		a.cfg.Party = func(of ranges.NodeID) rules.Party {
-			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: {Process: c.written}}[of]}
+			return rules.Party{Saw: map[ranges.NodeID]ranges.HighWater{3: {Process: c.written}}[of]}
 		}
 		b.servers.Stop(0) // Its goroutines read the configuration.
 		b.cfg.Party = func(of ranges.NodeID) rules.Party {
-			return rules.Party{Saw: map[ranges.NodeID]ranges.Witness{3: saw}[of]}
+			return rules.Party{Saw: map[ranges.NodeID]ranges.HighWater{3: saw}[of]}
 		}
 		b.serve()
 		must(t, a.checkMember(handshake{cluster: "c", from: 3, to: 1, caller: rules.Party{History: c.third}}))

@@ -269,7 +269,7 @@ func TestNodesSpeakOnlyIfTheirWireVersionsOverlap(t *testing.T) {
 
 func TestNothingPassesBetweenTwoHistories(t *testing.T) {
 	original, fork := rules.History{{Process: 1}, {Process: 2, Position: 10}}, rules.History{{Process: 1}, {Process: 3, Position: 10}}
-	sawOriginal, sawFork := ranges.Witness{Process: 2, Position: 20}, ranges.Witness{Process: 3, Position: 20}
+	sawOriginal, sawFork := ranges.HighWater{Process: 2, Position: 20}, ranges.HighWater{Process: 3, Position: 20}
 	for _, c := range []struct {
 		name                 string
 		caller, callee       rules.Party

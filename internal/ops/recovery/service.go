@@ -142,7 +142,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
 	for _, node := range view.Nodes {
-		if m.Store.Peers.Witness(node.ID) == ranges.Barred {
+		if m.Store.Peers.HighWater(node.ID) == ranges.Barred {
 			resp.Barred = append(resp.Barred, uint32(node.ID))
 		}
 	}

@@ -60,8 +60,8 @@ type Header struct {
 
 	// Started and Synced are the sender's log position when it started, and now.
 	Started, Synced ranges.LogPosition
-	// Witness is the furthest that the sender has seen the receiver's log reach.
-	Witness ranges.Witness
+	// HighWater is the furthest that the sender has seen the receiver's log reach.
+	HighWater ranges.HighWater
 
 	Flags  Flags
 	Strain Strain
@@ -77,7 +77,7 @@ func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(buf, h.Progress), h.Pace)
 	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
 	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
-	buf = wire.Append(wire.Append(buf, h.Witness.Process), h.Witness.Position)
+	buf = wire.Append(wire.Append(buf, h.HighWater.Process), h.HighWater.Position)
 	strain := h.Strain
 	if h.Work.Forecast != (Forecast{}) {
 		strain |= hasForecast
@@ -102,8 +102,8 @@ func (h *Header) Decode(r *wire.Reader) error {
 	wire.Read(r, &h.EchoHeld)
 	wire.Read(r, &h.Started)
 	wire.Read(r, &h.Synced)
-	wire.Read(r, &h.Witness.Process)
-	wire.Read(r, &h.Witness.Position)
+	wire.Read(r, &h.HighWater.Process)
+	wire.Read(r, &h.HighWater.Position)
 	wire.Read(r, &h.Flags)
 	wire.Read(r, &h.Strain)
 	wire.Read(r, &h.Work.Leases)
@@ -118,6 +118,6 @@ func (h *Header) Decode(r *wire.Reader) error {
 
 // RolledBack reports whether a process that started at the given log position
 // has lost writes, since w saw an earlier process get further.
-func RolledBack(process ranges.ProcessID, started ranges.LogPosition, w ranges.Witness) bool {
+func RolledBack(process ranges.ProcessID, started ranges.LogPosition, w ranges.HighWater) bool {
 	return w.Process != process && w.Position > started
 }

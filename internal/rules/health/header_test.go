@@ -11,14 +11,14 @@ import (
 func TestRolledBack(t *testing.T) {
 	for _, c := range []struct {
 		name string
-		saw  ranges.Witness
+		saw  ranges.HighWater
 		want bool
 	}{
-		{"never seen", ranges.Witness{}, false},
-		{"it started where it was last seen", ranges.Witness{Process: 1, Position: 50}, false},
-		{"it lost one write", ranges.Witness{Process: 1, Position: 51}, true},
-		{"it has written since it started", ranges.Witness{Process: 2, Position: 51}, false},
-		{"its process ID was rolled back too", ranges.Witness{Process: 3, Position: 51}, true},
+		{"never seen", ranges.HighWater{}, false},
+		{"it started where it was last seen", ranges.HighWater{Process: 1, Position: 50}, false},
+		{"it lost one write", ranges.HighWater{Process: 1, Position: 51}, true},
+		{"it has written since it started", ranges.HighWater{Process: 2, Position: 51}, false},
+		{"its process ID was rolled back too", ranges.HighWater{Process: 3, Position: 51}, true},
 	} {
 		if got := RolledBack(2, 50, c.saw); got != c.want {
 			t.Errorf("%s: got %t", c.name, got)
@@ -36,7 +36,7 @@ func FuzzHeader(f *testing.F) {
 	}
 	seed := Header{
 		Process: 1, Sent: clock.Time{Wall: -2, Mono: 3}, Progress: 4, EchoProcess: 5, Echo: 6, EchoHeld: 7, Started: 8, Synced: 9,
-		Witness: ranges.Witness{Process: 10, Position: 11}, Flags: Sharing | Behind, Strain: Strained, Work: Work{Leases: 12, Load: 13},
+		HighWater: ranges.HighWater{Process: 10, Position: 11}, Flags: Sharing | Behind, Strain: Strained, Work: Work{Leases: 12, Load: 13},
 	}
 	check(f, seed)
 	f.Add(seed.Encode(nil))

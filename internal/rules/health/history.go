@@ -33,21 +33,21 @@ func (h History) With(s Start) History {
 
 // covers reports whether the directory has every write that w saw, and whether w
 // saw one of the directory's own processes.
-func (h History) covers(w ranges.Witness) (covered, own bool) {
+func (h History) covers(w ranges.HighWater) (covered, own bool) {
 	switch i := slices.IndexFunc(h, func(s Start) bool { return s.Process == w.Process }); {
 	case i >= 0:
 		return i == len(h)-1 || w.Position <= h[i+1].Position, true
 	case len(h) > 0 && w.Process < h[0].Process:
 		return w.Position <= h[0].Position, false
 	}
-	return w == ranges.Witness{}, false
+	return w == ranges.HighWater{}, false
 }
 
 // Party is one of two nodes that meet.
 type Party struct {
 	History History
 	// Saw is the furthest that this node has seen the other's log reach.
-	Saw ranges.Witness
+	Saw ranges.HighWater
 	// Voting means that the running process takes part in its ranges.
 	Voting bool
 }
@@ -76,12 +76,12 @@ func (p Party) MisledBy(other Party) bool {
 	return tookPart && p.Saw != ranges.Barred && !p.Trusts(other) && other.Trusts(p)
 }
 
-// Witnessed returns what a peer remembers of a node, given what it remembered and the
+// NextHighWater returns what a peer remembers of a node, given what it remembered and the
 // node's latest header. Only a process that has written is remembered, so a copy that
 // merely asks to be proved does not displace its original.
-func Witnessed(last ranges.Witness, h *Header) ranges.Witness {
+func NextHighWater(last ranges.HighWater, h *Header) ranges.HighWater {
 	if h.Synced > max(last.Position, h.Started) {
-		return ranges.Witness{Process: h.Process, Position: h.Synced}
+		return ranges.HighWater{Process: h.Process, Position: h.Synced}
 	}
 	return last
 }

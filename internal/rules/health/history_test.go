@@ -26,8 +26,8 @@ func TestWhatAWitnessProves(t *testing.T) {
 		{"a write that such a process could not have made", 5, 101, false, false},
 		{"another directory's process, though it wrote less", 15, 150, false, false},
 	} {
-		witness := Party{History: History{{1, 0}}, Saw: ranges.Witness{Process: c.process, Position: c.position}}
-		believing, doubting := Party{History: accused}, Party{History: accused, Saw: ranges.Witness{Process: 2, Position: 1}}
+		witness := Party{History: History{{1, 0}}, Saw: ranges.HighWater{Process: c.process, Position: c.position}}
+		believing, doubting := Party{History: accused}, Party{History: accused, Saw: ranges.HighWater{Process: 2, Position: 1}}
 		if witness.Trusts(believing) != c.trusted || witness.ProvesOld(believing) == c.trusted || witness.ProvesOld(doubting) != c.undoubted {
 			t.Errorf("%s: trusted %t, proved old %t, and by a witness that is itself doubted %t",
 				c.name, witness.Trusts(believing), witness.ProvesOld(believing), witness.ProvesOld(doubting))
@@ -36,10 +36,10 @@ func TestWhatAWitnessProves(t *testing.T) {
 }
 
 func TestOnlyAnOldDirectoryThatTookPartHasMisledAnyone(t *testing.T) {
-	saw := ranges.Witness{Process: 10, Position: 201}
+	saw := ranges.HighWater{Process: 10, Position: 201}
 	for _, c := range []struct {
 		name   string
-		saw    ranges.Witness
+		saw    ranges.HighWater
 		old    Party
 		misled bool
 	}{
@@ -69,7 +69,7 @@ func TestAHistoryIsBoundedAndOutlastsACrashLoop(t *testing.T) {
 	if len(h) != maxStarts || h[maxStarts-1].Process != 299 {
 		t.Errorf("after many starts: %v", h)
 	}
-	sent, got := Party{h, ranges.Witness{Process: 7, Position: 8}, true}, Party{}
+	sent, got := Party{h, ranges.HighWater{Process: 7, Position: 8}, true}, Party{}
 	r := wire.NewReader(sent.Encode(nil))
 	if err := got.Decode(&r); err != nil || !reflect.DeepEqual(got, sent) {
 		t.Errorf("decoded %v, %v", got, err)

@@ -337,10 +337,10 @@ func TestALoadFromASegmentThatIsInUseAgainIsNotDamage(t *testing.T) {
 func TestNothingReplacesABar(t *testing.T) {
 	fs := vfs.NewMem()
 	l := open(t, fs, Options{})
-	l.SetWitness(3, ranges.Barred)
-	l.SetWitness(3, ranges.Witness{Process: 1, Position: 2})
+	l.SetHighWater(3, ranges.Barred)
+	l.SetHighWater(3, ranges.HighWater{Process: 1, Position: 2})
 	flush(t, l)
-	if got := open(t, fs, Options{}).Witness(3); got != ranges.Barred {
+	if got := open(t, fs, Options{}).HighWater(3); got != ranges.Barred {
 		t.Fatalf("got %+v", got)
 	}
 }
@@ -368,7 +368,7 @@ func FuzzRecords(f *testing.F) {
 	reset := appendBase(nil, kindReset, one, hs, replica.Origin)
 	f.Add(entries)
 	f.Add(entries[:len(entries)-1])
-	f.Add(slices.Concat(reset, entries, appendWitness(nil, 3, ranges.Witness{Process: 4, Position: 5})))
+	f.Add(slices.Concat(reset, entries, appendHighWater(nil, 3, ranges.HighWater{Process: 4, Position: 5})))
 	f.Add(slices.Concat(entries, appendBase(nil, kindCheckpoint, one, hs, replica.Origin), appendDrop(nil, two)))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var rec record

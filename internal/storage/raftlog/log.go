@@ -60,11 +60,11 @@ type Log struct {
 	files *files
 
 	groups []*Group // sorted by key, which also fixes the order of checkpoints
-	// witnessMu guards the changes to witnesses, and other goroutines' reads of it.
-	witnessMu sync.RWMutex
-	witnesses map[ranges.NodeID]ranges.Witness
-	unsaved   []ranges.NodeID // the bars, and witnesses changed since the last StartWrite, each once
-	burials   uint64
+	// highWaterMu guards the changes to highWaters, and other goroutines' reads of it.
+	highWaterMu sync.RWMutex
+	highWaters  map[ranges.NodeID]ranges.HighWater
+	unsaved     []ranges.NodeID // the bars, and high-water marks changed since the last StartWrite, each once
+	burials     uint64
 
 	// segments is consecutive and never empty. The next write goes to the last,
 	// which may not be on disk yet.
@@ -141,23 +141,23 @@ func (l *Log) forget(key Key) bool {
 	return found
 }
 
-// Witness returns what was last set for node, or zero. Any goroutine may call it.
-func (l *Log) Witness(node ranges.NodeID) ranges.Witness {
-	l.witnessMu.RLock()
-	defer l.witnessMu.RUnlock()
-	return l.witnesses[node]
+// HighWater returns what was last set for node, or zero. Any goroutine may call it.
+func (l *Log) HighWater(node ranges.NodeID) ranges.HighWater {
+	l.highWaterMu.RLock()
+	defer l.highWaterMu.RUnlock()
+	return l.highWaters[node]
 }
 
-// SetWitness saves w with the next write. It does not count as Buffered: if it
+// SetHighWater saves w with the next write. It does not count as Buffered: if it
 // called for a write, two idle peers would keep each other syncing. Nothing
 // replaces Barred.
-func (l *Log) SetWitness(node ranges.NodeID, w ranges.Witness) {
-	if old := l.witnesses[node]; old == w || old == ranges.Barred {
+func (l *Log) SetHighWater(node ranges.NodeID, w ranges.HighWater) {
+	if old := l.highWaters[node]; old == w || old == ranges.Barred {
 		return
 	}
-	l.witnessMu.Lock()
-	l.witnesses[node] = w
-	l.witnessMu.Unlock()
+	l.highWaterMu.Lock()
+	l.highWaters[node] = w
+	l.highWaterMu.Unlock()
 	if !slices.Contains(l.unsaved, node) {
 		l.unsaved = append(l.unsaved, node)
 	}

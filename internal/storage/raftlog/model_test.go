@@ -21,9 +21,9 @@ var modelKeys = [...]Key{{1, 1}, {1, 2}, {300, 1}}
 // contents is all that a log promises to keep. It is a value: entries are copied
 // when they change.
 type contents struct {
-	groups    [len(modelKeys)]groupContents
-	witnesses [2]ranges.Witness
-	position  ranges.LogPosition
+	groups     [len(modelKeys)]groupContents
+	highWaters [2]ranges.HighWater
+	position   ranges.LogPosition
 }
 
 type groupContents struct {
@@ -119,11 +119,11 @@ func (m *machine) append(t *rapid.T) {
 
 func (m *machine) change(t *rapid.T) {
 	i, g, want := m.pick(t)
-	switch rapid.SampledFrom([]string{"witness", "reset", "drop"}).Draw(t, "change") {
-	case "witness":
-		node := i % len(m.now.witnesses)
-		m.now.witnesses[node] = ranges.Witness{Process: ranges.ProcessID(m.serial), Position: m.now.position}
-		m.log.SetWitness(ranges.NodeID(node), m.now.witnesses[node])
+	switch rapid.SampledFrom([]string{"high water", "reset", "drop"}).Draw(t, "change") {
+	case "high water":
+		node := i % len(m.now.highWaters)
+		m.now.highWaters[node] = ranges.HighWater{Process: ranges.ProcessID(m.serial), Position: m.now.position}
+		m.log.SetHighWater(ranges.NodeID(node), m.now.highWaters[node])
 		return
 	case "reset":
 		base := replica.Position{Index: rapid.Uint64Range(1, want.last()+5).Draw(t, "base"), Term: want.hard.Term + 1}
@@ -304,8 +304,8 @@ func (m *machine) reopen(t *rapid.T) {
 
 func (m *machine) check(t *rapid.T) {
 	got, total := contents{position: m.log.Position()}, 0
-	for node := range got.witnesses {
-		got.witnesses[node] = m.log.Witness(ranges.NodeID(node))
+	for node := range got.highWaters {
+		got.highWaters[node] = m.log.HighWater(ranges.NodeID(node))
 	}
 	for i, key := range modelKeys {
 		g := m.log.Group(key)

@@ -14,22 +14,22 @@ const (
 	kindReset                      // key, hard state, base: no entries remain
 	kindCheckpoint                 // key, hard state, base: the entries after base remain
 	kindDrop                       // key
-	kindWitness                    // node, process, position
+	kindHighWater                  // node, process, position
 	kindCensus                     // how many groups the log has, at the end of every write
 	kindBurials                    // the owner's count, in every write once it is not zero
 )
 
 // record is the decoded form. Its kind says which fields are set.
 type record struct {
-	kind    kind
-	key     Key
-	hard    HardState
-	base    replica.Position
-	entries []storedEntry
-	node    ranges.NodeID
-	witness ranges.Witness
-	groups  int
-	burials uint64
+	kind      kind
+	key       Key
+	hard      HardState
+	base      replica.Position
+	entries   []storedEntry
+	node      ranges.NodeID
+	highWater ranges.HighWater
+	groups    int
+	burials   uint64
 }
 
 type storedEntry struct {
@@ -63,8 +63,8 @@ func appendBase(buf []byte, k kind, key Key, hs HardState, base replica.Position
 
 func appendDrop(buf []byte, key Key) []byte { return appendKey(buf, kindDrop, key) }
 
-func appendWitness(buf []byte, node ranges.NodeID, w ranges.Witness) []byte {
-	buf = wire.Append(wire.Append(buf, kindWitness), node)
+func appendHighWater(buf []byte, node ranges.NodeID, w ranges.HighWater) []byte {
+	buf = wire.Append(wire.Append(buf, kindHighWater), node)
 	return wire.Append(wire.Append(buf, w.Process), w.Position)
 }
 
@@ -93,10 +93,10 @@ func (rec *record) decode(r *wire.Reader) error {
 		wire.Read(r, &rec.base.Term)
 	case kindDrop:
 		rec.decodeKey(r)
-	case kindWitness:
+	case kindHighWater:
 		wire.Read(r, &rec.node)
-		wire.Read(r, &rec.witness.Process)
-		wire.Read(r, &rec.witness.Position)
+		wire.Read(r, &rec.highWater.Process)
+		wire.Read(r, &rec.highWater.Position)
 	case kindCensus:
 		wire.Read(r, &rec.groups)
 	case kindBurials:

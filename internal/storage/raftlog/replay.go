@@ -31,7 +31,7 @@ func Open(fs vfs.FS, dir string, applied func(Key) uint64, opts Options) (*Log, 
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{opts: opts, files: f, witnesses: map[ranges.NodeID]ranges.Witness{}}
+	l := &Log{opts: opts, files: f, highWaters: map[ranges.NodeID]ranges.HighWater{}}
 	r := replayer{log: l, applied: applied}
 	var tail scanned
 	for id := f.first; id <= f.last; id++ {
@@ -92,7 +92,7 @@ func (l *Log) resume(tail scanned) error {
 		return err
 	}
 	l.torn, l.synced = tail.torn, address{f.last, tail.end + 1}
-	l.unsaved = slices.Sorted(maps.Keys(l.witnesses))
+	l.unsaved = slices.Sorted(maps.Keys(l.highWaters))
 	l.keepBarsUnsaved()
 	l.prepare()
 	return f.sweepLeftovers()
@@ -229,8 +229,8 @@ func (r *replayer) frame(body []byte, end address) error {
 			return err
 		}
 		switch rec.kind {
-		case kindWitness:
-			l.witnesses[rec.node] = rec.witness
+		case kindHighWater:
+			l.highWaters[rec.node] = rec.highWater
 		case kindCensus:
 			r.census = rec.groups
 		case kindBurials:

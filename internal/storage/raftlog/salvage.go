@@ -30,7 +30,7 @@ func Salvage(fs vfs.FS, dir string, applied map[Key]replica.Position) (map[Key]R
 	}
 	// The manifest may be what is damaged. Segments that it had dropped do no harm.
 	f.first, f.last = slices.Min(ids), slices.Max(ids)
-	l := &Log{files: f, witnesses: map[ranges.NodeID]ranges.Witness{}}
+	l := &Log{files: f, highWaters: map[ranges.NodeID]ranges.HighWater{}}
 	runs := map[Key]Run{}
 	collect := func() {
 		for _, g := range l.groups {

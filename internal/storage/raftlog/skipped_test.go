@@ -13,7 +13,7 @@ func TestABarOutlastsTheWriteThatRecordedIt(t *testing.T) {
 	for _, restart := range []bool{false, true} {
 		fs := vfs.NewMem()
 		l := open(t, fs, Options{})
-		l.SetWitness(3, ranges.Barred)
+		l.SetHighWater(3, ranges.Barred)
 		add(l.Group(one), 1, 700)
 		flush(t, l)
 		at := onDisk(l.Group(one).slot(1).address) + 600
@@ -26,8 +26,8 @@ func TestABarOutlastsTheWriteThatRecordedIt(t *testing.T) {
 		edit(t, fs, l.files.segment(1), smudge(at))
 		l, err := Open(fs, dir, everything, Options{Expected: []Key{one}})
 		must(t, err)
-		if l.Skipped() != 1 || l.Witness(3) != ranges.Barred {
-			t.Errorf("restart %t: with %d writes skipped, the lost node's witness is %v", restart, l.Skipped(), l.Witness(3))
+		if l.Skipped() != 1 || l.HighWater(3) != ranges.Barred {
+			t.Errorf("restart %t: with %d writes skipped, the lost node's high-water mark is %v", restart, l.Skipped(), l.HighWater(3))
 		}
 	}
 }

@@ -58,7 +58,7 @@ func (l *Log) Truncate(keepBytes int64, keepEntries int, durable func(Key) uint6
 	for i, g := range l.groups {
 		g.checkpoint(w, safe[i])
 	}
-	l.unsaved = slices.Sorted(maps.Keys(l.witnesses))
+	l.unsaved = slices.Sorted(maps.Keys(l.highWaters))
 }
 
 // affordable returns how many of the oldest n segments can go for at most a

@@ -63,7 +63,7 @@ func (l *Log) StartWrite() *Write {
 	}
 	w := l.next
 	for _, node := range l.unsaved {
-		w.frame = appendWitness(w.frame, node, l.witnesses[node])
+		w.frame = appendHighWater(w.frame, node, l.highWaters[node])
 	}
 	l.keepBarsUnsaved()
 	if l.burials > 0 {
@@ -84,7 +84,7 @@ func (l *Log) StartWrite() *Write {
 // keepBarsUnsaved has every write repeat the bars. Replay skips a damaged write only if a later
 // one is sound, so no bar is lost with it. Nothing else would ever record that bar again.
 func (l *Log) keepBarsUnsaved() {
-	l.unsaved = slices.DeleteFunc(l.unsaved, func(node ranges.NodeID) bool { return l.witnesses[node] != ranges.Barred })
+	l.unsaved = slices.DeleteFunc(l.unsaved, func(node ranges.NodeID) bool { return l.highWaters[node] != ranges.Barred })
 }
 
 // Position returns the log's position once the write is durable.

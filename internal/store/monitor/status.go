@@ -30,7 +30,7 @@ func (s *Service) PublishStatus() {
 	s.repairer.Describe(status)
 	status.Version = s.loop.Version.Active()
 	status.Waiting = s.replicas.AwaitingProof()
-	status.HeldReads = s.server.Witnesses.Total.Load()
+	status.HeldReads = s.server.ClockPeers.Total.Load()
 	status.LogBytes, _ = s.loop.Log.Size()
 	heard := false
 	for _, l := range s.peers.Links {

@@ -76,7 +76,7 @@ func (s *Set) hear(l *Link, h *health.Header, a Arrival) bool {
 	if !l.Hear(h, a.at, s.loop.Process) {
 		return false
 	}
-	s.witness(l, h)
+	s.noteHighWater(l, h)
 	if h.EchoProcess == s.loop.Process {
 		l.measureLag()
 		l.CatchUp.sent.land(h.Echo)
@@ -107,7 +107,7 @@ func (s *Set) SendFrames() (next clock.Mono) {
 func (s *Set) sendFrame(l *Link) {
 	h := health.Header{
 		Process: s.loop.Process, Sent: s.loop.Now, Progress: s.Self.Disk.Progress(), Pace: s.Self.Disk.Latest(),
-		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), Witness: s.loop.Log.Witness(l.Node),
+		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), HighWater: s.loop.Log.HighWater(l.Node),
 		Strain: s.Hooks.Strain(), Work: s.workToReport(l),
 	}
 	l.Echo(&h)

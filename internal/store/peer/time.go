@@ -15,9 +15,9 @@ type TimeFrame struct {
 	// requests may have been sent by the time that a distant peer's reply arrives.
 	Poll bool
 	// Only a reply has the rest.
-	Witness ranges.ProcessID
-	Now     clock.Time
-	// Machine is the witness's. Release 0.2 ends the frame before it, and ignores it.
+	ClockPeer ranges.ProcessID
+	Now       clock.Time
+	// Machine is the clock peer's. Release 0.2 ends the frame before it, and ignores it.
 	Machine clock.Machine
 	// padding is a number of bytes that end a request and its reply, to show that large frames get through.
 	padding int
@@ -26,7 +26,7 @@ type TimeFrame struct {
 // Encode returns a whole frame of the given kind.
 func (f *TimeFrame) Encode(kind byte) []byte {
 	buf := wire.Append(wire.Append(append(make([]byte, 0, 64), kind), f.Asker), f.Number)
-	buf = wire.Append(wire.Append(wire.Append(wire.AppendBool(buf, f.Poll), f.Witness), f.Now.Wall), f.Now.Mono)
+	buf = wire.Append(wire.Append(wire.Append(wire.AppendBool(buf, f.Poll), f.ClockPeer), f.Now.Wall), f.Now.Mono)
 	return append(wire.Append(buf, f.Machine), make([]byte, f.padding)...)
 }
 
@@ -36,7 +36,7 @@ func (f *TimeFrame) Decode(data []byte) error {
 	wire.Read(&r, &f.Asker)
 	wire.Read(&r, &f.Number)
 	f.Poll = r.Bool()
-	wire.Read(&r, &f.Witness)
+	wire.Read(&r, &f.ClockPeer)
 	wire.Read(&r, &f.Now.Wall)
 	wire.Read(&r, &f.Now.Mono)
 	if r.More() {

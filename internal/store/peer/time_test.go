@@ -7,7 +7,7 @@ import (
 )
 
 func FuzzTimeFrame(f *testing.F) {
-	whole := (&TimeFrame{Asker: 1, Number: 2, Witness: 3, Now: clock.Time{Wall: 4, Mono: 5}, Machine: 6}).Encode(TimeReplyFrame)[1:]
+	whole := (&TimeFrame{Asker: 1, Number: 2, ClockPeer: 3, Now: clock.Time{Wall: 4, Mono: 5}, Machine: 6}).Encode(TimeReplyFrame)[1:]
 	f.Add(whole)
 	f.Add(whole[:len(whole)-1])
 	f.Fuzz(func(t *testing.T, data []byte) {

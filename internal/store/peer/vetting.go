@@ -48,8 +48,8 @@ func (s *Set) Started() ranges.LogPosition { return s.Self.startPosition }
 // Synced returns a position that the log has durably reached, which is a tick old, or zero.
 func (s *Set) Synced() ranges.LogPosition { return ranges.LogPosition(s.Self.synced.Load()) }
 
-// Witness returns the furthest that this node has seen a peer's log reach.
-func (s *Set) Witness(peer ranges.NodeID) ranges.Witness { return s.loop.Log.Witness(peer) }
+// HighWater returns the furthest that this node has seen a peer's log reach.
+func (s *Set) HighWater(peer ranges.NodeID) ranges.HighWater { return s.loop.Log.HighWater(peer) }
 
 // vet decides when a node may take part. One that is no copy may at once, since its word counts
 // only where it is proved. So may a copy that an operator has confirmed.
@@ -68,7 +68,7 @@ func (s *Set) vet() {
 	copied := s.loop.Copied && !s.Claims.Own.Confirmed
 	awaits := func(missing func(*Link) bool) bool {
 		return slices.ContainsFunc(s.Links, func(l *Link) bool {
-			return l.Shared > 0 && missing(l) && s.loop.Log.Witness(l.Node) != ranges.Barred && (s.loop.Excused == nil || !s.loop.Excused(l.Node))
+			return l.Shared > 0 && missing(l) && s.loop.Log.HighWater(l.Node) != ranges.Barred && (s.loop.Excused == nil || !s.loop.Excused(l.Node))
 		})
 	}
 	if copied && awaits(func(l *Link) bool { return l.LatestAt == 0 }) {
@@ -86,10 +86,10 @@ func (s *Set) vet() {
 		return
 	}
 	me.confirmed = !awaits(func(l *Link) bool {
-		return l.Latest.Flags&health.Unproved == 0 && l.Latest.Witness.Process != s.loop.Process
+		return l.Latest.Flags&health.Unproved == 0 && l.Latest.HighWater.Process != s.loop.Process
 	})
 	me.Claiming = copied && awaits(func(l *Link) bool {
-		return l.Latest.Witness.Process != s.loop.Process || s.loop.Log.Witness(l.Node).Process != l.Latest.Process
+		return l.Latest.HighWater.Process != s.loop.Process || s.loop.Log.HighWater(l.Node).Process != l.Latest.Process
 	})
 	if me.Claiming {
 		return
@@ -98,12 +98,12 @@ func (s *Set) vet() {
 	s.Hooks.Replicas.Vetted()
 }
 
-// witness remembers how far a peer has written. One unproved copy does so for another only once its
+// noteHighWater remembers how far a peer has written. One unproved copy does so for another only once its
 // other peers have witnessed it. Until then it may be old, and stand in for an original that is the
 // only node to have seen the other's original write.
-func (s *Set) witness(l *Link, h *health.Header) {
+func (s *Set) noteHighWater(l *Link, h *health.Header) {
 	if !s.loop.Copied || s.Self.Vetted || s.Self.confirmed || h.Flags&health.Unproved == 0 {
-		s.loop.Log.SetWitness(l.Node, health.Witnessed(s.loop.Log.Witness(l.Node), h))
+		s.loop.Log.SetHighWater(l.Node, health.NextHighWater(s.loop.Log.HighWater(l.Node), h))
 	}
 }
 
@@ -121,16 +121,16 @@ func (s *Set) takesPart() bool { return s.Self.Vetted && s.loop.Log.Position() >
 // bothCurrent reports whether this node and a frame's sender each have all that the other
 // has seen it write. If this node does not, the store stops.
 func (s *Set) bothCurrent(l *Link, h *health.Header) bool {
-	if health.RolledBack(s.loop.Process, s.Self.startPosition, h.Witness) {
-		s.loop.Fail(fmt.Errorf("%w: its log ended at write %d, and node %d saw write %d", loop.ErrOldDisk, s.Self.startPosition, l.Node, h.Witness.Position))
+	if health.RolledBack(s.loop.Process, s.Self.startPosition, h.HighWater) {
+		s.loop.Fail(fmt.Errorf("%w: its log ended at write %d, and node %d saw write %d", loop.ErrOldDisk, s.Self.startPosition, l.Node, h.HighWater.Position))
 		return false
 	}
-	witness := s.loop.Log.Witness(l.Node)
-	if !health.RolledBack(h.Process, h.Started, witness) {
+	highWater := s.loop.Log.HighWater(l.Node)
+	if !health.RolledBack(h.Process, h.Started, highWater) {
 		return true
 	}
 	// Our next frame tells it so.
-	if h.Process > witness.Process && l.rolledBack != h.Process {
+	if h.Process > highWater.Process && l.rolledBack != h.Process {
 		l.rolledBack = h.Process
 		if h.Synced > h.Started {
 			s.Hooks.OldDisk(l.Node)

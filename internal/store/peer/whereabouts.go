@@ -23,7 +23,7 @@ type Whereabouts struct {
 }
 
 // Elsewhere reports whether a peer is known to be on another machine. A node of release 0.2 names
-// none, and is trusted as that release trusts it: as a witness, and under any stamp.
+// none, and is trusted as that release trusts it: as a clock peer, and under any stamp.
 func Elsewhere(theirs, ours clock.Machine) bool { return theirs != 0 && theirs != ours }
 
 // learn takes a process's answer.
@@ -52,8 +52,8 @@ func (s *Set) AskWhereabouts() {
 // HearWhereabouts takes the reply to such a request, on the network's goroutine.
 func (s *Set) HearWhereabouts(from ranges.NodeID, reply *TimeFrame) {
 	s.loop.Post(func() {
-		if l := s.Links.Find(from); l != nil && l.Latest.Process == reply.Witness {
-			l.Whereabouts.learn(reply.Witness, reply.Machine, s.loop.Machine)
+		if l := s.Links.Find(from); l != nil && l.Latest.Process == reply.ClockPeer {
+			l.Whereabouts.learn(reply.ClockPeer, reply.Machine, s.loop.Machine)
 		}
 	}, nil)
 }

@@ -50,9 +50,9 @@ func (s *Service) Bar(ctx context.Context, nodes []ranges.NodeID) error {
 			return
 		}
 		for _, node := range nodes {
-			s.loop.Log.SetWitness(node, ranges.Barred)
+			s.loop.Log.SetHighWater(node, ranges.Barred)
 		}
-		// A write may be under way, and witnesses are saved with the one after.
+		// A write may be under way, and high-water marks are saved with the one after.
 		saved := s.loop.Log.Position() + 2
 		var await func()
 		await = func() {

@@ -252,7 +252,7 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 			}
 		}}, others)
 	}
-	witness, ok := r.chooseWitness(others)
+	follower, ok := r.nearestCaughtUp(others)
 	if !ok {
 		withAll(true)
 		return
@@ -267,11 +267,11 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 		default:
 			withAll(len(c.result.Differed) == 0)
 		}
-	}}, []ranges.Replica{witness})
+	}}, []ranges.Replica{follower})
 }
 
-// chooseWitness returns the nearest of a leader's caught-up followers among the given ones.
-func (r *Upkeep) chooseWitness(among []ranges.Replica) (nearest ranges.Replica, ok bool) {
+// nearestCaughtUp returns the nearest of a leader's caught-up followers among the given ones.
+func (r *Upkeep) nearestCaughtUp(among []ranges.Replica) (nearest ranges.Replica, ok bool) {
 	if r.LeaderState == nil {
 		return nearest, false
 	}

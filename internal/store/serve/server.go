@@ -29,8 +29,8 @@ type Server struct {
 	// Evaluated are for the loop to propose, and are in the order of evaluation for each pipeline.
 	Evaluated loop.Queue[*Evaluated]
 
-	Counts    Counts
-	Witnesses Witnesses
+	Counts     Counts
+	ClockPeers ClockPeers
 	// Locks has the transactions of the ranges that are led here. The node must tend it.
 	Locks participant.Set
 	// SomeEpochs means that the node knows of some key that is in a recovery epoch.

@@ -85,7 +85,7 @@ func (d *directory) current() health.Start {
 
 func (d *directory) party(peer int) health.Party {
 	saw := d.saw[peer%maxNodes]
-	return health.Party{History: d.starts(), Saw: ranges.Witness{Process: ranges.ProcessID(saw.process), Position: ranges.LogPosition(saw.position)}}
+	return health.Party{History: d.starts(), Saw: ranges.HighWater{Process: ranges.ProcessID(saw.process), Position: ranges.LogPosition(saw.position)}}
 }
 
 func (s *machines) start(d *directory) {
@@ -320,7 +320,7 @@ func (m Directories) hear(s *machines, to, from int) (wrong string) {
 	if sender.unproved && !m.mayVouch(receiver, to) {
 		header.Synced = header.Started
 	}
-	saw := health.Witnessed(receiver.party(from).Saw, &header)
+	saw := health.NextHighWater(receiver.party(from).Saw, &header)
 	receiver.saw[node] = point{uint8(saw.Process), uint8(saw.Position)}
 
 	if sender.unproved {

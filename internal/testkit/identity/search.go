@@ -2,8 +2,8 @@
 // in, by visiting every state of two small models. Each rule can be left out, so that a
 // test can show it to be needed. docs/identity.md states the rules.
 //
-// Histories and witnesses are judged by the product's own functions. Calls are atomic,
-// a witness is never lost, and there is no Raft: a write stands for a vote or an entry.
+// Histories and high-water marks are judged by the product's own functions. Calls are atomic,
+// a mark is never lost, and there is no Raft: a write stands for a vote or an entry.
 package identity
 
 import (

@@ -48,7 +48,7 @@ const (
 
 // Frozen follows one read at a holder whose clocks may both miss any tick. Model shows that
 // some voter is in both the holder's majority and the rival's, so Frozen has only that one.
-// The stamper stands for a client, a forwarding node or a witness.
+// The stamper stands for a client, a forwarding node or a clock peer.
 type Frozen struct {
 	Without StampRule
 	// StamperFreezes lets the stamper's clock miss any tick too.

@@ -49,7 +49,7 @@ type clash int
 const (
 	// Two that touch disks could take a majority's data between them.
 	ofDisks clash = iota + 1
-	// Nothing can tell that a holder and its witness were both frozen, and a node whose
+	// Nothing can tell that a holder and its clock peer were both frozen, and a node whose
 	// monotonic clock stops lists leases by its wall clock.
 	ofClocks
 )

@@ -74,7 +74,7 @@ func TestNoRoundRisksAMajoritysData(t *testing.T) {
 					t.Fatalf("seed %d: %v breaks both clocks of one node", seed, p)
 				}
 				if st.kind == "freeze-machine" && slices.ContainsFunc(p.strikes, func(other strike) bool { return other.kind == "freeze" }) {
-					t.Fatalf("seed %d: %v may freeze a holder with its witness", seed, p)
+					t.Fatalf("seed %d: %v may freeze a holder with its clock peer", seed, p)
 				}
 				if st.kind == "late-mount" || st.kind == "bad-tables" {
 					harmed = append(harmed, st.victims[0])

@@ -22,25 +22,25 @@ const (
 	// reply. It spares them a second round trip when the nearest peer is in another region.
 	askGap = time.Millisecond
 	// candidates is how many peers each tick's first request goes to. The quickest of them
-	// gets the rest, so a witness that fails holds reads up for no more than a tick.
+	// gets the rest, so a clock peer that fails holds reads up for no more than a tick.
 	candidates = 3
 	// MaxHeldBytes bounds the responses that wait, each counted with heldOverhead.
 	MaxHeldBytes = 128 << 20
 	heldOverhead = 512
 )
 
-// Witnesses stamps the reads that came with no stamp, or with one that did not count.
+// ClockPeers stamps the reads that came with no stamp, or with one that did not count.
 //
 // Such a read has already run, and its response is held. The node asks a peer for the time,
 // and the reply, set against that peer's earlier frames, is a stamp made after the read
 // began. Neither node's loop takes part, so the cost is one round trip for each batch.
-type Witnesses struct {
+type ClockPeers struct {
 	// Total counts the reads that have been held.
 	Total atomic.Uint64
 
 	// mu is never held while sending or answering.
 	mu    sync.Mutex
-	peers map[ranges.NodeID]*witness
+	peers map[ranges.NodeID]*clockPeer
 	// nearest has the candidates, and Chosen is the first to reply in this tick, or zero.
 	nearest []ranges.NodeID
 	Chosen  ranges.NodeID
@@ -57,8 +57,8 @@ type Witnesses struct {
 	stopped       bool
 }
 
-// witness is the samples of this process's clock against one peer process's.
-type witness struct {
+// clock peer is the samples of this process's clock against one peer process's.
+type clockPeer struct {
 	process ranges.ProcessID
 	samples stamp.Samples
 }
@@ -73,15 +73,15 @@ type heldRead struct {
 }
 
 // Sample learns from a peer's header, which was written before it arrived.
-func (w *Witnesses) Sample(node ranges.NodeID, h *health.Header, arrived clock.Mono) {
+func (w *ClockPeers) Sample(node ranges.NodeID, h *health.Header, arrived clock.Mono) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	remote := w.peers[node]
 	if remote == nil || remote.process != h.Process {
 		if w.peers == nil {
-			w.peers = make(map[ranges.NodeID]*witness)
+			w.peers = make(map[ranges.NodeID]*clockPeer)
 		}
-		remote = &witness{process: h.Process}
+		remote = &clockPeer{process: h.Process}
 		w.peers[node] = remote
 	}
 	if remote.samples.Due(h.Sent.Mono) {
@@ -90,7 +90,7 @@ func (w *Witnesses) Sample(node ranges.NodeID, h *health.Header, arrived clock.M
 }
 
 // ask starts a request. The caller holds the lock.
-func (w *Witnesses) ask(now clock.Mono) peer.TimeRequest {
+func (w *ClockPeers) ask(now clock.Mono) peer.TimeRequest {
 	w.asked, w.askedAt = w.asked+1, now
 	if w.Chosen != 0 {
 		return peer.TimeRequest{Number: w.asked, To: []ranges.NodeID{w.Chosen}}
@@ -100,7 +100,7 @@ func (w *Witnesses) ask(now clock.Mono) peer.TimeRequest {
 
 // hold keeps a read's response until a peer's clock has cleared it.
 func (s *Server) hold(read finishedRead) {
-	w, now := &s.Witnesses, s.loop.Clock.Now().Mono
+	w, now := &s.ClockPeers, s.loop.Clock.Now().Mono
 	h := heldRead{finishedRead: read, size: read.resp.SizeVT() + heldOverhead, deadline: now.Add(MaxPark)}
 	var request peer.TimeRequest
 	w.mu.Lock()
@@ -131,7 +131,7 @@ func (s *Server) DeliverTime(from ranges.NodeID, kind byte, data []byte) {
 	case f.Decode(data) != nil:
 		s.loop.Post(func() { s.loop.Counters.BadFrames++ }, nil)
 	case kind == peer.TimeRequestFrame:
-		f.Witness, f.Now, f.Machine = s.loop.Process, s.loop.Clock.Now(), s.loop.Machine
+		f.ClockPeer, f.Now, f.Machine = s.loop.Process, s.loop.Clock.Now(), s.loop.Machine
 		s.loop.Network.Send(from, f.Encode(peer.TimeReplyFrame))
 	case f.Asker != s.loop.Process:
 	case f.Number == 0:
@@ -143,7 +143,7 @@ func (s *Server) DeliverTime(from ranges.NodeID, kind byte, data []byte) {
 
 // hearTime answers the reads that a reply clears.
 func (s *Server) hearTime(from ranges.NodeID, reply *peer.TimeFrame) {
-	reads, stamps, next := s.Witnesses.take(from, reply, s.loop.Clock.Now().Mono)
+	reads, stamps, next := s.ClockPeers.take(from, reply, s.loop.Clock.Now().Mono)
 	s.peers.AskTime(next)
 	for i := range stamps {
 		stamps[i].Local = reply.Machine == s.loop.Machine
@@ -160,11 +160,11 @@ func (s *Server) hearTime(from ranges.NodeID, reply *peer.TimeFrame) {
 
 // take removes the reads that arrived before the reply's request was sent. It returns them
 // with the stamps that the reply makes, and a request for the reads that have come since.
-func (w *Witnesses) take(from ranges.NodeID, reply *peer.TimeFrame, now clock.Mono) (reads []heldRead, stamps []stamp.Stamp, next peer.TimeRequest) {
+func (w *ClockPeers) take(from ranges.NodeID, reply *peer.TimeFrame, now clock.Mono) (reads []heldRead, stamps []stamp.Stamp, next peer.TimeRequest) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	remote := w.peers[from]
-	if remote == nil || remote.process != reply.Witness || reply.Number > w.asked {
+	if remote == nil || remote.process != reply.ClockPeer || reply.Number > w.asked {
 		return nil, nil, next
 	}
 	if reply.Poll && reply.Number > w.replied {
@@ -202,7 +202,7 @@ func (s *Server) keepDoubted(reads []heldRead) {
 	if len(reads) == 0 {
 		return
 	}
-	w, reads := &s.Witnesses, s.restartLapsed(reads)
+	w, reads := &s.ClockPeers, s.restartLapsed(reads)
 	w.mu.Lock()
 	stopped := w.stopped
 	if !stopped {
@@ -239,10 +239,10 @@ func refuseHeld(reads []heldRead, why string) {
 	}
 }
 
-// PollWitnesses runs on each tick. It chooses the candidates afresh, and asks them all on
+// PollClockPeers runs on each tick. It chooses the candidates afresh, and asks them all on
 // behalf of any reads that are still held.
-func (s *Server) PollWitnesses() {
-	w, now := &s.Witnesses, s.loop.Now.Mono
+func (s *Server) PollClockPeers() {
+	w, now := &s.ClockPeers, s.loop.Now.Mono
 	s.peers.AskWhereabouts()
 	// A peer that has missed its heartbeats is probably down, however near it was.
 	distance := func(l *peer.Link) time.Duration { return l.RoundTrip + max(now.Sub(l.LatestAt)-peer.RedirectQuiet, 0) }
@@ -294,7 +294,7 @@ func (s *Server) PollWitnesses() {
 }
 
 // Stop refuses every read that is held, and all later ones.
-func (w *Witnesses) Stop() {
+func (w *ClockPeers) Stop() {
 	w.mu.Lock()
 	reads := slices.Concat(w.held, w.doubted)
 	w.held, w.doubted, w.stopped = nil, nil, true

@@ -23,7 +23,7 @@ func (n *node) stampedGet(sample *api.ClockSample, elapsed time.Duration) **api.
 	return answer
 }
 
-func TestStampSparesAReadTheWitness(t *testing.T) {
+func TestStampSparesAReadTheClockPeer(t *testing.T) {
 	const age = time.Second
 	for _, tc := range []struct {
 		name    string
@@ -88,10 +88,10 @@ func TestReplyClearsOnlyTheReadsThatCameBeforeItsRequest(t *testing.T) {
 
 func TestReplyThatProvesNothingClearsNoRead(t *testing.T) {
 	for name, change := range map[string]func(*peer.TimeFrame){
-		"to an earlier process":      func(f *peer.TimeFrame) { f.Asker-- },
-		"from a restarted witness":   func(f *peer.TimeFrame) { f.Witness++ },
-		"to a request not yet made":  func(f *peer.TimeFrame) { f.Number++ },
-		"from a second after a thaw": func(f *peer.TimeFrame) { f.Now = f.Now.Add(time.Second) },
+		"to an earlier process":       func(f *peer.TimeFrame) { f.Asker-- },
+		"from a restarted clock peer": func(f *peer.TimeFrame) { f.ClockPeer++ },
+		"to a request not yet made":   func(f *peer.TimeFrame) { f.Number++ },
+		"from a second after a thaw":  func(f *peer.TimeFrame) { f.Now = f.Now.Add(time.Second) },
 	} {
 		c, holder, replies := withheldReplies(t)
 		answer := holder.get("k")
@@ -100,20 +100,20 @@ func TestReplyThatProvesNothingClearsNoRead(t *testing.T) {
 		change(&reply)
 		holder.Deliver(c.other(holder).loop.Node, reply.Encode(peer.TimeReplyFrame))
 		c.await("an answer", func() bool { return *answer != nil })
-		if (*answer).Error.GetCode() != api.Code_CODE_UNAVAILABLE || holder.Server.Witnesses.Bytes != 0 {
-			t.Errorf("a reply %s: the read got %v, and %d bytes are still held", name, *answer, holder.Server.Witnesses.Bytes)
+		if (*answer).Error.GetCode() != api.Code_CODE_UNAVAILABLE || holder.Server.ClockPeers.Bytes != 0 {
+			t.Errorf("a reply %s: the read got %v, and %d bytes are still held", name, *answer, holder.Server.ClockPeers.Bytes)
 		}
 	}
 }
 
 func TestHeldReadsAreBoundedAndEndWithTheStore(t *testing.T) {
 	_, holder, _ := withheldReplies(t)
-	holder.Server.Witnesses.Bytes = serve.MaxHeldBytes - 1
+	holder.Server.ClockPeers.Bytes = serve.MaxHeldBytes - 1
 	last, tooMany := holder.get("k"), holder.get("k")
 	if *last != nil || (*tooMany).GetError().GetCode() != api.Code_CODE_OVERLOADED {
 		t.Errorf("at the limit, reads got %v and %v", *last, *tooMany)
 	}
-	holder.Server.Witnesses.Stop()
+	holder.Server.ClockPeers.Stop()
 	for _, answer := range []**api.Response{last, holder.get("k")} {
 		if (*answer).GetError().GetCode() != api.Code_CODE_UNAVAILABLE {
 			t.Errorf("a stopped store answers %v", *answer)
@@ -123,7 +123,7 @@ func TestHeldReadsAreBoundedAndEndWithTheStore(t *testing.T) {
 
 // The nearest peer may be in a far region. A reply then arrives after later requests have
 // gone out, and after its reads have waited for a whole tick.
-func TestDistantWitnessClearsEveryRead(t *testing.T) {
+func TestDistantClockPeerClearsEveryRead(t *testing.T) {
 	for _, tc := range []struct {
 		trip time.Duration
 		// doubt is for how long the replies prove nothing.
