@@ -22,8 +22,8 @@ func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
 }
 
 func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
-	if m.Kind == consensus.Aside {
-		s.receiveAside(m, from)
+	if m.Kind == consensus.OutOfBand {
+		s.receiveOutOfBand(m, from)
 		return
 	}
 	r := s.Replicas.Get(m.Range)
@@ -52,16 +52,16 @@ func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
 	}
 }
 
-func (s *Store) receiveAside(m *consensus.Message, from *peer.Link) {
+func (s *Store) receiveOutOfBand(m *consensus.Message, from *peer.Link) {
 	// The entry that it is about may have come earlier in this very frame.
 	s.loop.Host.Process()
 	r := s.Replicas.Get(m.Range)
 	if r != nil && r.Self != m.To {
 		r = nil
 	}
-	index, data := m.Aside()
-	sender := s.Peers.Correspondent(from.Node, r != nil && r.State.Desc.System(), m.Notice(consensus.Aside))
-	a := &peer.Aside{Sender: sender, Index: index, Body: wire.NewReader(data)}
+	index, data := m.OutOfBand()
+	sender := s.Peers.Correspondent(from.Node, r != nil && r.State.Desc.System(), m.Notice(consensus.OutOfBand))
+	a := &peer.OutOfBand{Sender: sender, Index: index, Body: wire.NewReader(data)}
 	var about peer.Topic
 	wire.Read(&a.Body, &about)
 	switch about {
@@ -70,7 +70,7 @@ func (s *Store) receiveAside(m *consensus.Message, from *peer.Link) {
 	case peer.EpochTopic:
 		s.Lifecycle.HearEpoch(a)
 	default:
-		s.Repairer.HearAside(about, a, r)
+		s.Repairer.HearOutOfBand(about, a, r)
 	}
 }
 

@@ -42,8 +42,8 @@ const (
 	// Answer says that after Wait, About will count none of the sender's promises. Its Term
 	// is the question's.
 	Answer
-	// Aside carries the owner's own data, which may be about the entry at some index.
-	Aside
+	// OutOfBand carries the owner's own data, which may be about the entry at some index.
+	OutOfBand
 	// Relay passes a leader's entries from one follower to another.
 	Relay
 )
@@ -106,7 +106,7 @@ type Message struct {
 	reject                       bool
 	index, logTerm, commit, hint uint64
 	entries                      []pb.Entry
-	aside                        []byte
+	outOfBand                    []byte
 }
 
 // LeftTermsBelow returns a term below which the sender will never lead again, or
@@ -115,18 +115,18 @@ func (m *Message) LeftTermsBelow() uint64 {
 	switch m.Kind {
 	case Resign:
 		return m.Term + 1
-	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, Aside:
+	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, OutOfBand:
 		return 0 // A pre-vote or an answer names a term that the sender need not have reached.
 	default:
 		return m.Term
 	}
 }
 
-// SetAside gives an Aside its content.
-func (m *Message) SetAside(index uint64, data []byte) { m.index, m.aside = index, data }
+// SetOutOfBand gives an OutOfBand message its content.
+func (m *Message) SetOutOfBand(index uint64, data []byte) { m.index, m.outOfBand = index, data }
 
-// Aside returns what SetAside was given.
-func (m *Message) Aside() (index uint64, data []byte) { return m.index, m.aside }
+// OutOfBand returns what SetOutOfBand was given.
+func (m *Message) OutOfBand() (index uint64, data []byte) { return m.index, m.outOfBand }
 
 // AwaitsAnswer reports whether m's sender should be told if its receiver is not there.
 func (m *Message) AwaitsAnswer() bool { return m.Kind == Append || m.Kind == Ping || m.Kind == PreVote }
@@ -180,8 +180,8 @@ func (m *Message) Encode(buf []byte) []byte {
 	if m.Kind.hasSubject() {
 		return wire.Append(wire.Append(wire.Append(buf, m.About.Node), m.About.Process), m.Wait)
 	}
-	if m.Kind == Aside {
-		return wire.AppendBytes(buf, m.aside)
+	if m.Kind == OutOfBand {
+		return wire.AppendBytes(buf, m.outOfBand)
 	}
 	if !m.Kind.hasEntries() {
 		return buf
@@ -236,8 +236,8 @@ func (m *Message) Decode(r *wire.Reader) error {
 		wire.Read(r, &m.About.Process)
 		wire.Read(r, &m.Wait)
 	}
-	if m.Kind == Aside {
-		m.aside = r.Bytes()
+	if m.Kind == OutOfBand {
+		m.outOfBand = r.Bytes()
 	}
 	if m.Kind.hasEntries() {
 		m.entries = make([]pb.Entry, r.Count())

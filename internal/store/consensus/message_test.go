@@ -60,8 +60,8 @@ func FuzzMessage(f *testing.F) {
 			m.reject, m.hint = true, 8
 		case Vote, Question, Answer:
 			m.About, m.Wait = support.Subject{Node: 3, Process: 6}, support.MaxLength
-		case Aside:
-			m.SetAside(10, []byte("lookups"))
+		case OutOfBand:
+			m.SetOutOfBand(10, []byte("lookups"))
 		default:
 		}
 		for _, m.RecoveryEpoch = range []ranges.RecoveryEpoch{0, 1 << 50} {

@@ -144,7 +144,7 @@ func (s *Service) MeetEpoch(r *replicas.Replica, m *consensus.Message, from *pee
 	if !m.AwaitsAnswer() && m.Kind != consensus.Vote && m.Kind != consensus.TakeOver {
 		return true
 	}
-	sendEpoch(s.peers.Correspondent(from.Node, desc.System(), m.Notice(consensus.Aside)), desc.EpochSpan())
+	sendEpoch(s.peers.Correspondent(from.Node, desc.System(), m.Notice(consensus.OutOfBand)), desc.EpochSpan())
 	return false
 }
 
@@ -159,7 +159,7 @@ func sendEpoch(c peer.Correspondent, e ranges.EpochSpan) {
 }
 
 // HearEpoch takes a peer's news of a higher recovery epoch.
-func (s *Service) HearEpoch(a *peer.Aside) {
+func (s *Service) HearEpoch(a *peer.OutOfBand) {
 	if news := readEpoch(&a.Body); !a.Malformed() {
 		s.LearnEpoch(news)
 		s.EnforceEpochs()

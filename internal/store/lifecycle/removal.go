@@ -255,7 +255,7 @@ func (s *Service) TellRemoved(r *replicas.Replica, gone ranges.Replica) {
 }
 
 // HearRemoved takes a peer's proof that a range has removed its replica on this node.
-func (s *Service) HearRemoved(a *peer.Aside) {
+func (s *Service) HearRemoved(a *peer.OutOfBand) {
 	proof, err := replica.DecodeDescriptor(a.Body.Bytes())
 	births := state.ReadBirths(&a.Body)
 	a.Body.Bool() // Only 0.2 heeds whether the sender has a leader.

@@ -19,7 +19,7 @@ const (
 	TimeReplyFrame
 	// heartbeatFrame is followed by a message of package heartbeat.
 	heartbeatFrame
-	// pieceFrame is an urgent one that has a piece of a parcel before its messages.
+	// pieceFrame is an urgent one that has a piece of a multipart message before its messages.
 	pieceFrame
 )
 

@@ -34,7 +34,7 @@ const (
 //
 // User ranges' messages wait here, not in the network, while too many are on
 // their way. A heartbeat or a system range's message then never queues behind
-// more than the link can carry in a fraction of a second. Large messages go as parcels.
+// more than the link can carry in a fraction of a second. Large messages go as multipart messages.
 type Outbox struct {
 	system []byte
 	// full holds whole chunks of user ranges' messages, which go before filling.
@@ -54,8 +54,8 @@ type Outbox struct {
 	window int
 	flights
 	// sent counts the bytes that have left full and filling.
-	sent    uint64
-	parcels parcels
+	sent      uint64
+	multipart multipartQueue
 	// bareTrip is the shortest round trip since both windows last had only their floors in flight.
 	// Shrinking them cannot shorten it.
 	bareTrip time.Duration
@@ -96,11 +96,11 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 	switch {
 	case system:
 		o.system = m.Encode(o.system)
-	case followsParcels(m.Kind) && o.parcels.of(m.Range) != nil:
-		if full(o.parcels.queued, maxParcelBytes) {
+	case followsMultipart(m.Kind) && o.multipart.of(m.Range) != nil:
+		if full(o.multipart.queued, maxMultipartQueued) {
 			return false
 		}
-		o.parcels.add(m.Range, m.Encode(nil), 0)
+		o.multipart.add(m.Range, m.Encode(nil), 0)
 		return true
 	case full(o.queued, maxQueuedBytes):
 		return false
@@ -109,12 +109,12 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 		if o.filling = m.Encode(o.filling); len(o.filling)-before > largeMessage {
 			large := o.filling[before:]
 			o.filling = slices.Clone(o.filling[:before])
-			if full(o.parcels.queued, maxParcelBytes) {
+			if full(o.multipart.queued, maxMultipartQueued) {
 				return false
 			}
-			o.parcels.add(m.Range, large, o.sent+uint64(o.queued))
+			o.multipart.add(m.Range, large, o.sent+uint64(o.queued))
 			if o.queued > 0 {
-				o.priority = consensus.Urgent // The parcel waits for what is here.
+				o.priority = consensus.Urgent // The multipart message waits for what is here.
 			}
 			return true
 		}
@@ -128,12 +128,14 @@ func (o *Outbox) add(m *consensus.Message, system bool) bool {
 }
 
 // Congested reports whether the peer gets messages later than they are sent.
-func (o *Outbox) Congested() bool { return o.queued > o.window || o.parcels.queued > maxParcelBytes/2 }
+func (o *Outbox) Congested() bool {
+	return o.queued > o.window || o.multipart.queued > maxMultipartQueued/2
+}
 
 // due returns when the next frame should go, if that is before the next tick.
 func (o *Outbox) due(now clock.Mono) clock.Mono { return min(o.messagesDue(now), o.pieceDue(now)) }
 
-func (o *Outbox) pieceDue(now clock.Mono) clock.Mono { return o.parcels.due(o.sent, now) }
+func (o *Outbox) pieceDue(now clock.Mono) clock.Mono { return o.multipart.due(o.sent, now) }
 
 func (o *Outbox) messagesDue(now clock.Mono) clock.Mono {
 	switch open := o.queued > 0 && o.flying < o.window; {
@@ -176,13 +178,13 @@ func (o *Outbox) frame(header []byte, now clock.Mono) []byte {
 // echoed notes that the peer has had, or never will have, the frames sent up to then. trip is
 // the round trip that the echo shows, and best the link's with no queue.
 func (o *Outbox) echoed(sent, now clock.Mono, trip, best time.Duration) {
-	atFloor := min(o.window, o.flying) <= chunkBytes && min(o.parcels.window, o.parcels.pieces.flying) <= minParcelWindow
+	atFloor := min(o.window, o.flying) <= chunkBytes && min(o.multipart.window, o.multipart.pieces.flying) <= minMultipartWindow
 	if atFloor || trip < o.bareTrip {
 		o.bareTrip = trip
 	}
 	// Distance must not pass for a queue, or a far peer would be sent one floor's worth in each round trip.
 	harmless := min(o.bareTrip+leastLag, health.UsableTrip)
-	o.parcels.echoed(sent, trip, max(min(best+parcelLag, parcelTrip), harmless))
+	o.multipart.echoed(sent, trip, max(min(best+multipartLag, multipartTrip), harmless))
 	if len(o.list) == 0 || o.list[0].sent > sent {
 		return
 	}

@@ -17,8 +17,8 @@ const then = clock.Mono(time.Hour)
 
 // bulky returns a message of a little over the given size.
 func bulky(id ranges.ID, size int, priority consensus.Priority) *consensus.Message {
-	m := &consensus.Message{Range: id, Kind: consensus.Aside, From: 1, To: 2, Term: 1, Priority: priority}
-	m.SetAside(0, make([]byte, size))
+	m := &consensus.Message{Range: id, Kind: consensus.OutOfBand, From: 1, To: 2, Term: 1, Priority: priority}
+	m.SetOutOfBand(0, make([]byte, size))
 	return m
 }
 

@@ -118,7 +118,7 @@ func (b *borrower) takeOffers() {
 
 // hearAskLoan answers a borrower with this replica's standing, and with what it can lend. The standing changes
 // whenever a stop for those keys moves, and is zero if there is none.
-func (r *Upkeep) hearAskLoan(a *peer.Aside) {
+func (r *Upkeep) hearAskLoan(a *peer.OutOfBand) {
 	s, through := r.service, replica.Position{Index: a.Index}
 	var index uint64
 	wire.Read(&a.Body, &through.Term)
@@ -191,7 +191,7 @@ func (r *Upkeep) hasUnapplied(chosen func(replica.Kind) bool) (some bool) {
 }
 
 // hearLoan takes a peer's answer to a borrower of r's.
-func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.Aside) {
+func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.OutOfBand) {
 	var standing uint64
 	wire.Read(&a.Body, &standing)
 	piece := state.DecodePiece(&a.Body)

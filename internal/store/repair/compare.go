@@ -199,7 +199,7 @@ func (c *comparison) end(err error) {
 	}
 }
 
-func (r *Upkeep) hearSum(a *peer.Aside) {
+func (r *Upkeep) hearSum(a *peer.OutOfBand) {
 	var got answer
 	var reached replica.Position
 	wire.Read(&a.Body, &got.finding)

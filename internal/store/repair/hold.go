@@ -123,7 +123,7 @@ func (r *Upkeep) announce(h *Hold) {
 	}
 }
 
-func (r *Upkeep) hearHold(a *peer.Aside) {
+func (r *Upkeep) hearHold(a *peer.OutOfBand) {
 	var follower ranges.ReplicaID
 	wire.Read(&a.Body, &follower)
 	installed := a.Body.Bool()

@@ -214,7 +214,7 @@ func (v *salvage) fail(err error) {
 }
 
 // hearAskPiece answers a salvage, with an empty piece if it has nothing to give.
-func (s *Service) hearAskPiece(r *Upkeep, a *peer.Aside) {
+func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 	at := replica.Position{Index: a.Index}
 	var serial uint64
 	var wanted dataVersion
@@ -274,7 +274,7 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.Aside) {
 	})
 }
 
-func (r *Upkeep) hearPiece(a *peer.Aside) {
+func (r *Upkeep) hearPiece(a *peer.OutOfBand) {
 	piece := state.DecodePiece(&a.Body)
 	if a.Malformed() || !r.Damaged() {
 		return

@@ -110,8 +110,8 @@ func (s *Service) Abandon() {
 	}
 }
 
-// HearAside takes a message about stored data. to is the replica that it is for, or nil if that is not on this node.
-func (s *Service) HearAside(about peer.Topic, a *peer.Aside, to *replicas.Replica) {
+// HearOutOfBand takes a message about stored data. to is the replica that it is for, or nil if that is not on this node.
+func (s *Service) HearOutOfBand(about peer.Topic, a *peer.OutOfBand, to *replicas.Replica) {
 	switch r := Of(to); {
 	case about == peer.AskSumTopic:
 		s.hearAskSum(r, a)

@@ -112,7 +112,7 @@ func (s *Service) stepPaced() {
 }
 
 // hearAskSum takes a request for the checksum at a committed entry.
-func (s *Service) hearAskSum(r *Upkeep, a *peer.Aside) {
+func (s *Service) hearAskSum(r *Upkeep, a *peer.OutOfBand) {
 	at := replica.Position{Index: a.Index}
 	wire.Read(&a.Body, &at.Term)
 	paced := a.Body.Bool()

@@ -118,7 +118,7 @@ func (s *Set) PieceReceived(id ranges.ID, from ranges.NodeID) {
 }
 
 // carriedUntil returns how long the range does not count as stuck, because its renewals wait
-// behind a parcel that is moving. A new leader would only begin to send it again. The lease
+// behind a multipart message that is moving. A new leader would only begin to send it again. The lease
 // itself still runs out, so this has no bearing on who may serve.
 func (r *Replica) carriedUntil() clock.Mono {
 	if r.Keeping.pieceAt == 0 {

@@ -350,11 +350,11 @@ func (r *Replica) DescriptorChanged() {
 	}
 }
 
-// Correspondent returns what it takes to send an aside to another of the range's replicas.
+// Correspondent returns what it takes to send an out-of-band message to another of the range's replicas.
 func (r *Replica) Correspondent(to ranges.Replica) peer.Correspondent {
 	desc := r.State.Desc
 	return r.Set.Peers.Correspondent(to.Node, desc.System(), consensus.Message{
-		Range: desc.ID, Kind: consensus.Aside, From: r.Self, To: to.ID, Term: r.Group.Standing().Term,
+		Range: desc.ID, Kind: consensus.OutOfBand, From: r.Self, To: to.ID, Term: r.Group.Standing().Term,
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
-// Topic is the first field of a consensus.Aside, by which replicas talk about their
-// stored data. Any aside may be lost or repeated, so whoever needs an answer asks again.
+// Topic is the first field of a consensus.OutOfBand message, by which replicas talk about their
+// stored data. Any such message may be lost or repeated, so whoever needs an answer asks again.
 // The numbers are the wire format.
 type Topic uint8
 
@@ -36,7 +36,7 @@ const (
 // them as bad frames, and does nothing else.
 const AskLoanTopic, LoanTopic Topic = 12, 13
 
-// Correspondent is another replica, with what it takes to address an aside to it.
+// Correspondent is another replica, with what it takes to address an out-of-band message to it.
 type Correspondent struct {
 	peers  *Set
 	Node   ranges.NodeID
@@ -45,28 +45,28 @@ type Correspondent struct {
 	Envelope consensus.Message
 }
 
-// Send queues an aside behind the range's earlier messages. index is the entry that it is about.
+// Send queues an out-of-band message behind the range's earlier messages. index is the entry that it is about.
 func (c Correspondent) Send(about Topic, index uint64, body []byte) {
 	if l := c.peers.Links.Find(c.Node); l != nil {
 		m := c.Envelope
 		m.Priority = consensus.Urgent
-		m.SetAside(index, append(wire.Append(nil, about), body...))
+		m.SetOutOfBand(index, append(wire.Append(nil, about), body...))
 		l.Enqueue(&m, c.system)
 	}
 }
 
-// Aside is one that has arrived. Its body shares the frame's memory.
-type Aside struct {
+// OutOfBand is an out-of-band message that has arrived. Its body shares the frame's memory.
+type OutOfBand struct {
 	Sender Correspondent
 	Index  uint64
 	Body   wire.Reader
 }
 
 // From returns the replica that sent it.
-func (a *Aside) From() ranges.ReplicaID { return a.Sender.Envelope.To }
+func (a *OutOfBand) From() ranges.ReplicaID { return a.Sender.Envelope.To }
 
 // Malformed reports, and counts, a body that could not be read.
-func (a *Aside) Malformed() bool {
+func (a *OutOfBand) Malformed() bool {
 	if a.Body.Err() != nil {
 		a.Sender.peers.loop.Counters.BadFrames++
 	}

@@ -29,7 +29,7 @@ func TestEachRangesMessagesArriveWholeAndInOrder(t *testing.T) {
 		}
 		send := func(*rapid.T) {
 			if now = now.Add(pieceGap); o.pieceDue(now) <= now {
-				sent := o.parcels.cut(o.sent, now)
+				sent := o.multipart.cut(o.sent, now)
 				var p piece
 				if r := wire.NewReader(sent.encode(nil)); p.decode(&r) != nil {
 					t.Fatal("a piece cannot be read")
@@ -48,19 +48,19 @@ func TestEachRangesMessagesArriveWholeAndInOrder(t *testing.T) {
 				owed[m.Range] = append(owed[m.Range], terms)
 			}
 		}})
-		for o.queued+o.parcels.queued > 0 {
+		for o.queued+o.multipart.queued > 0 {
 			echo(t)
 			send(t)
 		}
 		for id, left := range owed {
 			if len(left) > 0 || len(far) > 0 {
-				t.Fatalf("range %d never got %v, and %d parcels are unfinished", id, left, len(far))
+				t.Fatalf("range %d never got %v, and %d multipart messages are unfinished", id, left, len(far))
 			}
 		}
 	})
 }
 
-func TestOnlyALeadersMessagesWaitForAParcel(t *testing.T) {
+func TestOnlyALeadersMessagesWaitForAMultipartMessage(t *testing.T) {
 	for kind, waits := range map[consensus.Kind]bool{
 		consensus.Append: true, consensus.Ping: true,
 		consensus.AppendReply: false, consensus.PreVote: false, consensus.VoteReply: false, consensus.Resign: false,
@@ -74,7 +74,7 @@ func TestOnlyALeadersMessagesWaitForAParcel(t *testing.T) {
 	}
 }
 
-func TestOnlyTheWholeOfOneParcelIsDelivered(t *testing.T) {
+func TestOnlyTheWholeOfOneMultipartMessageIsDelivered(t *testing.T) {
 	part := func(sum uint64, offset int) piece {
 		return piece{id: 1, sum: sum, size: 3, offset: offset, data: []byte{byte(offset)}}
 	}
@@ -120,13 +120,13 @@ func (l modelLink) drain(o *Outbox, best time.Duration) (took, worst time.Durati
 		free = max(free, now).Add(l.carry(bytes))
 		echoes = append(echoes, echo{now, free.Add(l.trip)})
 	}
-	for ; o.queued+o.flying+o.parcels.queued+o.parcels.pieces.flying > 0; now = now.Add(pieceGap) {
+	for ; o.queued+o.flying+o.multipart.queued+o.multipart.pieces.flying > 0; now = now.Add(pieceGap) {
 		for ; len(echoes) > 0 && echoes[0].arrives <= now; echoes = slices.Delete(echoes, 0, 1) {
 			worst = max(worst, now.Sub(echoes[0].sent))
 			o.echoed(echoes[0].sent, now, now.Sub(echoes[0].sent), best)
 		}
 		if o.pieceDue(now) <= now {
-			send(len(o.parcels.cut(o.sent, now).data))
+			send(len(o.multipart.cut(o.sent, now).data))
 		} else if o.messagesDue(now) <= now {
 			send(len(o.frame(nil, now)))
 		}
@@ -134,11 +134,11 @@ func (l modelLink) drain(o *Outbox, best time.Duration) (took, worst time.Durati
 	return now.Sub(then), worst
 }
 
-func TestAParcelFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
+func TestAMultipartMessageFillsTheLinkAndKeepsItsQueueShort(t *testing.T) {
 	const size = 14 << 20
 	for _, l := range []modelLink{{250e3, 75 * time.Millisecond}, {1e6, 30 * time.Millisecond}, {1e6, 150 * time.Millisecond}, {10e6, 75 * time.Millisecond}} {
 		o := Outbox{window: startWindow}
-		o.parcels.add(1, make([]byte, size), 0)
+		o.multipart.add(1, make([]byte, size), 0)
 		if took, worst := l.drain(&o, l.trip); worst > 375*time.Millisecond || took > l.carry(size)*11/10+8*l.trip {
 			t.Errorf("%+v: it took %v where the link needs %v, and round trips up to %v", l, took, l.carry(size), worst)
 		}

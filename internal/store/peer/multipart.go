@@ -13,36 +13,36 @@ import (
 )
 
 // A large message would hold up every frame behind it for as long as the link takes to carry it,
-// and the peer would take this node for dead. So it goes as a parcel, one piece to a frame, with
+// and the peer would take this node for dead. So it goes as a multipart message, one piece to a frame, with
 // so few pieces on their way that they add little to the round trip.
 const (
 	// largeMessage is more than Raft puts in an append of several entries.
 	largeMessage = 272 << 10
-	// Past maxParcelBytes appends are dropped. It is more than a holder may have uncommitted.
-	maxParcelBytes = 48 << 20
-	// maxParcel lets small messages join the largest, and bounds what a receiver gathers.
-	maxParcel = 64 << 20
+	// Past maxMultipartQueued appends are dropped. It is more than a holder may have uncommitted.
+	maxMultipartQueued = 48 << 20
+	// maxMultipartSize lets small messages join the largest, and bounds what a receiver gathers.
+	maxMultipartSize = 64 << 20
 
-	// The window starts anew after parcelsIdle, since the link may have changed meanwhile.
-	minParcelWindow, startParcelWindow, maxParcelWindow = 32 << 10, 64 << 10, 2 << 20
-	parcelsIdle                                         = time.Second
-	// The window settles where pieces add parcelLag to the round trip, or make it parcelTrip.
+	// The window starts anew after multipartIdle, since the link may have changed meanwhile.
+	minMultipartWindow, startMultipartWindow, maxMultipartWindow = 32 << 10, 64 << 10, 2 << 20
+	multipartIdle                                                = time.Second
+	// The window settles where pieces add multipartLag to the round trip, or make it multipartTrip.
 	// That is short of the round trip at which a near peer gets no more leases.
-	parcelLag  = 100 * time.Millisecond
-	parcelTrip = 250 * time.Millisecond
+	multipartLag  = 100 * time.Millisecond
+	multipartTrip = 250 * time.Millisecond
 	// pieceGap gives each piece a time of its own, by which the peer's echo names it.
 	pieceGap        = time.Millisecond
 	piecesPerWindow = 4
 
-	// A receiver drops a parcel whose pieces have stopped for gatherTimeout.
+	// A receiver drops a multipart message whose pieces have stopped for gatherTimeout.
 	gatherTimeout = 30 * time.Second
 )
 
-// parcels is the large messages that wait for one peer. Other ranges' messages pass them. The
+// multipartQueue holds the large messages that wait for one peer. Other ranges' messages pass them. The
 // same range's appends stay behind, or the follower would reject them and be sent it all again.
-type parcels struct {
+type multipartQueue struct {
 	// turns has the ranges that have any, and the next to send a piece comes first.
-	turns  []*rangeParcels
+	turns  []*rangeMultipart
 	queued int
 
 	window int
@@ -50,14 +50,14 @@ type parcels struct {
 	sentAt clock.Mono
 }
 
-// followsParcels reports whether such a message must stay behind its range's parcels. Votes and
+// followsMultipart reports whether such a message must stay behind its range's multipart messages. Votes and
 // replies need not, and an election must not wait for what an earlier leader was sending.
-func followsParcels(kind consensus.Kind) bool {
-	return kind == consensus.Append || kind == consensus.Ping || kind == consensus.Aside
+func followsMultipart(kind consensus.Kind) bool {
+	return kind == consensus.Append || kind == consensus.Ping || kind == consensus.OutOfBand
 }
 
-// rangeParcels is one range's, in order. Each is one or more whole messages.
-type rangeParcels struct {
+// rangeMultipart is one range's multipart messages, in order. Each holds one or more whole Raft messages.
+type rangeMultipart struct {
 	id ranges.ID
 	// after is how many bytes of ordinary messages the outbox must have sent before these.
 	after   uint64
@@ -67,7 +67,7 @@ type rangeParcels struct {
 	sum    uint64
 }
 
-// piece is part of a parcel. The checksum names the parcel, so that pieces of two are never joined.
+// piece is part of a multipart message. The checksum names the message, so that pieces of two are never joined.
 type piece struct {
 	id           ranges.ID
 	sum          uint64
@@ -85,13 +85,13 @@ func (p *piece) decode(r *wire.Reader) error {
 	wire.Read(r, &p.sum)
 	wire.Read(r, &p.size)
 	wire.Read(r, &p.offset)
-	if p.data = r.Bytes(); p.size > maxParcel || p.offset < 0 || p.offset > p.size || len(p.data) > p.size-p.offset {
+	if p.data = r.Bytes(); p.size > maxMultipartSize || p.offset < 0 || p.offset > p.size || len(p.data) > p.size-p.offset {
 		r.Fail()
 	}
 	return r.Err()
 }
 
-func (q *parcels) of(id ranges.ID) *rangeParcels {
+func (q *multipartQueue) of(id ranges.ID) *rangeMultipart {
 	for _, r := range q.turns {
 		if r.id == id {
 			return r
@@ -101,14 +101,14 @@ func (q *parcels) of(id ranges.ID) *rangeParcels {
 }
 
 // add keeps an encoded message. after counts only if the range has nothing here yet.
-func (q *parcels) add(id ranges.ID, message []byte, after uint64) {
+func (q *multipartQueue) add(id ranges.ID, message []byte, after uint64) {
 	r := q.of(id)
 	if r == nil {
-		r = &rangeParcels{id: id, after: after}
+		r = &rangeMultipart{id: id, after: after}
 		q.turns = append(q.turns, r)
 	}
 	q.queued += len(message)
-	// Small messages share a parcel, or a busy range would need a frame for each.
+	// Small messages share a multipart message, or a busy range would need a frame for each.
 	if last := len(r.waiting) - 1; last > 0 && len(r.waiting[last])+len(message) <= largeMessage {
 		r.waiting[last] = append(r.waiting[last], message...)
 	} else {
@@ -117,12 +117,12 @@ func (q *parcels) add(id ranges.ID, message []byte, after uint64) {
 }
 
 // ready returns the first in turn that follows no unsent message, or -1.
-func (q *parcels) ready(sent uint64) int {
-	return slices.IndexFunc(q.turns, func(r *rangeParcels) bool { return r.after <= sent })
+func (q *multipartQueue) ready(sent uint64) int {
+	return slices.IndexFunc(q.turns, func(r *rangeMultipart) bool { return r.after <= sent })
 }
 
 // due returns when the next piece may go, given the bytes of ordinary messages that have.
-func (q *parcels) due(sent uint64, now clock.Mono) clock.Mono {
+func (q *multipartQueue) due(sent uint64, now clock.Mono) clock.Mono {
 	if q.ready(sent) < 0 || q.pieces.flying > 0 && q.pieces.flying >= q.window {
 		return clock.Never
 	}
@@ -130,20 +130,20 @@ func (q *parcels) due(sent uint64, now clock.Mono) clock.Mono {
 }
 
 // cut returns the next piece, which must be due.
-func (q *parcels) cut(sent uint64, now clock.Mono) piece {
-	if q.window == 0 || q.pieces.flying == 0 && now.Sub(q.sentAt) > parcelsIdle {
-		q.window = startParcelWindow
+func (q *multipartQueue) cut(sent uint64, now clock.Mono) piece {
+	if q.window == 0 || q.pieces.flying == 0 && now.Sub(q.sentAt) > multipartIdle {
+		q.window = startMultipartWindow
 	}
 	turn := q.ready(sent)
 	r := q.turns[turn]
 	q.turns = slices.Delete(q.turns, turn, turn+1)
-	parcel := r.waiting[0]
+	message := r.waiting[0]
 	if r.offset == 0 {
-		r.sum = xxhash.Sum64(parcel)
+		r.sum = xxhash.Sum64(message)
 	}
-	size := min(len(parcel)-r.offset, q.window/piecesPerWindow)
-	p := piece{id: r.id, sum: r.sum, size: len(parcel), offset: r.offset, data: parcel[r.offset:][:size]}
-	if r.offset += size; r.offset == len(parcel) {
+	size := min(len(message)-r.offset, q.window/piecesPerWindow)
+	p := piece{id: r.id, sum: r.sum, size: len(message), offset: r.offset, data: message[r.offset:][:size]}
+	if r.offset += size; r.offset == len(message) {
 		r.waiting, r.offset = slices.Delete(r.waiting, 0, 1), 0
 	}
 	if len(r.waiting) > 0 {
@@ -156,11 +156,11 @@ func (q *parcels) cut(sent uint64, now clock.Mono) piece {
 
 // echoed notes that the peer has had the frames sent up to then. trip is the round trip that the
 // echo shows, and aim the one to settle at. In one round trip the window at most doubles or halves.
-func (q *parcels) echoed(sent clock.Mono, trip, aim time.Duration) {
+func (q *multipartQueue) echoed(sent clock.Mono, trip, aim time.Duration) {
 	landed := q.pieces.land(sent)
-	spare := min(max(aim-trip, -parcelLag/2), parcelLag)
+	spare := min(max(aim-trip, -multipartLag/2), multipartLag)
 	if landed > 0 && (spare < 0 || q.queued > 0) {
-		q.window = min(max(q.window+int(int64(landed)*int64(spare)/int64(parcelLag)), minParcelWindow), maxParcelWindow)
+		q.window = min(max(q.window+int(int64(landed)*int64(spare)/int64(multipartLag)), minMultipartWindow), maxMultipartWindow)
 	}
 }
 
@@ -173,7 +173,7 @@ type gathered struct {
 	at   clock.Mono
 }
 
-// add returns the messages of the parcel that p completes, or nil. A parcel that has lost a piece
+// add returns the content of the multipart message that p completes, or nil. One that has lost a piece
 // is dropped, as a lost frame's messages are. joined reports whether p was of use.
 func (g *gathering) add(p *piece, now clock.Mono) (messages []byte, joined bool) {
 	if *g == nil {
@@ -182,20 +182,20 @@ func (g *gathering) add(p *piece, now clock.Mono) (messages []byte, joined bool)
 	if p.offset == 0 {
 		(*g)[p.id] = &gathered{sum: p.sum, data: make([]byte, 0, p.size)}
 	}
-	parcel := (*g)[p.id]
-	if parcel == nil || parcel.sum != p.sum || len(parcel.data) != p.offset {
+	message := (*g)[p.id]
+	if message == nil || message.sum != p.sum || len(message.data) != p.offset {
 		return nil, false
 	}
-	if parcel.data, parcel.at = append(parcel.data, p.data...), now; len(parcel.data) < p.size {
+	if message.data, message.at = append(message.data, p.data...), now; len(message.data) < p.size {
 		return nil, true
 	}
 	delete(*g, p.id)
-	return parcel.data, true
+	return message.data, true
 }
 
 func (g gathering) expire(now clock.Mono) {
-	for id, parcel := range g {
-		if now.Sub(parcel.at) > gatherTimeout {
+	for id, message := range g {
+		if now.Sub(message.at) > gatherTimeout {
 			delete(g, id)
 		}
 	}
@@ -203,7 +203,7 @@ func (g gathering) expire(now clock.Mono) {
 
 // appendPiece adds the link's next piece, which must be due, to a frame's header.
 func (s *Set) appendPiece(header []byte, l *Link) []byte {
-	p := l.Out.parcels.cut(l.Out.sent, s.loop.Now.Mono)
+	p := l.Out.multipart.cut(l.Out.sent, s.loop.Now.Mono)
 	s.Hooks.Replicas.PieceSent(p.id)
 	return p.encode(header)
 }
