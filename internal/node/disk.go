@@ -24,8 +24,8 @@ const (
 	roundsToTidy = 4
 	tendEvery    = time.Second
 	sweepEvery   = 250 * time.Millisecond
-	// sealingSettles outlasts the flushes and compactions that follow an upgrade's rewriting of values.
-	sealingSettles = time.Minute
+	// backfillSettles outlasts the flushes and compactions that follow an upgrade's rewriting of values.
+	backfillSettles = time.Minute
 )
 
 // diskWatch looks after a member's data directory: its free space, and the evidence
@@ -88,7 +88,7 @@ func (w *diskWatch) checkSpace() error {
 		return err
 	}
 	w.store.Server.Admission().SetDiskSize(usage.TotalBytes)
-	if was := w.space.full; was != w.space.judge(usage, w.engine.SealingSteps()) {
+	if was := w.space.full; was != w.space.judge(usage, w.engine.BackfillSteps()) {
 		w.store.Peers.SetDiskFull(w.space.full)
 		w.log.Warn("free disk space has crossed the reserve", "full", w.space.full, "free_bytes", usage.AvailBytes)
 	}
@@ -148,17 +148,17 @@ func logReserve(total uint64) uint64 { return diskReserve(total) / 3 }
 // fullness follows whether a disk counts as nearly full, from one look each tendEvery.
 type fullness struct {
 	full bool
-	// sealingSteps is the engine's count at the last look.
-	sealingSteps uint64
+	// backfillSteps is the engine's count at the last look.
+	backfillSteps uint64
 	// lenient is how many more looks waive the margin above the reserve. It does not run down while the disk is full.
 	lenient int
 }
 
 // judge waives the margin for a disk that fills while an upgrade rewrites its values. The rewriting
 // gives back only what it has borrowed, so a disk that began inside the margin would stay full for ever.
-func (f *fullness) judge(usage vfs.DiskUsage, sealingSteps uint64) (full bool) {
-	if sealingSteps != f.sealingSteps {
-		f.sealingSteps, f.lenient = sealingSteps, int(sealingSettles/tendEvery)
+func (f *fullness) judge(usage vfs.DiskUsage, backfillSteps uint64) (full bool) {
+	if backfillSteps != f.backfillSteps {
+		f.backfillSteps, f.lenient = backfillSteps, int(backfillSettles/tendEvery)
 	} else if !f.full {
 		f.lenient = max(f.lenient-1, 0)
 	}

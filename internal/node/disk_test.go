@@ -28,13 +28,13 @@ func TestNearlyFull(t *testing.T) {
 }
 
 func TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve(t *testing.T) {
-	const reserve, settled = maxReserve, int(sealingSettles / tendEvery)
+	const reserve, settled = maxReserve, int(backfillSettles / tendEvery)
 	var f fullness
 	for _, step := range []struct {
-		name               string
-		free, sealingSteps uint64
-		looks              int
-		want               bool
+		name                string
+		free, backfillSteps uint64
+		looks               int
+		want                bool
 	}{
 		{"the rewriting dips below the reserve", reserve - 1, 1, 2 * settled, true},
 		{"the space comes back", reserve, 1, 1, false},
@@ -44,7 +44,7 @@ func TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve(t *testing.T) {
 		{"the margin is back in force", reserve, 1, 1, true},
 	} {
 		for range step.looks {
-			if f.judge(vfs.DiskUsage{AvailBytes: step.free, TotalBytes: 1000 << 30}, step.sealingSteps) != step.want {
+			if f.judge(vfs.DiskUsage{AvailBytes: step.free, TotalBytes: 1000 << 30}, step.backfillSteps) != step.want {
 				t.Fatalf("when %s, full is %t", step.name, !step.want)
 			}
 		}

@@ -6,7 +6,7 @@
 //  1. A directory of release 0.1 gets an identity of format 2. DirectoryObstacle says when that may happen.
 //  2. The log goes on in segments of version 2. ReadSegment reads the older ones until they are truncated away.
 //  3. Log entries that carry a request are replayed as release 0.1 ran them, by state.Writer.Replay.
-//  4. Values get checksums, by state.Writer.Seal, and each replica is then compared with another.
+//  4. Values get checksums, by state.Writer.BackfillChecksums, and each replica is then compared with another.
 //
 // The last two stay in package state because they cannot run when a directory is opened. An old
 // entry may not be committed yet, and only a peer can show that an old value has not changed.

@@ -64,7 +64,7 @@ type Log struct {
 	highWaterMu sync.RWMutex
 	highWaters  map[ranges.NodeID]ranges.HighWater
 	unsaved     []ranges.NodeID // the bars, and high-water marks changed since the last StartWrite, each once
-	burials     uint64
+	gcCount     uint64
 
 	// segments is consecutive and never empty. The next write goes to the last,
 	// which may not be on disk yet.
@@ -163,12 +163,12 @@ func (l *Log) SetHighWater(node ranges.NodeID, w ranges.HighWater) {
 	}
 }
 
-// Burials returns what was last set, or zero.
-func (l *Log) Burials() uint64 { return l.burials }
+// GCCount returns what was last set, or zero.
+func (l *Log) GCCount() uint64 { return l.gcCount }
 
-// SetBurials saves a count that the node's durable state has reached. Every write from the
+// SetGCCount saves a count that the node's durable state has reached. Every write from the
 // next on repeats it, so that neither truncation nor a damaged write takes it away.
-func (l *Log) SetBurials(count uint64) { l.burials = count }
+func (l *Log) SetGCCount(count uint64) { l.gcCount = count }
 
 // Position returns that of the last finished write.
 func (l *Log) Position() ranges.LogPosition { return l.position }

@@ -16,7 +16,7 @@ const (
 	kindDrop                       // key
 	kindHighWater                  // node, process, position
 	kindCensus                     // how many groups the log has, at the end of every write
-	kindBurials                    // the owner's count, in every write once it is not zero
+	kindGCCount                    // the owner's count, in every write once it is not zero
 )
 
 // record is the decoded form. Its kind says which fields are set.
@@ -29,7 +29,7 @@ type record struct {
 	node      ranges.NodeID
 	highWater ranges.HighWater
 	groups    int
-	burials   uint64
+	gcCount   uint64
 }
 
 type storedEntry struct {
@@ -72,8 +72,8 @@ func appendCensus(buf []byte, groups int) []byte {
 	return wire.Append(wire.Append(buf, kindCensus), groups)
 }
 
-func appendBurials(buf []byte, count uint64) []byte {
-	return wire.Append(wire.Append(buf, kindBurials), count)
+func appendGCCount(buf []byte, count uint64) []byte {
+	return wire.Append(wire.Append(buf, kindGCCount), count)
 }
 
 // decode reads the next record into rec, reusing its list of entries. Their Data
@@ -99,8 +99,8 @@ func (rec *record) decode(r *wire.Reader) error {
 		wire.Read(r, &rec.highWater.Position)
 	case kindCensus:
 		wire.Read(r, &rec.groups)
-	case kindBurials:
-		wire.Read(r, &rec.burials)
+	case kindGCCount:
+		wire.Read(r, &rec.gcCount)
 	default:
 		r.Fail()
 	}

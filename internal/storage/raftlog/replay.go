@@ -233,8 +233,8 @@ func (r *replayer) frame(body []byte, end address) error {
 			l.highWaters[rec.node] = rec.highWater
 		case kindCensus:
 			r.census = rec.groups
-		case kindBurials:
-			l.burials = rec.burials
+		case kindGCCount:
+			l.gcCount = rec.gcCount
 		case kindDrop:
 			l.forget(rec.key)
 		default:

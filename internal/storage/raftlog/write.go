@@ -66,8 +66,8 @@ func (l *Log) StartWrite() *Write {
 		w.frame = appendHighWater(w.frame, node, l.highWaters[node])
 	}
 	l.keepBarsUnsaved()
-	if l.burials > 0 {
-		w.frame = appendBurials(w.frame, l.burials)
+	if l.gcCount > 0 {
+		w.frame = appendGCCount(w.frame, l.gcCount)
 	}
 	w.frame = appendCensus(w.frame, len(l.groups))
 	w.position = l.position + 1

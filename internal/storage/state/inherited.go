@@ -93,10 +93,10 @@ func (e *Engine) Inherited(desc *ranges.Descriptor) bool {
 	return slices.ContainsFunc(*list, func(l loss) bool { return l.overlaps(x) })
 }
 
-// Seal reads about limit bytes of the range from the given key on, and gives each record of format 1
+// BackfillChecksums reads about limit bytes of the range from the given key on, and gives each record of format 1
 // a checksum. It commits that, and returns the key to go on from, or nil at the end. Nothing else may
 // change the range meanwhile, and w must have no changes. Damage fails it without harm to w.
-func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []byte, err error) {
+func (w *Writer) BackfillChecksums(desc *ranges.Descriptor, from []byte, limit int) (next []byte, err error) {
 	e, rest := w.engine, desc.Span
 	rest.Start = from
 	x, losses := dataExtent(extent{}, desc.Space, rest), e.watchLosses()
@@ -110,7 +110,7 @@ func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []b
 				return false, nil
 			}
 			if limit -= len(key) + len(value); !hasChecksum(value) {
-				records = wire.AppendBytes(wire.AppendBytes(records, key), sealed(key, value))
+				records = wire.AppendBytes(wire.AppendBytes(records, key), checksummed(key, value))
 			}
 			return true, nil
 		})
@@ -129,16 +129,16 @@ func (w *Writer) Seal(desc *ranges.Descriptor, from []byte, limit int) (next []b
 	return next, cmp.Or(err, w.Commit())
 }
 
-// NoteSealed takes ranges off the list, once Seal has been through them and they have then matched
+// NoteBackfilled takes ranges off the list, once BackfillChecksums has been through them and they have then matched
 // another replica. It waits for the disk.
-func (e *Engine) NoteSealed(sealed []*ranges.Descriptor) error {
+func (e *Engine) NoteBackfilled(backfilled []*ranges.Descriptor) error {
 	if err := e.Flush(); err != nil {
 		return err
 	}
 	e.inherited.saving.Lock()
 	defer e.inherited.saving.Unlock()
 	list := *e.inherited.list.Load()
-	for _, desc := range sealed {
+	for _, desc := range backfilled {
 		list = without(list, dataExtent(extent{}, desc.Space, desc.Span), anyLoss)
 	}
 	e.inherited.list.Store(&list)

@@ -19,7 +19,7 @@ import (
 //	i bucket space group time nonce      a request's digest and response
 //	i parts space group time nonce       a part of a transaction: see parts.go
 //	n ...                                this node's notes on splits: see notes.go
-//	r 0 b, s 0 b                         the count of burials, and its spare
+//	r 0 b, s 0 b                         the count of replica GCs, and its spare
 //	r range d                            its descriptor
 //	r range p                            its progress
 //	r range t                            its tombstone
@@ -39,7 +39,7 @@ const (
 	rangePrefix = 'r'
 	dataPrefix  = 'u'
 
-	burialsSuffix    = 'b'
+	gcCountSuffix    = 'b'
 	descriptorSuffix = 'd'
 	progressSuffix   = 'p'
 	tombstoneSuffix  = 't'

@@ -91,7 +91,7 @@ func (p *Piece) read(c *cursor, extents []extent, end []byte) error {
 			if err := checkRecord(key, value); err != nil {
 				return false, err
 			}
-			p.records, p.Next = wire.AppendBytes(wire.AppendBytes(p.records, key), sealed(key, value)), keys.Next(p.Next)
+			p.records, p.Next = wire.AppendBytes(wire.AppendBytes(p.records, key), checksummed(key, value)), keys.Next(p.Next)
 			return len(p.records) < pieceBytes, nil
 		})
 		if err != nil || len(p.records) >= pieceBytes {

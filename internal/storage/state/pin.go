@@ -71,7 +71,7 @@ func (c *cursor) spool(w *chunkWriter, extents []extent, strip int) ([]extent, e
 				next = bytes.Clone(key)
 				return false, nil
 			}
-			w.addRecord(key[strip:], sealed(key, value))
+			w.addRecord(key[strip:], checksummed(key, value))
 			return true, nil
 		})
 		if err != nil || next != nil {

@@ -40,9 +40,9 @@ func appendRecordFields(buf []byte, r batch.Record) []byte {
 // hasChecksum reports whether a record is of the present format.
 func hasChecksum(data []byte) bool { return len(data) > recordHeader && (data[0] == 0 || data[1] == 0) }
 
-// sealed returns one of the store's values as the present format has it. Each node gives its old
+// checksummed returns one of the store's values as the present format has it. Each node gives its old
 // records checksums at its own moment, so whatever is compared or sent goes through this.
-func sealed(storeKey, value []byte) []byte {
+func checksummed(storeKey, value []byte) []byte {
 	if storeKey[0] != dataPrefix || hasChecksum(value) {
 		return value
 	}

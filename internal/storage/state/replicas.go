@@ -24,7 +24,7 @@ func (e *Engine) Load() (states []replica.State, tombstones map[ranges.ID]ranges
 			desc, err = replica.DecodeDescriptor(value)
 		case suffix == tombstoneSuffix && desc == nil:
 			tombstones[id], err = decodeTombstone(value)
-		case suffix == burialsSuffix && id == 0:
+		case suffix == gcCountSuffix && id == 0:
 		default:
 			err = fmt.Errorf("record %q is out of place: a descriptor and its progress must be saved together", suffix)
 		}

@@ -199,7 +199,7 @@ func TestTheRowCacheForgetsASpanThatIsReplaced(t *testing.T) {
 	}
 }
 
-// Scans do not use the row cache. It is so small that the counters compete for two.
+// Scans do not use the row cache, which is so small that the counters compete for two.
 func TestRowsAndScansAgreeUnderConcurrentWrites(t *testing.T) {
 	n := open(t, Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 2 * rowShare * rowBytes, MemTableBytes: 8 << 20})
 	st := n.create(1, "", "")

@@ -27,7 +27,7 @@ const (
 	refusalPause = 200 * time.Millisecond
 )
 
-// Reclaim frees the space of deleted and replaced values, and of what Seal has rewritten, whatever that costs. Pebble does so only under the pressure
+// Reclaim frees the space of deleted and replaced values, and of what BackfillChecksums has rewritten, whatever that costs. Pebble does so only under the pressure
 // of new writes, which a full node refuses. Deletions count once Pebble has flushed
 // and weighed them, which it does in the background, so the latest take another call.
 func (e *Engine) Reclaim(ctx context.Context) error {

@@ -47,7 +47,7 @@ func (m *Summer) Step(limit int) (done bool, err error) {
 				m.rest.lo, done = bytes.Clone(key), false
 				return false, nil
 			}
-			value = sealed(key, value)
+			value = checksummed(key, value)
 			limit -= len(key) + len(value)
 			m.read += len(key) + len(value)
 			m.buf = wire.Append(wire.AppendBytes(m.buf[:0], key), len(value))

@@ -11,21 +11,21 @@ import (
 	"syscall"
 )
 
-// sparesToSeal is the free space below which sealing waits for its old records to go, in
+// sparesToBackfill is the free space below which the backfill waits for its old records to go, in
 // multiples of SpareBytes. For a node that is twice its reserve.
-const sparesToSeal = 6
+const sparesToBackfill = 6
 
-// superseded lists, oldest first, where Seal has left old records beneath their rewritten copies.
+// superseded lists, oldest first, where BackfillChecksums has left old records beneath their rewritten copies.
 // Pebble counts only deletions as garbage, so its estimates leave those out.
 type superseded struct {
-	// freeing is held during a compaction, so that all who seal wait for it.
+	// freeing is held during a compaction, so that every backfill waits for it.
 	freeing sync.Mutex
 
 	mu    sync.Mutex
 	heaps []garbageHeap
 	bytes uint64
 
-	// steps counts the calls of Seal that have rewritten records.
+	// steps counts the calls of BackfillChecksums that have rewritten records.
 	steps atomic.Uint64
 }
 
@@ -55,10 +55,10 @@ func (s *superseded) take(least uint64) (heap garbageHeap, ok bool) {
 	return heap, true
 }
 
-// MakeRoomToSeal must precede each Seal, or sealing would need as much free space as there is data.
+// MakeRoomToBackfill must precede each BackfillChecksums, or the backfill would need as much free space as there is data.
 // While space is short, it compacts away all but a write buffer's worth of the old records.
 // It reports whether space is ample.
-func (e *Engine) MakeRoomToSeal() (roomy bool, err error) {
+func (e *Engine) MakeRoomToBackfill() (roomy bool, err error) {
 	return e.freeSuperseded(context.Background(), e.options.MemTableSize)
 }
 
@@ -71,7 +71,7 @@ func (e *Engine) freeSuperseded(ctx context.Context, least uint64) (roomy bool, 
 		usage, err := e.fs.GetDiskUsage(e.dir)
 		if err != nil {
 			return false, err
-		} else if usage.AvailBytes >= sparesToSeal*e.spare {
+		} else if usage.AvailBytes >= sparesToBackfill*e.spare {
 			break
 		}
 		heap, ok := s.take(least)
@@ -89,5 +89,5 @@ func (e *Engine) freeSuperseded(ctx context.Context, least uint64) (roomy bool, 
 	return true, nil
 }
 
-// SealingSteps rises for as long as records are being rewritten with checksums.
-func (e *Engine) SealingSteps() uint64 { return e.inherited.superseded.steps.Load() }
+// BackfillSteps rises for as long as records are being rewritten with checksums.
+func (e *Engine) BackfillSteps() uint64 { return e.inherited.superseded.steps.Load() }

@@ -99,12 +99,12 @@ func (s *Scheduler) StartIfDue() {
 	bytes, entries := s.loop.Log.Size()
 	s.least = loop.LogSize{Bytes: min(s.least.Bytes, bytes), Entries: min(s.least.Entries, entries)}
 	grown := bytes-s.least.Bytes > growth.Bytes || entries-s.least.Entries > growth.Entries
-	untidy := s.Wanted || s.lifecycle.AnyBuried() || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
+	untidy := s.Wanted || s.lifecycle.AnyGarbage() || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
 	if s.running || !grown && (!untidy || s.loop.Now.Mono.Sub(s.LastAt) < TidyEvery) {
 		return
 	}
 	s.running, s.LastAt, s.least = true, s.loop.Now.Mono, loop.LogSize{Bytes: bytes, Entries: entries}
-	buried, all := s.lifecycle.TakeBuried(), s.replicas.All()
+	garbage, all := s.lifecycle.TakeGarbage(), s.replicas.All()
 	s.Wanted = false
 
 	saved := make([]uint64, len(all))
@@ -125,19 +125,19 @@ func (s *Scheduler) StartIfDue() {
 				saved[i] = e.Replica.Durable // Its log is all that has the entries that wait.
 			}
 		}
-		s.lifecycle.CountBurial(buried, func() {
+		s.lifecycle.CountGC(garbage, func() {
 			s.loop.Work(loop.ChoreLane, flush, func() {
 				for i, e := range all {
 					e.Replica.Durable = saved[i]
 				}
-				s.finishCheckpoint(buried)
+				s.finishCheckpoint(garbage)
 			})
 		})
 	})
 }
 
-func (s *Scheduler) finishCheckpoint(buried []raftlog.Key) {
-	s.lifecycle.DropLogs(buried)
+func (s *Scheduler) finishCheckpoint(garbage []raftlog.Key) {
+	s.lifecycle.DropLogs(garbage)
 	keep := s.keep()
 	if !s.peers.Self.DiskFull {
 		keep.Bytes = max(keep.Bytes, s.left-maxShrink)

@@ -74,7 +74,7 @@ func (s *Service) adoptLeftovers(notes state.Notes) {
 		switch r := s.replicas.Get(key.Range); {
 		// A node gets a new replica only after its old one has left.
 		case key.Replica <= s.Tombstones[key.Range], r != nil && r.Self > key.Replica:
-			s.buried = append(s.buried, key)
+			s.garbage = append(s.garbage, key)
 		case r == nil:
 			s.Leftovers.logs[key] = 0
 		}
@@ -103,7 +103,7 @@ func (s *Service) retire(r *replicas.Replica) {
 // ApplyRemoval follows the entry that has made desc, in which r has no place.
 func (s *Service) ApplyRemoval(r *replicas.Replica, desc *ranges.Descriptor) {
 	s.retire(r)
-	s.bury(desc)
+	s.collectGarbage(desc)
 }
 
 // keepRemnant notes all the keys of a closed replica as a remnant. If a crash leaves both
@@ -167,7 +167,7 @@ func (s *Service) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remna
 	for _, m := range gone {
 		// A range keeps its first key. So this one was split off in an older epoch alone, and no proof will ever name it.
 		if was := m.State.Desc; was.ID != desc.ID && was.RecoveryEpoch() < desc.RecoveryEpoch() && desc.Span.Contains(was.Span.Start) {
-			s.buryLogs(desc, s.Leftovers.logsOf(was.ID))
+			s.collectLogs(desc, s.Leftovers.logsOf(was.ID))
 		}
 	}
 	s.applier.Edit(desc, func(w *state.Writer) {
@@ -188,12 +188,12 @@ func (s *Service) release(proof *ranges.Descriptor, births state.Births) {
 	if r := s.replicas.Get(proof.ID); r != nil && proof.Removed(r.Self) {
 		s.retire(r)
 	}
-	s.bury(proof)
+	s.collectGarbage(proof)
 }
 
 // bury deletes the leftovers that proof shows to have been removed. It is the only way
 // that keys are deleted without being replaced.
-func (s *Service) bury(proof *ranges.Descriptor) {
+func (s *Service) collectGarbage(proof *ranges.Descriptor) {
 	if s.InstallingOver(proof) || s.awaitsOverride(proof) || s.keepLaterWrites(proof) {
 		return
 	}
@@ -222,17 +222,17 @@ func (s *Service) bury(proof *ranges.Descriptor) {
 		s.applier.Edit(proof, func(w *state.Writer) { w.Clear(proof.Space, span) })
 	}
 	s.takeRemnants(proof, removed)
-	s.buryLogs(proof, logs)
+	s.collectLogs(proof, logs)
 }
 
-func (s *Service) buryLogs(proof *ranges.Descriptor, logs []raftlog.Key) {
+func (s *Service) collectLogs(proof *ranges.Descriptor, logs []raftlog.Key) {
 	for _, key := range logs {
 		// The tombstone keeps a late snapshot from bringing the replica back without its votes.
 		through := max(key.Replica, s.Tombstones[key.Range])
 		s.Tombstones[key.Range] = through
 		s.applier.Edit(proof, func(w *state.Writer) { w.SaveTombstone(key.Range, through) })
 		delete(s.Leftovers.logs, key)
-		s.buried = append(s.buried, key)
+		s.garbage = append(s.garbage, key)
 	}
 }
 
@@ -349,5 +349,5 @@ func (s *Service) SaveRemovals() {
 			w.DeleteReplica(id) // A lost deletion may have uncovered it.
 		}
 	})
-	s.saveBurials()
+	s.saveGCCount()
 }

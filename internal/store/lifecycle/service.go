@@ -36,10 +36,10 @@ type Service struct {
 	incoming   []*Incoming
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor
-	// buried lists destroyed replicas. Their logs go once the tombstones are durable.
-	buried []raftlog.Key
-	// burials counts the checkpoints that have had any.
-	burials uint64
+	// garbage lists destroyed replicas. Their logs go once the tombstones are durable.
+	garbage []raftlog.Key
+	// gcCount counts the checkpoints that have had any.
+	gcCount uint64
 }
 
 // New takes the parts of the store that it is built on.
@@ -53,7 +53,7 @@ type Stored struct {
 	states, holed []replica.State
 	tombstones    map[ranges.ID]ranges.ReplicaID
 	notes         state.Notes
-	burials       uint64
+	gcCount       uint64
 }
 
 // OpenFiles reads the replicas in cfg.Engine, and opens their log. The error may wrap raftlog.ErrCorrupt or loop.ErrOldDisk.
@@ -82,7 +82,7 @@ func OpenFiles(cfg loop.Config) (*raftlog.Log, *Stored, error) {
 	if err := checkBothKept(log, states, len(tombstones)+len(notes.Remnants) > 0 || cfg.Engine.DroppedReplicas()); err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
-	burials, err := checkBurials(cfg.Engine, log)
+	gcCount, err := checkGCCount(cfg.Engine, log)
 	if err != nil {
 		return nil, nil, errors.Join(err, log.Close())
 	}
@@ -95,12 +95,12 @@ func OpenFiles(cfg loop.Config) (*raftlog.Log, *Stored, error) {
 		return nil, nil, errors.Join(err, log.Close())
 	}
 
-	return log, &Stored{states, holed, tombstones, notes, burials}, nil
+	return log, &Stored{states, holed, tombstones, notes, gcCount}, nil
 }
 
 // Start opens the replicas that OpenFiles has found.
 func (s *Service) Start(found *Stored) error {
-	s.Tombstones, s.burials = found.tombstones, found.burials
+	s.Tombstones, s.gcCount = found.tombstones, found.gcCount
 	s.loadEpochs()
 	for _, st := range found.states {
 		r, err := s.replicas.Open(st)

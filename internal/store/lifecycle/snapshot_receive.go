@@ -298,7 +298,7 @@ func (in *Incoming) adopt() {
 		return
 	}
 	r.Durable = r.Cursor.Saved
-	s.bury(in.State.Desc)
+	s.collectGarbage(in.State.Desc)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {
 		r.HoldBack()

@@ -22,7 +22,7 @@ type Service struct {
 	lifecycle *lifecycle.Service
 
 	snapshots snapshots
-	sealing   sealing
+	backfill  backfill
 	losses    lossWatch
 	Borrowers Borrowers
 
@@ -58,7 +58,7 @@ type Upkeep struct {
 	*replicas.Replica
 	service *Service
 
-	sealing sealingPlace
+	backfill backfillPlace
 	// damage is nil unless the replica waits to be refilled.
 	damage *damage
 	// awaited has the pins at entries that it has yet to apply.
@@ -93,7 +93,7 @@ func (s *Service) TendRepairs() {
 	s.replicas.CheckFollowers()
 	s.tendDamaged()
 	s.paceSums()
-	s.tendSealing()
+	s.tendBackfill()
 	s.sumSizes()
 	for _, c := range slices.Clone(s.comparisons) {
 		c.advance()
@@ -144,7 +144,7 @@ func (s *Service) HearOutOfBand(about peer.Topic, a *peer.OutOfBand, to *replica
 // Start runs once, when every stored replica has been opened.
 func (s *Service) Start() {
 	for _, e := range s.replicas.All() {
-		Of(e.Replica).queueSealing()
+		Of(e.Replica).queueBackfill()
 	}
 	s.noteLosses()
 }

@@ -30,6 +30,7 @@ const (
 )
 
 // ClockPeers stamps the reads that came with no stamp, or with one that did not count.
+// A clock peer is a node that the holder asks for the time, in case its own clock has been frozen.
 //
 // Such a read has already run, and its response is held. The node asks a peer for the time,
 // and the reply, set against that peer's earlier frames, is a stamp made after the read
@@ -57,7 +58,7 @@ type ClockPeers struct {
 	stopped       bool
 }
 
-// clock peer is the samples of this process's clock against one peer process's.
+// clockPeer holds the samples of this process's clock against one peer process's.
 type clockPeer struct {
 	process ranges.ProcessID
 	samples stamp.Samples

@@ -18,11 +18,11 @@ const (
 	AwaitFate
 	// DisplaceParent lets a snapshot of the right half retire a parent that lacks the split.
 	DisplaceParent
-	// BuryLeftoverLogs drops a log that has no replica, once its range has removed the node.
-	BuryLeftoverLogs
+	// DropLeftoverLogs drops a log that has no replica, once its range has removed the node.
+	DropLeftoverLogs
 
 	// AllRules is what the store does.
-	AllRules = BuryLeftoverLogs<<1 - 1
+	AllRules = DropLeftoverLogs<<1 - 1
 )
 
 // half is the keys on one side of the split, and the range that has them after it.
@@ -95,8 +95,8 @@ func (d *disk) learnOfSplit() {
 // checkpoint flushes the engine, and then drops the logs that its tombstones cover.
 func (d *disk) checkpoint() {
 	d.flushed = d.live
-	for h, buried := range d.live.tombstone {
-		d.logs[h] = d.logs[h] && !buried
+	for h, garbage := range d.live.tombstone {
+		d.logs[h] = d.logs[h] && !garbage
 	}
 	d.splitLogged = d.splitLogged && d.logs[left]
 }
@@ -152,7 +152,7 @@ func (d *disk) remove(h half, fromPeer bool) {
 		d.retireParent(left)
 		d.live.tombstone[left] = true
 	}
-	if d.live.owners[h] == ownReplica || d.logs[h] && d.follows(BuryLeftoverLogs) {
+	if d.live.owners[h] == ownReplica || d.logs[h] && d.follows(DropLeftoverLogs) {
 		d.live.tombstone[h] = true
 	}
 	if !d.hasParent() {

@@ -17,7 +17,7 @@ func TestTheRulesAreSafeAndEachIsNeeded(t *testing.T) {
 		{"without ResumeFromLog", ResumeFromLog, "the right half has a log and no replica"},
 		{"without AwaitFate", AwaitFate, "an acknowledged write is gone from the disk"},
 		{"without DisplaceParent", DisplaceParent, "the right half cannot get its replica"},
-		{"without BuryLeftoverLogs", BuryLeftoverLogs, "a log or keys outlive the proof of their removal"},
+		{"without DropLeftoverLogs", DropLeftoverLogs, "a log or keys outlive the proof of their removal"},
 	} {
 		got := Search(AllRules &^ c.without)
 		t.Logf("%s: %d states. %s", c.name, got.States, strings.Join(got.History, ", "))

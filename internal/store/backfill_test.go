@@ -30,7 +30,7 @@ func TestAHolderServesNoRecordWithoutAChecksum(t *testing.T) {
 	const records = 64
 	key := func(i int) []byte { return fmt.Appendf([]byte{'u', byte(api.Space_SPACE_USER)}, "%02d", i) }
 	// A version and two revisions come before the value.
-	record := append([]byte{1, 1, 0}, bytes.Repeat([]byte("v"), repair.SealBytes/8)...)
+	record := append([]byte{1, 1, 0}, bytes.Repeat([]byte("v"), repair.BackfillBytes/8)...)
 	c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Format1: true}, func(n *node) {
 		engine, err := state.Open(state.Options{FS: n.disk, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 		n.cluster.must(err)

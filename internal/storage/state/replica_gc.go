@@ -7,17 +7,17 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/wire"
 )
 
-// burialsKey belongs to no range. It lies among the ranges' records, and has a spare as they do,
+// gcCountKey belongs to no range. It lies among the ranges' records, and has a spare as they do,
 // so whichever copy of those survives damage has the count beside it.
-func burialsKey() []byte { return rangeKey(nil, 0, burialsSuffix) }
+func gcCountKey() []byte { return rangeKey(nil, 0, gcCountSuffix) }
 
-// SaveBurials saves how many times the node has dropped the logs of removed replicas.
-func (w *Writer) SaveBurials(count uint64) { w.setBoth(burialsKey(), wire.Append(nil, count)) }
+// SaveGCCount saves how many times the node has dropped the logs of removed replicas.
+func (w *Writer) SaveGCCount(count uint64) { w.setBoth(gcCountKey(), wire.Append(nil, count)) }
 
-// Burials returns what was last saved, or zero. It reports false if damage has taken both copies.
-func (e *Engine) Burials() (count uint64, known bool, _ error) {
+// GCCount returns what was last saved, or zero. It reports false if damage has taken both copies.
+func (e *Engine) GCCount() (count uint64, known bool, _ error) {
 	err := withCursor(e.db, func(c *cursor) error {
-		for _, key := range [][]byte{burialsKey(), spareKey(burialsKey())} {
+		for _, key := range [][]byte{gcCountKey(), spareKey(gcCountKey())} {
 			if known = e.intact(extent{key, keys.Next(key)}) == nil; !known {
 				continue
 			}

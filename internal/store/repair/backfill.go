@@ -17,18 +17,18 @@ const (
 	maxMatching = 8
 	// matchAgainAfter follows a comparison in which no replica agreed.
 	matchAgainAfter = 500 * time.Millisecond
-	// SealBytes is what a node reads in one step to give records checksums. At a step a tick, that is 5 MiB a second.
-	SealBytes = 512 << 10
-	// noteSealedEvery spaces out the flushes that take keys off the engine's list.
-	noteSealedEvery = time.Minute
+	// BackfillBytes is what a node reads in one step to give records checksums. At a step a tick, that is 5 MiB a second.
+	BackfillBytes = 512 << 10
+	// noteBackfilledEvery spaces out the flushes that take keys off the engine's list.
+	noteBackfilledEvery = time.Minute
 )
 
-// sealing deals with records of format 1, which have no checksum. A replica that may have any
+// backfill deals with records of format 1, which have no checksum. A replica that may have any
 // first rewrites them with checksums, and then must match another before it acquires the lease.
 // Otherwise it would serve a changed value, and a write that built on that would reach every
 // replica. The order leaves no gap: the match finds a change from before the rewriting, and the
 // checksum any change after it.
-type sealing struct {
+type backfill struct {
 	// waiting has the leaders that must match before they acquire, and comparing those that are trying.
 	waiting   []awaitingMatch
 	comparing []*Upkeep
@@ -45,12 +45,12 @@ type sealing struct {
 
 // full reports whether another user range must wait to be matched. Without room they go one
 // at a time, or each compaction that frees old records would rewrite the tables of them all.
-func (q *sealing) full() bool {
-	return len(q.comparing) >= maxMatching || !q.roomy && slices.ContainsFunc(q.comparing, (*Upkeep).needsSealing)
+func (q *backfill) full() bool {
+	return len(q.comparing) >= maxMatching || !q.roomy && slices.ContainsFunc(q.comparing, (*Upkeep).needsBackfill)
 }
 
-// sealingPlace is how far one replica's records have been rewritten.
-type sealingPlace struct {
+// backfillPlace is how far one replica's records have been rewritten.
+type backfillPlace struct {
 	// from is the next key, or nil before the first step.
 	from []byte
 	// endedAt is the entry that the replica had applied when the last step ended, or zero.
@@ -69,20 +69,20 @@ func (r *Upkeep) unmatched() bool {
 		return other.Space == desc.Space && other.Span.Contains(desc.Span.Start) &&
 			(len(other.Span.End) == 0 || len(desc.Span.End) > 0 && slices.Compare(desc.Span.End, other.Span.End) <= 0)
 	}
-	return s.loop.Engine.Inherited(desc) && !slices.ContainsFunc(s.sealing.matched, covers)
+	return s.loop.Engine.Inherited(desc) && !slices.ContainsFunc(s.backfill.matched, covers)
 }
 
 // noteAgreed follows a comparison at the given entry, in which another replica agreed with this one.
 func (r *Upkeep) noteAgreed(index uint64) {
-	if endedAt := r.sealing.endedAt; endedAt == 0 {
-		r.queueSealing()
+	if endedAt := r.backfill.endedAt; endedAt == 0 {
+		r.queueBackfill()
 	} else if index > endedAt {
 		r.noteMatched()
 	}
 }
 
-func (r *Upkeep) queueSealing() {
-	if q := &r.service.sealing; r.unmatched() && !slices.Contains(q.queued, r) {
+func (r *Upkeep) queueBackfill() {
+	if q := &r.service.backfill; r.unmatched() && !slices.Contains(q.queued, r) {
 		q.queued = append(q.queued, r)
 	}
 }
@@ -90,7 +90,7 @@ func (r *Upkeep) queueSealing() {
 // noteMatched follows an agreement on records that had all been rewritten.
 func (r *Upkeep) noteMatched() {
 	if !r.Damaged() && r.unmatched() {
-		r.service.sealing.matched = append(r.service.sealing.matched, r.State.Desc)
+		r.service.backfill.matched = append(r.service.backfill.matched, r.State.Desc)
 		r.Poke()
 	}
 }
@@ -100,34 +100,34 @@ func (r *Upkeep) AwaitsMatch() bool {
 	if !r.unmatched() {
 		return false
 	}
-	q := &r.service.sealing
+	q := &r.service.backfill
 	if !slices.Contains(q.comparing, r) && !slices.ContainsFunc(q.waiting, func(w awaitingMatch) bool { return w.replica == r }) {
 		q.waiting = append(q.waiting, awaitingMatch{replica: r})
 	}
 	return true
 }
 
-// tendSealing runs on each tick.
-func (s *Service) tendSealing() {
+// tendBackfill runs on each tick.
+func (s *Service) tendBackfill() {
 	s.startMatching()
-	q := &s.sealing
-	for len(q.queued) > 0 && !q.queued[0].needsSealing() {
+	q := &s.backfill
+	for len(q.queued) > 0 && !q.queued[0].needsBackfill() {
 		q.queued = q.queued[1:]
 	}
 	switch {
 	case q.busy || s.peers.Self.DiskFull:
-	case len(q.matched) > 0 && (len(q.queued) == 0 || s.loop.Now.Mono.Sub(q.notedAt) >= noteSealedEvery):
+	case len(q.matched) > 0 && (len(q.queued) == 0 || s.loop.Now.Mono.Sub(q.notedAt) >= noteBackfilledEvery):
 		matched := slices.Clone(q.matched)
 		q.busy, q.notedAt = true, s.loop.Now.Mono
-		s.loop.Work(loop.ChoreLane, func() error { return s.loop.Engine.NoteSealed(matched) }, func() { q.busy, q.matched = false, q.matched[len(matched):] })
+		s.loop.Work(loop.ChoreLane, func() error { return s.loop.Engine.NoteBackfilled(matched) }, func() { q.busy, q.matched = false, q.matched[len(matched):] })
 	case len(q.queued) > 0:
 		q.busy = true
-		q.queued[0].sealStep(func(error) { q.busy = false })
+		q.queued[0].backfillStep(func(error) { q.busy = false })
 	}
 }
 
 func (s *Service) startMatching() {
-	q := &s.sealing
+	q := &s.backfill
 	waiting := q.waiting
 	q.waiting = nil
 	for _, w := range waiting {
@@ -145,7 +145,7 @@ func (s *Service) startMatching() {
 // match rewrites what is left with no pause, since the range has no lease meanwhile. It then makes the
 // same check as precedes a snapshot, so a replica that has the only sound copy serves it.
 func (r *Upkeep) match() {
-	s, q := r.service, &r.service.sealing
+	s, q := r.service, &r.service.backfill
 	end := func(err error) {
 		q.comparing = slices.DeleteFunc(q.comparing, func(other *Upkeep) bool { return other == r })
 		if err != nil {
@@ -156,8 +156,8 @@ func (r *Upkeep) match() {
 		s.loop.Post(s.startMatching, nil)
 	}
 	switch {
-	case r.needsSealing():
-		r.sealStep(func(err error) {
+	case r.needsBackfill():
+		r.backfillStep(func(err error) {
 			if err != nil {
 				end(err)
 			} else {
@@ -176,37 +176,37 @@ func (r *Upkeep) match() {
 	}
 }
 
-func (r *Upkeep) needsSealing() bool {
-	return r.sealing.endedAt == 0 && !r.Closed && !r.Damaged()
+func (r *Upkeep) needsBackfill() bool {
+	return r.backfill.endedAt == 0 && !r.Closed && !r.Damaged()
 }
 
-// sealStep rewrites some records, once the disk has room for them.
-func (r *Upkeep) sealStep(done func(error)) {
+// backfillStep rewrites some records, once the disk has room for them.
+func (r *Upkeep) backfillStep(done func(error)) {
 	var roomy bool
 	var err error
 	r.service.loop.Work(loop.ChoreLane, func() error {
-		roomy, err = r.service.loop.Engine.MakeRoomToSeal()
+		roomy, err = r.service.loop.Engine.MakeRoomToBackfill()
 		return nil
 	}, func() {
-		if r.service.sealing.roomy = roomy; err == nil && r.needsSealing() {
-			r.seal(done)
+		if r.service.backfill.roomy = roomy; err == nil && r.needsBackfill() {
+			r.backfillChecksums(done)
 		} else {
 			done(err)
 		}
 	})
 }
 
-// seal goes through the applier, as a task of the replica. No write or snapshot can then come
+// backfillChecksums goes through the applier, as a task of the replica. No write or snapshot can then come
 // between the reading of a record and its rewriting.
-func (r *Upkeep) seal(done func(error)) {
-	s, place, desc := r.service, &r.sealing, r.State.Desc
+func (r *Upkeep) backfillChecksums(done func(error)) {
+	s, place, desc := r.service, &r.backfill, r.State.Desc
 	from := place.from
 	if !desc.Span.Contains(from) {
 		from = desc.Span.Start // After a split that leaves it outside, the left half is read again.
 	}
 	var next []byte
 	var err error
-	r.Enqueue(apply.Task{Alone: func() { next, err = s.applier.Writer.Seal(desc, from, SealBytes) }})
+	r.Enqueue(apply.Task{Alone: func() { next, err = s.applier.Writer.BackfillChecksums(desc, from, BackfillBytes) }})
 	s.applier.After(r.Cursor.Ticket, func() {
 		// The task of a damaged replica may be waiting behind a stop.
 		if r.noteReadError(err); err == nil && !r.Damaged() {
