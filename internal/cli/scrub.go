@@ -35,12 +35,12 @@ It exits with 3 if something is still wrong, or could not be checked.`,
 	var opts scrub.Options
 	cmd.Flags().Uint64Var(&opts.Range, "range", 0, "only the range with this ID")
 	key := cmd.Flags().String("key", "", "only the range that has this key")
-	cmd.Flags().DurationVar(&opts.Patience, "max-wait", time.Minute, "how long to wait for a silent node, or for a repair")
+	cmd.Flags().DurationVar(&opts.MaxWait, "max-wait", time.Minute, "how long to wait for a silent node, or for a repair")
 	explicit(cmd.Flags(), "range", "key")
 	cmd.MarkFlagsMutuallyExclusive("range", "key")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		switch opts.Timeout = cluster.timeout; {
-		case opts.Timeout <= 0 || opts.Patience <= 0:
+		case opts.Timeout <= 0 || opts.MaxWait <= 0:
 			return usagef(cmd, "--timeout and --max-wait must be above zero")
 		case cmd.Flags().Changed("range") && opts.Range == 0:
 			return usagef(cmd, "0 is not a range's ID: leave --range out to scrub them all")

@@ -17,8 +17,8 @@ import (
 const (
 	// conversionEvery spaces the rounds in which an unconverted node asks its peers what they run.
 	conversionEvery = 100 * time.Millisecond
-	// conversionPatience allows for a new connection and a call to the farthest region.
-	conversionPatience = time.Second
+	// conversionTimeout allows for a new connection and a call to the farthest region.
+	conversionTimeout = time.Second
 )
 
 // conversion is the wait of a directory that release 0.1 last used, until it can take part.
@@ -69,7 +69,7 @@ func (p *process) awaitConversion(ctx context.Context) bool {
 
 // askVersions returns the newest version of each address that answers.
 func (p *process) askVersions(ctx context.Context, addrs []string) map[string]version.Cluster {
-	ctx, cancel := context.WithTimeout(ctx, conversionPatience)
+	ctx, cancel := context.WithTimeout(ctx, conversionTimeout)
 	defer cancel()
 	var (
 		asking sync.WaitGroup

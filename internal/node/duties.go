@@ -19,8 +19,8 @@ import (
 const (
 	// saveEvery spaces the writes of the cached view.
 	saveEvery = time.Second
-	// refreshPatience is how long a move waits for the list of nodes.
-	refreshPatience = time.Second
+	// refreshTimeout is how long a move waits for the list of nodes.
+	refreshTimeout = time.Second
 )
 
 // obeyView passes what the cluster has decided on to the store.
@@ -96,7 +96,7 @@ func (m *member) refreshView(ctx context.Context) {
 	if m.tracker.Stale() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	if err := m.tracker.RefreshNodes(ctx); err != nil {
 		m.log.Debug("a move goes on with the cached list of nodes", "error", err)

@@ -11,8 +11,8 @@ const (
 	// gateEvery is how often a node that serves looks at itself, and gateRecheck one that does not.
 	gateEvery   = 500 * time.Millisecond
 	gateRecheck = 50 * time.Millisecond
-	// gatePatience lets a hiccup pass without costing clients their connections.
-	gatePatience = 250 * time.Millisecond
+	// gateTimeout lets a hiccup pass without costing clients their connections.
+	gateTimeout = 250 * time.Millisecond
 )
 
 // keepGate turns clients away while the store cannot serve, so that those with other addresses
@@ -29,7 +29,7 @@ func (m *member) keepGate(ctx context.Context) {
 		case !served:
 		case failingSince.IsZero():
 			failingSince = time.Now()
-		case time.Since(failingSince) >= gatePatience:
+		case time.Since(failingSince) >= gateTimeout:
 			m.endpoint.TurnNewAway(true)
 			m.etcdWrites.Interrupt(m.endpoint.TurnAway)
 		}

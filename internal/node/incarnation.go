@@ -16,8 +16,8 @@ import (
 
 const (
 	waitingLookEvery = 500 * time.Millisecond
-	// waitingPatience keeps the log quiet while the machines of a cold start come up one by one.
-	waitingPatience = 2 * time.Second
+	// logWaitingAfter keeps the log quiet while the machines of a cold start come up one by one.
+	logWaitingAfter = 2 * time.Second
 	waitingLogEvery = time.Minute
 )
 
@@ -84,7 +84,7 @@ func (m *member) logWaiting(ctx context.Context) {
 			}
 			due, logged = time.Time{}, false
 		case due.IsZero():
-			due = now.Add(waitingPatience)
+			due = now.Add(logWaitingAfter)
 		case now.After(due):
 			m.log.Error(explain.Waiting(waiting))
 			due, logged = now.Add(waitingLogEvery), true

@@ -104,7 +104,7 @@ func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, e
 	for _, e := range spans {
 		known.Raise(e)
 	}
-	ctx, cancel := context.WithTimeout(ctx, refreshPatience)
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	span := recovery.SpanOf(held.GetSpan())
 	for from := span.Start; ; {

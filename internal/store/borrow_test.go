@@ -149,7 +149,7 @@ func TestAKeySurvivesThoughEachReplicaFailsAnOldEntryThatWritesIt(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := crashedUpgrade(t, tc.log, tc.damaged...)
-			c.expectServed(repair.LoanPatience-time.Second, eachKeyAddedTo)
+			c.expectServed(repair.LoanTimeout-time.Second, eachKeyAddedTo)
 		})
 	}
 }
@@ -180,7 +180,7 @@ func TestRandomDamageUnderOldEntriesCostsNoKey(t *testing.T) {
 			crashed := c.nodes[random.IntN(5)]
 			c.await("idle workers", func() bool { return len(slices.Concat(crashed.jobs[:]...)) == 0 })
 			c.boot(crashed, c.image(crashed))
-			c.expectServed(repair.LoanPatience-time.Second, want)
+			c.expectServed(repair.LoanTimeout-time.Second, want)
 		})
 	}
 }
@@ -193,14 +193,14 @@ func TestStoppedReplicasLendToTheSalvageOfOneThatFinishedALongLog(t *testing.T) 
 		log = append(log, oldAdds(t, 10+i, "g}total", fmt.Sprint("g}new", i)))
 	}
 	c := crashedUpgrade(t, log, []int{0}, []int{0}, []int{4})
-	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
+	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
 }
 
 // The keys are in the right half of a split that no replica can reach by itself.
 func TestTheHalfOfASplitWaitsBehindItsParentsStop(t *testing.T) {
 	split := oldEntry(replica.Split, append(wire.Append(nil, theRange+1), "g}"...))
 	c := crashedUpgrade(t, append(addsToEachKey(t, 0, 1, 2), split), []int{0}, []int{1}, []int{2})
-	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
+	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
 }
 
 // Only node 3 has g}1. Meanwhile the others take checkpoints, and restart.
@@ -208,7 +208,7 @@ func TestStoppedReplicasKeepTheirLogsUntilALenderReturns(t *testing.T) {
 	c := crashedUpgrade(t, addsToEachKey(t, 0, 1), []int{1}, []int{1}, []int{0})
 	lender, others := c.nodes[2], c.nodes[:2]
 	c.halt(lender)
-	c.advance(repair.LoanPatience + 15*time.Second)
+	c.advance(repair.LoanTimeout + 15*time.Second)
 	for _, n := range others {
 		if n.serving() || n.Monitor.Status().Stranded != 1 {
 			t.Fatalf("node %d serves: %v, and has %d stranded replicas", n.loop.Node, n.serving(), n.Monitor.Status().Stranded)
@@ -223,7 +223,7 @@ func TestStoppedReplicasKeepTheirLogsUntilALenderReturns(t *testing.T) {
 	for _, n := range c.nodes {
 		c.boot(n, c.image(n))
 	}
-	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // With node 3 down, node 2 cannot be elected until the stopped node has led and sent it the last entry.
@@ -231,7 +231,7 @@ func TestAStoppedReplicaLeadsWhileItAloneHasTheLastOldEntry(t *testing.T) {
 	log := addsToEachKey(t, 0, 1)
 	c := crashedUpgradeOf(t, [][][]byte{log, log[:1], log}, 1, [][]int{{0}, {}, {}})
 	c.halt(c.nodes[2])
-	c.expectServed(repair.LoanPatience-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // Nobody has g}1, so only a recovery gets the range past the entry that adds to it.
@@ -265,5 +265,5 @@ func TestReplicasThatCannotLendFallBackOnASalvage(t *testing.T) {
 	}
 	log := [][]byte{oldAdds(t, 0, oldKey(0)), oldEntry(replica.Request, data), oldAdds(t, 1, oldKey(1))}
 	c := crashedUpgrade(t, log, []int{1}, []int{0}, []int{0, 1})
-	c.expectServed(2*repair.LoanPatience, map[string]string{"g}0": "2", "g}1": "2"})
+	c.expectServed(2*repair.LoanTimeout, map[string]string{"g}0": "2", "g}1": "2"})
 }

@@ -17,7 +17,7 @@ const (
 	standingShare, leastStanding = 0.9, 200
 	// longestPass is what the budgets add up to. A longer pass was waiting for a core, which
 	// more goroutines would not help.
-	longestPass = 4*stepBudget + patience
+	longestPass = 4*stepBudget + passTimeout
 )
 
 // load is what the driver has done since its last review.

@@ -7,9 +7,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// patience is how long a pass may take before a new driver goes on with it. Passes keep putting the
+// passTimeout is how long a pass may take before a new driver goes on with it. Passes keep putting the
 // alarm off, so that no thread wakes for it. They add alarmSlack, so that most of them need not.
-const patience, alarmSlack = 2 * time.Millisecond, time.Millisecond
+const passTimeout, alarmSlack = 2 * time.Millisecond, time.Millisecond
 
 // watchdog replaces a driver that is held up. It goes by time alone, so it needs to know
 // nothing of where a step can wait: a table's read, a lock and a write stall all look the same.
@@ -37,17 +37,17 @@ func (d *Driver) risk(job func()) (drives bool) {
 	w.risked.Store(mine)
 	if w.rang.Swap(false) {
 		// It may have rung before the job was published, and found nobody to relieve.
-		d.poller.setAlarm(patience)
+		d.poller.setAlarm(passTimeout)
 	}
 	job()
 	return w.risked.CompareAndSwap(mine, 0)
 }
 
-// setAlarm sees to it that the alarm rings, though not before this pass has used up the watchdog's patience.
+// setAlarm sees to it that the alarm rings, though not before this pass has used up passTimeout.
 func (d *Driver) setAlarm() {
-	if w := &d.watchdog; w.ringsAt < d.began.Add(patience) {
-		w.ringsAt = d.began.Add(patience + alarmSlack)
-		d.poller.setAlarm(patience + alarmSlack)
+	if w := &d.watchdog; w.ringsAt < d.began.Add(passTimeout) {
+		w.ringsAt = d.began.Add(passTimeout + alarmSlack)
+		d.poller.setAlarm(passTimeout + alarmSlack)
 	}
 }
 

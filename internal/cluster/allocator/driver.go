@@ -198,7 +198,7 @@ func (d *driver) advance(ctx context.Context, l lane, r *stats.Report) bool {
 			n.fitAt = now
 		}
 		w = waited{now.Sub(n.watchedSince), now.Sub(n.fitAt)}
-		if w.unfit >= unfitPatience && !learner.Healthy {
+		if w.unfit >= unfitTimeout && !learner.Healthy {
 			d.unreached[learner.Replica.Node] = now
 		}
 	}

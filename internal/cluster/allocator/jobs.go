@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// systemPatience bounds a wait for the system ranges. It outlasts their failover.
-	systemPatience = 4 * time.Second
+	// systemTimeout bounds a wait for the system ranges. It outlasts their failover.
+	systemTimeout = 4 * time.Second
 	// sampleGap is how long a load must stay in place for a split to divide it.
 	sampleGap = 2 * time.Second
 	// A measurement keeps its place for measureRest times as long again as it took. After an
@@ -80,7 +80,7 @@ func (cfg *Config) takeStep(ctx context.Context, desc *ranges.Descriptor, step r
 
 func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job {
 	return func(ctx context.Context) outcome {
-		ctx, cancel := context.WithTimeout(ctx, systemPatience)
+		ctx, cancel := context.WithTimeout(ctx, systemTimeout)
 		defer cancel()
 		id, err := cfg.NextRangeID(ctx)
 		if err == nil {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// unfitPatience is how long a learner's node may be silent, full or leaving.
-	unfitPatience = 10 * time.Second
-	// learnerPatience covers a group of several GB, behind other snapshots.
-	learnerPatience = 30 * time.Minute
+	// unfitTimeout is how long a learner's node may be silent, full or leaving.
+	unfitTimeout = 10 * time.Second
+	// learnerTimeout covers a group of several GB, behind other snapshots.
+	learnerTimeout = 30 * time.Minute
 )
 
 // action is what a range's membership needs next.
@@ -78,7 +78,7 @@ func planLearner(r *stats.Report, c *cluster, f *flow, learner stats.FollowerRep
 	drop := plan{action: takeStep, step: ranges.Step{Kind: ranges.RemoveLearner, Node: node}}
 	move, ok := next(r, c, f, node)
 	switch {
-	case !ok || move.Add.ID != node, learner.Refused, w.unfit >= unfitPatience, w.inAll >= learnerPatience:
+	case !ok || move.Add.ID != node, learner.Refused, w.unfit >= unfitTimeout, w.inAll >= learnerTimeout:
 		return drop
 	case move.Reason == placement.Uneven && c.nodes[node].Replicas > c.nodes[move.Remove].Replicas:
 		return drop

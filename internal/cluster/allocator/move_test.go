@@ -114,9 +114,9 @@ func TestPlanMove(t *testing.T) {
 			w.heartbeat(8, func(b *membership.Heartbeat) { b.Peers = []ranges.NodeID{4} })
 		}}, waited{}, "postpone"},
 
-		{"a learner that is behind", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerPatience - 1, unfit: unfitPatience - 1}, "watch"},
-		{"whose node stays unfit", settled + " 7L?", []change{leaving(4)}, waited{unfit: unfitPatience}, "drop 7"},
-		{"that never catches up", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerPatience}, "drop 7"},
+		{"a learner that is behind", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerTimeout - 1, unfit: unfitTimeout - 1}, "watch"},
+		{"whose node stays unfit", settled + " 7L?", []change{leaving(4)}, waited{unfit: unfitTimeout}, "drop 7"},
+		{"that never catches up", settled + " 7L?", []change{leaving(4)}, waited{inAll: learnerTimeout}, "drop 7"},
 		{"that has caught up", settled + " 7L", []change{leaving(4)}, waited{}, "swap 7 for 4"},
 		{"that this holder would not have chosen", settled + " 7L", []change{leaving(4), joins(0)}, waited{}, "swap 7 for 4"},
 		{"in a region that does not need it", settled + " 8L", []change{leaving(4)}, waited{}, "drop 8"},

@@ -25,7 +25,7 @@ const (
 // locate visits the directory's descriptors of a span, in key order.
 func (cfg *Config) locate(ctx context.Context, space api.Space, span keys.Span, page uint32, visit func(*ranges.Descriptor)) error {
 	for from := span.Start; ; {
-		attempt, cancel := context.WithTimeout(ctx, systemPatience)
+		attempt, cancel := context.WithTimeout(ctx, systemTimeout)
 		resp, err := cfg.Locate(attempt, &api.LocateRequest{Space: space, Key: from, Limit: page})
 		cancel()
 		if err != nil {

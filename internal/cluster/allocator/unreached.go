@@ -11,7 +11,7 @@ import (
 
 // unreachedFor leaves most of the time to repairs that can succeed, and outlasts the longest
 // pause of a range whose learner was dropped.
-const unreachedFor = 6 * unfitPatience
+const unreachedFor = 6 * unfitTimeout
 
 // unreached says when this holder last dropped a learner on each node for its silence. The
 // node is then no peer any more, so nothing else would keep it from being chosen again, as

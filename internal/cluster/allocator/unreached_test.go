@@ -49,7 +49,7 @@ func TestRepairsGoElsewhereIfTheHolderCannotReachTheHeir(t *testing.T) {
 		cfg := f.config()
 		cfg.Store = cutOff{fakeStore{f}, 10}
 		f.run(t, cfg)
-		time.Sleep(4 * unfitPatience)
+		time.Sleep(4 * unfitTimeout)
 		for id := ranges.ID(1); id <= 100; id++ {
 			if got := f.nodes(id); got != "[1 2 5 3 7]" {
 				t.Fatalf("range %d is on %s", id, got)

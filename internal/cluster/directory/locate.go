@@ -23,9 +23,9 @@ const (
 	// maxPageKeyBytes keeps an answer with long keys within gRPC's default limit.
 	maxPageKeyBytes = 1 << 20
 
-	// patience covers a forwarded read across the slowest regions. After it the
+	// locateTimeout covers a forwarded read across the slowest regions. After it the
 	// replicas are asked instead, so the directory's failover delays nobody by more.
-	patience = 500 * time.Millisecond
+	locateTimeout = 500 * time.Millisecond
 	// downFor spares the next callers that wait.
 	downFor = time.Second
 )
@@ -78,7 +78,7 @@ func (d *Directory) Locate(ctx context.Context, req *api.LocateRequest) (*api.Lo
 		return d.Known(ctx, req)
 	}
 	if d.cfg.Clock.Now().Mono >= clock.Mono(d.downUntil.Load()) {
-		brief, cancel := context.WithTimeout(ctx, patience)
+		brief, cancel := context.WithTimeout(ctx, locateTimeout)
 		resp, err := d.fromDirectory(brief, req)
 		cancel()
 		if err == nil {

@@ -21,8 +21,8 @@ import (
 const (
 	// Init waits this long for addresses that do not answer, and longer if it is
 	// told how many nodes to expect.
-	gatherPatience  = 10 * time.Second
-	countedPatience = 10 * time.Minute
+	gatherTimeout  = 10 * time.Second
+	countedTimeout = 10 * time.Minute
 	// answerTime is kept back from the caller's deadline, so that it learns why.
 	answerTime = 500 * time.Millisecond
 )
@@ -72,14 +72,14 @@ func (n *Node) carry(ctx context.Context, plan *peerpb.Plan) (cluster string, er
 
 // gatherPatiently returns the waiting nodes, or the cluster that one of them knows.
 func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb.Candidate, cluster string, err error) {
-	patience := gatherPatience
+	timeout := gatherTimeout
 	if expect > 0 {
-		patience = countedPatience
+		timeout = countedTimeout
 	}
 	if deadline, ok := ctx.Deadline(); ok {
-		patience = min(patience, time.Until(deadline)-answerTime)
+		timeout = min(timeout, time.Until(deadline)-answerTime)
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var obstacle error
 	for {

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// patience bounds one attempt of routine work. It outlasts a failover.
-	patience = 4 * time.Second
+	// attemptTimeout bounds one attempt of routine work. It outlasts a failover.
+	attemptTimeout = 4 * time.Second
 	// warnAt lets one failure pass, as when nodes start together and the one that
 	// was asked is not serving yet.
 	warnAt = 2
@@ -20,7 +20,7 @@ const (
 // the work starts to fail and when it recovers, not each failure.
 func Repeat(ctx context.Context, logger *slog.Logger, what string, period time.Duration, work func(context.Context) error) {
 	for failures := 0; ; {
-		attempt, cancel := context.WithTimeout(ctx, patience)
+		attempt, cancel := context.WithTimeout(ctx, attemptTimeout)
 		err := work(attempt)
 		cancel()
 		switch {

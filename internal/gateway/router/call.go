@@ -48,7 +48,7 @@ type call struct {
 	overloads int
 	newIDs    int
 	owes      bool          // its next attempt is a reroute that has yet to be paid for
-	patience  time.Duration // for one attempt at a node that is working
+	timeout   time.Duration // for one attempt at a node that is working
 	fault     fault
 
 	begun, finished bool

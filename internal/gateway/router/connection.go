@@ -34,8 +34,8 @@ type connection struct {
 	active      clock.Mono
 	established bool
 	// closing means that the stream has been found idle, and must carry no more requests.
-	closing  bool
-	patience time.Duration
+	closing bool
+	timeout time.Duration
 
 	redials    int
 	lastRedial clock.Mono
@@ -45,7 +45,7 @@ type connection struct {
 }
 
 func (c *connection) begin(hangUp context.CancelCauseFunc, now clock.Mono) {
-	c.hangUp, c.active, c.established, c.closing, c.patience = hangUp, now, false, false, jitter(redialAfter)
+	c.hangUp, c.active, c.established, c.closing, c.timeout = hangUp, now, false, false, jitter(redialAfter)
 }
 
 // hear takes any frame, and reports whether it is the stream's first.
@@ -73,14 +73,14 @@ func (c *connection) checkSilence(owed, now clock.Mono, pending map[uint64]*atte
 		c.reviewRedial()
 		c.interrupted, c.redialled = nil, false
 	}
-	if silent <= c.patience {
+	if silent <= c.timeout {
 		return
 	}
 	if c.established {
 		if now.Sub(c.lastRedial) > redialsForgotten+silent {
 			c.redials = 0
 		}
-		if silent <= c.patience<<c.redials {
+		if silent <= c.timeout<<c.redials {
 			return
 		}
 		c.redials, c.lastRedial = min(c.redials+1, maxDoublings), now

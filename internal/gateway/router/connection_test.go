@@ -7,7 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-func TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
+func TestTheTimeoutGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
 	for _, tc := range []struct {
 		name string
 		// answeredIn is how long the interrupted call takes on the new connection.
@@ -44,8 +44,8 @@ func TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
 		first.finished = true
 		c.hear(now)
 		c.reviewRedial()
-		if kept := outlast(&call{}); kept >= 2*c.patience != tc.doubles {
-			t.Errorf("%s: the next silence lasted %v, where the first could last %v", tc.name, kept, c.patience)
+		if kept := outlast(&call{}); kept >= 2*c.timeout != tc.doubles {
+			t.Errorf("%s: the next silence lasted %v, where the first could last %v", tc.name, kept, c.timeout)
 		}
 	}
 }

@@ -96,7 +96,7 @@ func (r *Router) dispatchHop(c *call, now clock.Mono) {
 // mayTry reports whether sending c to dest would be more than a needless repeat.
 func (c *call) mayTry(dest *destination, now clock.Mono) bool {
 	a := c.leftAt(dest)
-	return a == nil || a.waited(now) > c.patience
+	return a == nil || a.waited(now) > c.timeout
 }
 
 // detour returns the replica to go through when the holder cannot be asked
@@ -158,7 +158,7 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 	if c.id == nil && c.shape.Writes {
 		c.id = r.newID()
 	}
-	// The first attempt at a node stays, or a request that outlasts the patience could never be answered.
+	// The first attempt at a node stays, or a request that outlasts the timeout could never be answered.
 	if old := c.leftAt(dest); old != nil && slices.ContainsFunc(c.left, func(a *attempt) bool { return a.dest == dest && a != old }) {
 		old.abandon()
 	}

@@ -54,7 +54,7 @@ func (r *Router) judgePassage(dest *destination, now clock.Mono) {
 	}
 	// A node that was paused or is overloaded has a queue too, and a detour would only add to its work.
 	answering := !dest.suspect && now.Sub(dest.back) > silence
-	if wait > firstPatience && answering && (dest.refusedAt == 0 || now.Sub(dest.refusedAt) > avoidFor) {
+	if wait > firstTimeout && answering && (dest.refusedAt == 0 || now.Sub(dest.refusedAt) > avoidFor) {
 		dest.avoidUntil = now.Add(avoidFor)
 	}
 }

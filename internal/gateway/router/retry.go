@@ -20,9 +20,9 @@ const (
 	// twice as long as that took.
 	sweepSlice = 2048
 
-	// firstPatience is how long a request waits at a node that is working before
+	// firstTimeout is how long a request waits at a node that is working before
 	// it is also sent to another. It doubles each time.
-	firstPatience = time.Second
+	firstTimeout = time.Second
 	// promptRetries go out with no pause: a redirect or a dead node needs no more.
 	promptRetries = 3
 	// longestBackOff is short, since the range may meanwhile pass to a node that has room.
@@ -148,8 +148,8 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case a.stage != held && a.waited(now) > c.patience && !c.oneHop && r.copies.spend(copyCost, maxCopies):
-		c.patience *= 2
+	case a.stage != held && a.waited(now) > c.timeout && !c.oneHop && r.copies.spend(copyCost, maxCopies):
+		c.timeout *= 2
 		c.leave("no answer yet")
 	default:
 		c.wake = now.Add(c.longestPause(now))

@@ -100,7 +100,7 @@ func (r *Router) Forward(ctx context.Context, req *api.Request, redirect *api.Er
 func (r *Router) start(c *call) {
 	now := monotonic()
 	c.shape, c.err = batch.Check(c.req)
-	c.started, c.deadline, c.patience = now, clock.Never, firstPatience
+	c.started, c.deadline, c.timeout = now, clock.Never, firstTimeout
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "the request was not sent"}
 	if c.relayed {
 		c.deadline = now.Add(forwardTimeout)

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// lookupPatience is how long a name with known addresses waits for newer ones.
-	lookupPatience = 50 * time.Millisecond
+	// freshLookupWait is how long a name with known addresses waits for newer ones.
+	freshLookupWait = 50 * time.Millisecond
 	// lookupTimeout lets the system pass over three silent servers, at 5 s each.
 	lookupTimeout = 30 * time.Second
 	// nextAddressAfter starts on a host's next address while an earlier one has yet to answer.
@@ -89,7 +89,7 @@ func (b *book) resolve(ctx context.Context, host string) ([]netip.Addr, error) {
 	answered := n.answered
 	var impatient <-chan time.Time
 	if len(n.addrs) > 0 {
-		impatient = time.After(lookupPatience - time.Since(n.asked))
+		impatient = time.After(freshLookupWait - time.Since(n.asked))
 	}
 	b.mu.Unlock()
 	select {

@@ -32,11 +32,11 @@ func TestANameOutlastsItsServers(t *testing.T) {
 		}{
 			{"a name that never resolved", nil, nil, 0, 0},
 			{"a first lookup that outlasts the dial", one, nil, 5 * time.Second, time.Second},
-			{"serves the next dial", one, one, 5 * time.Second, lookupPatience},
+			{"serves the next dial", one, one, 5 * time.Second, freshLookupWait},
 			{"servers that fail", nil, one, 0, 0},
 			{"a host that has moved", two, two, time.Millisecond, time.Millisecond},
-			{"one that moves while the servers are slow", one, two, 5 * time.Second, lookupPatience},
-			{"is found by the next dial", one, one, 5 * time.Second, lookupPatience},
+			{"one that moves while the servers are slow", one, two, 5 * time.Second, freshLookupWait},
+			{"is found by the next dial", one, one, 5 * time.Second, freshLookupWait},
 		} {
 			answer, takes = step.answer, step.takes
 			ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -13,8 +13,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-// holderPatience is for a caller with no deadline. A range regains its lease within it.
-const holderPatience = 10 * time.Second
+// holderTimeout is for a caller with no deadline. A range regains its lease within it.
+const holderTimeout = 10 * time.Second
 
 type holderAction func(context.Context, api.AdminLocalServer, *api.ReplicaView) error
 
@@ -23,7 +23,7 @@ type holderAction func(context.Context, api.AdminLocalServer, *api.ReplicaView) 
 func (s *Service) atHolder(ctx context.Context, ref *api.RangeRef, act holderAction) error {
 	deadline, limited := ctx.Deadline()
 	if !limited {
-		deadline = time.Now().Add(holderPatience)
+		deadline = time.Now().Add(holderTimeout)
 	}
 	for {
 		began := time.Now()

@@ -32,9 +32,9 @@ func (n NodePulse) Home() uint64 {
 	return n.Pulse.GetVitals().GetLeases() - n.Pulse.GetSystem() - n.Pulse.GetAway()
 }
 
-// Pulses asks every node at once, and waits no longer than patience.
-func (s *Service) Pulses(ctx context.Context, patience time.Duration) (pulses []NodePulse) {
-	for _, a := range askAllWithin(ctx, s, patience, api.AdminLocalServer.Pulse, &api.PulseRequest{}) {
+// Pulses asks every node at once, and waits no longer than timeout.
+func (s *Service) Pulses(ctx context.Context, timeout time.Duration) (pulses []NodePulse) {
+	for _, a := range askAllWithin(ctx, s, timeout, api.AdminLocalServer.Pulse, &api.PulseRequest{}) {
 		if !a.node.Gone() {
 			pulses = append(pulses, NodePulse{a.node, a.report, a.silence})
 		}

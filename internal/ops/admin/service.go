@@ -111,7 +111,7 @@ func askAll[Req, Resp any](ctx context.Context, s *Service, method func(api.Admi
 	return askAllWithin(ctx, s, reportTimeout, method, req)
 }
 
-func askAllWithin[Req, Resp any](ctx context.Context, s *Service, patience time.Duration, method func(api.AdminLocalServer, context.Context, *Req) (*Resp, error), req *Req) []answer[Resp] {
+func askAllWithin[Req, Resp any](ctx context.Context, s *Service, timeout time.Duration, method func(api.AdminLocalServer, context.Context, *Req) (*Resp, error), req *Req) []answer[Resp] {
 	nodes := s.cfg.Members.View().Nodes
 	answers := make([]answer[Resp], len(nodes))
 	var asking errgroup.Group
@@ -124,14 +124,14 @@ func askAllWithin[Req, Resp any](ctx context.Context, s *Service, patience time.
 			continue
 		}
 		asking.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, patience)
+			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
 			to, err := s.node(node.ID)
 			if err == nil {
 				a.report, err = method(to, ctx, req)
 			}
 			if err != nil {
-				a.report, a.silence = nil, whySilent(err, patience)
+				a.report, a.silence = nil, whySilent(err, timeout)
 			}
 			return nil
 		})

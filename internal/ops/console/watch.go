@@ -18,9 +18,9 @@ const (
 	// 50 nodes on, so that watching never takes over 500 calls a second.
 	pulseEvery   = 100 * time.Millisecond
 	pulsePerNode = 2 * time.Millisecond
-	// patience is how long a sample waits for a node. Later samples do not wait for
+	// pulseTimeout is how long a sample waits for a node. Later samples do not wait for
 	// it to finish, so a silent node delays the chart and leaves no hole in it.
-	patience = 500 * time.Millisecond
+	pulseTimeout = 500 * time.Millisecond
 	// A survey takes every node past all its replicas, so it is rarer the more
 	// ranges there are: every 6 s at 120,000.
 	surveyEvery    = time.Second
@@ -129,7 +129,7 @@ func (w *watch) startPulse(ctx context.Context, previous <-chan struct{}) chan s
 	at, recorded := time.Now(), make(chan struct{})
 	go func() {
 		defer close(recorded)
-		nodes := w.pulses(ctx, patience)
+		nodes := w.pulses(ctx, pulseTimeout)
 		s := addUp(at, nodes)
 		<-previous
 		w.update(ctx, func(p *picture) {

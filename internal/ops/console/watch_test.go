@@ -24,12 +24,12 @@ type twoNodes struct {
 func newTwoNodes(t *testing.T) *twoNodes {
 	c := new(twoNodes)
 	c.ctx = t.Context()
-	c.pulses = func(_ context.Context, patience time.Duration) []admin.NodePulse {
+	c.pulses = func(_ context.Context, pulseTimeout time.Duration) []admin.NodePulse {
 		c.calls.Add(1)
 		pulse := &api.PulseResponse{Vitals: &api.NodeVitals{Leases: 11}, System: 1, Away: 2}
 		nodes := []admin.NodePulse{{Node: membership.Node{ID: 1}, Pulse: pulse}, {Node: membership.Node{ID: 2}, Pulse: pulse}}
 		if c.paused.Load() {
-			time.Sleep(patience)
+			time.Sleep(pulseTimeout)
 			nodes[1].Pulse, nodes[1].Silence = nil, "paused"
 		}
 		return nodes

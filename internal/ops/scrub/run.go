@@ -34,9 +34,9 @@ type Options struct {
 	Refresh func() (map[uint32]api.ScrubClient, error)
 	// Range is zero for all.
 	Range uint64
-	// Timeout is how long a node may take to list what it has. Patience is how long Run goes on
+	// Timeout is how long a node may take to list what it has. MaxWait is how long Run goes on
 	// while nothing more is found sound.
-	Timeout, Patience time.Duration
+	Timeout, MaxWait time.Duration
 }
 
 // Progress may be read while Run works.
@@ -91,9 +91,9 @@ type run struct {
 	findings map[uint64]*RangeFinding
 	settled  map[uint64]bool
 	// original has the ranges that were known before any was compared. Only those count as
-	// progress, or a cluster that keeps splitting would never let Patience run out.
+	// progress, or a cluster that keeps splitting would never let MaxWait run out.
 	original map[uint64]*RangeFinding
-	// away has the nodes that did not answer for as long as Patience.
+	// away has the nodes that did not answer for as long as MaxWait.
 	away       map[uint32]bool
 	progressed time.Time
 }
@@ -120,7 +120,7 @@ func Run(ctx context.Context, opts Options, progress *Progress) (*Report, error)
 	}
 	for r.original, r.progressed = maps.Clone(r.findings), time.Now(); ; r.addNewNodes() {
 		r.atEachNode(func(node uint32) { r.compareHeld(ctx, node) })
-		if len(r.settled) == len(r.findings) || time.Since(r.progressed) > opts.Patience || !system.Pause(ctx, roundPause) {
+		if len(r.settled) == len(r.findings) || time.Since(r.progressed) > opts.MaxWait || !system.Pause(ctx, roundPause) {
 			break
 		}
 	}
@@ -181,11 +181,11 @@ func (r *run) inventory(ctx context.Context, node uint32) (*api.InventoryRespons
 	return has, nil
 }
 
-// persist repeats a call until it succeeds or Patience has passed. A node may be restarting.
+// persist repeats a call until it succeeds or MaxWait has passed. A node may be restarting.
 func persist[T any](ctx context.Context, r *run, call func() (T, error)) (T, error) {
 	for began := time.Now(); ; {
 		result, err := call()
-		if err == nil || time.Since(began) > r.Patience || !system.Pause(ctx, roundPause) {
+		if err == nil || time.Since(began) > r.MaxWait || !system.Pause(ctx, roundPause) {
 			return result, err
 		}
 	}

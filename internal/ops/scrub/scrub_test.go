@@ -253,7 +253,7 @@ func TestRun(t *testing.T) {
 		"a holder that stays down": {prepare: func(nodes []*fakeNode) { nodes[4].down = true }, ranges: 8, findings: 3, problem: "no node holds its lease"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			opts := Options{Nodes: map[uint32]api.ScrubClient{}, Range: c.only, Timeout: time.Second, Patience: time.Minute}
+			opts := Options{Nodes: map[uint32]api.ScrubClient{}, Range: c.only, Timeout: time.Second, MaxWait: time.Minute}
 			var nodes []*fakeNode
 			for id := range uint32(5) {
 				nodes = append(nodes, newFakeNode(ranges.NodeID(id+1), 10))
@@ -289,7 +289,7 @@ func TestRunEndsWhileNodesJoinAndRangesSplit(t *testing.T) {
 			for id := uint32(2); id <= 5; id++ {
 				all[id] = fakeClient{newFakeNode(ranges.NodeID(id), 10)}
 			}
-			opts := Options{Nodes: maps.Clone(all), Timeout: time.Second, Patience: time.Minute}
+			opts := Options{Nodes: maps.Clone(all), Timeout: time.Second, MaxWait: time.Minute}
 			if delete(opts.Nodes, 5); refreshes {
 				opts.Refresh = func() (map[uint32]api.ScrubClient, error) { return all, nil }
 			}

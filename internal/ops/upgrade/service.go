@@ -30,9 +30,9 @@ import (
 )
 
 const (
-	// patience bounds one round of questions, or one use of the liveness range. A silent node that is
+	// stepTimeout bounds one round of questions, or one use of the liveness range. A silent node that is
 	// being decommissioned costs Finalize three rounds, which fit in a command's default of 10 s.
-	patience = 2 * time.Second
+	stepTimeout = 2 * time.Second
 	// maxAsking lets a silent third of 1,000 nodes time out together.
 	maxAsking = 384
 )
@@ -95,7 +95,7 @@ func unfinished(err error) error {
 
 // read returns the list of nodes and the stored version. With an error they are the cached list and the oldest version.
 func (s *Service) read(ctx context.Context) (*membership.View, version.Cluster, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	if err := s.members.RefreshNodes(ctx); err != nil {
 		return s.members.View(), version.Oldest, err
@@ -105,7 +105,7 @@ func (s *Service) read(ctx context.Context) (*membership.View, version.Cluster, 
 }
 
 func (s *Service) store(ctx context.Context, view *membership.View) (unchanged bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	return s.members.StoreClusterVersion(ctx, view, version.Latest)
 }
@@ -131,7 +131,7 @@ func (s *Service) advanceAll(ctx context.Context, view *membership.View, to vers
 }
 
 func (s *Service) advance(ctx context.Context, node membership.Node, to version.Stage) (answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	peer, err := s.reach(node.ID)
 	if err != nil {

@@ -55,9 +55,9 @@ type Peer struct {
 	LatestAt clock.Mono
 	// RoundTrip is the latest measured.
 	RoundTrip time.Duration
-	// Patience is how much of the peer's quiet may be this node's own slowness. The
+	// TimeoutExtension is how much of the peer's quiet may be this node's own slowness. The
 	// caller sets it. It puts off every judgement, and no heartbeat rests on it.
-	Patience time.Duration
+	TimeoutExtension time.Duration
 	// QuickQuiet is what the Detector of its quick heartbeats says. The caller sets it.
 	QuickQuiet time.Duration
 	// Clogged means that the peer is to blame for work that does not get through. The caller sets it.
@@ -198,29 +198,31 @@ func (p *Peer) grace() time.Duration {
 	return 0
 }
 
-// unheard returns how long the peer has been without heartbeats of either kind, given patience.
-func (p *Peer) unheard(now clock.Mono, patience time.Duration) time.Duration {
-	return max(since(p.Heard(), now)-patience-p.grace(), min(p.QuickQuiet, since(p.unhurriedAt, now)-patience))
+// unheard returns how long the peer has been without heartbeats of either kind, less the extension.
+func (p *Peer) unheard(now clock.Mono, extension time.Duration) time.Duration {
+	return max(since(p.Heard(), now)-extension-p.grace(), min(p.QuickQuiet, since(p.unhurriedAt, now)-extension))
 }
 
-func (p *Peer) quiet(now clock.Mono, patience time.Duration) time.Duration {
-	return max(p.unheard(now, patience), since(p.usableAt, now)-(distantAfter-Silence)-patience-p.grace())
+func (p *Peer) quiet(now clock.Mono, extension time.Duration) time.Duration {
+	return max(p.unheard(now, extension), since(p.usableAt, now)-(distantAfter-Silence)-extension-p.grace())
 }
 
-// Quiet returns how long ago the peer's last heartbeat was, less Patience. It is Silence or more
+// Quiet returns how long ago the peer's last heartbeat was, less TimeoutExtension. It is Silence or more
 // for a peer that is Distant, or whose quick heartbeats have timed out.
-func (p *Peer) Quiet(now clock.Mono) time.Duration { return p.quiet(now, p.Patience) }
+func (p *Peer) Quiet(now clock.Mono) time.Duration { return p.quiet(now, p.TimeoutExtension) }
 
-// Excused returns how much Patience has taken off Quiet.
+// Excused returns how much TimeoutExtension has taken off Quiet.
 func (p *Peer) Excused(now clock.Mono) time.Duration { return p.quiet(now, 0) - p.Quiet(now) }
 
 // FramesUntil returns when the peer falls silent for want of frames, however timely its quick heartbeats.
-func (p *Peer) FramesUntil() clock.Mono { return p.Heard().Add(Silence + p.Patience + p.grace()) }
+func (p *Peer) FramesUntil() clock.Mono {
+	return p.Heard().Add(Silence + p.TimeoutExtension + p.grace())
+}
 
 // SilentAt returns when the peer falls silent, unless a heartbeat comes first. timesOut is when
 // its quick heartbeats do, or clock.Never if they already have.
 func (p *Peer) SilentAt(timesOut clock.Mono) clock.Mono {
-	unhurried := p.unhurriedAt.Add(Silence + p.Patience)
+	unhurried := p.unhurriedAt.Add(Silence + p.TimeoutExtension)
 	if timesOut == clock.Never {
 		return unhurried
 	}
@@ -243,11 +245,11 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 			p.silencedAt = now
 		}
 		p.condition = Distant
-		if p.unheard(now, p.Patience) >= Silence {
+		if p.unheard(now, p.TimeoutExtension) >= Silence {
 			p.condition = Silent
 		}
 	case was < Healthy && p.quiet(now, 0) >= Silence:
-		// More patience is no sign of life.
+		// A longer extension is no sign of life.
 	case was < Healthy:
 		p.condition, p.steadyFrom = Healthy, now.Add(max(p.probation, minProbation))
 	case p.slow():

@@ -170,14 +170,14 @@ func TestEchoLetsThePeerMeasureTheTrip(t *testing.T) {
 	}
 }
 
-func TestPatiencePutsOffSilenceAndDoesNotEndIt(t *testing.T) {
+func TestATimeoutExtensionPutsOffSilenceAndDoesNotEndIt(t *testing.T) {
 	r := fit(t)
-	r.Patience = time.Second
-	if before, after := r.wait(Silence+r.Patience-1), r.wait(1); before != Fit || after != Silent || r.SilentAt(clock.Never) != r.now {
-		t.Errorf("the condition is %d just before the patience runs out, and %d at it", before, after)
+	r.TimeoutExtension = time.Second
+	if before, after := r.wait(Silence+r.TimeoutExtension-1), r.wait(1); before != Fit || after != Silent || r.SilentAt(clock.Never) != r.now {
+		t.Errorf("the condition is %d just before the extension runs out, and %d at it", before, after)
 	}
-	r.Patience *= 2
+	r.TimeoutExtension *= 2
 	if got := r.wait(0); got != Silent {
-		t.Errorf("with more patience and no heartbeat the condition is %d", got)
+		t.Errorf("with a longer extension and no heartbeat the condition is %d", got)
 	}
 }

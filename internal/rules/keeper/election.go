@@ -53,7 +53,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 			reason = AwaitingProof
 		}
 		if r.Desc.System() {
-			// Its peers may be healthy by patience, so that no event will come.
+			// Its peers may be healthy only by the timeout extension, so that no event will come.
 			return wait(reason, onTick(now+1))
 		}
 		return wait(reason, clock.Never)

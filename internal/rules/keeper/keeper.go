@@ -126,8 +126,8 @@ type Node struct {
 	Condition health.Condition
 	// Quiet is the time since its last heartbeat.
 	Quiet time.Duration
-	// Patience has been taken off Quiet, because this node lags.
-	Patience time.Duration
+	// TimeoutExtension has been taken off Quiet, because this node lags.
+	TimeoutExtension time.Duration
 	// Leaving means that it should give its leases away, and Stalled that its peers are about
 	// to time it out for its disk. Both are known only of this node.
 	Leaving, Stalled bool
@@ -247,11 +247,11 @@ func hearsQuorum(r *Range, nodes Nodes, within time.Duration) bool {
 	return r.Doubts.Quorum(r.Desc, func(member ranges.Replica) bool { return hears(r, nodes(member.Node), within) })
 }
 
-// hears gives a system range no patience. It has 3 s to find a holder, and
+// hears gives a system range no timeout extension. It has 3 s to find a holder, and
 // must look for a quicker one than a node that lags.
 func hears(r *Range, node Node, within time.Duration) bool {
 	if r.Desc.System() {
-		return node.Quiet < within-node.Patience
+		return node.Quiet < within-node.TimeoutExtension
 	}
 	return node.Quiet < within
 }

@@ -294,12 +294,12 @@ func TestMayDepose(t *testing.T) {
 	}
 }
 
-func TestPatienceLetsNoSlowNodeLeadASystemRange(t *testing.T) {
-	lagging := func(space api.Space, patience time.Duration) func(*scene) {
+func TestATimeoutExtensionLetsNoSlowNodeLeadASystemRange(t *testing.T) {
+	lagging := func(space api.Space, extension time.Duration) func(*scene) {
 		return func(s *scene) {
 			s.Desc.Space = space
 			for id := 3; id <= 5; id++ {
-				s.nodes[id].Quiet, s.nodes[id].Patience = health.Silence-1, patience
+				s.nodes[id].Quiet, s.nodes[id].TimeoutExtension = health.Silence-1, extension
 			}
 			s.quiet(time.Hour, 3-int(s.Self.ID))
 		}
@@ -307,7 +307,7 @@ func TestPatienceLetsNoSlowNodeLeadASystemRange(t *testing.T) {
 	checkDecisions(t, 2, 1, []decisionCase{
 		{"a user range", lagging(api.Space_SPACE_USER, 1), Campaign, LeaderSilent, 0},
 		{"a system range, heard just in time", lagging(api.Space_SPACE_SYSTEM, 0), Campaign, LeaderSilent, 0},
-		{"a system range, heard only by patience", lagging(api.Space_SPACE_SYSTEM, 1), Wait, NoMajority, 0},
+		{"a system range, heard only by the timeout extension", lagging(api.Space_SPACE_SYSTEM, 1), Wait, NoMajority, 0},
 	})
 	checkDecisions(t, 1, 1, []decisionCase{
 		{"its leader does not wait longer either", lagging(api.Space_SPACE_SYSTEM, time.Second), StepDown, NoMajority, 0},

@@ -32,7 +32,7 @@ func (s *Set) newHeartbeats() *heartbeat.Set {
 
 // stalled returns how long the node's disk or loop has been overdue. It is safe from any goroutine.
 func (s *Set) stalled(now clock.Mono) time.Duration {
-	return max(s.SyncOverdue(now), now.Sub(clock.Mono(s.Published.progress.Load()))-loopSlack-time.Duration(s.Published.patience.Load()))
+	return max(s.SyncOverdue(now), now.Sub(clock.Mono(s.Published.progress.Load()))-loopSlack-time.Duration(s.Published.extension.Load()))
 }
 
 // syncWait returns how long the present sync of the log has taken, or zero.

@@ -19,10 +19,10 @@ const (
 	StormLag = 100 * time.Millisecond
 	// Snapshots crowd a node once they give it crowdedLag.
 	crowdedLag = 10 * time.Millisecond
-	// Above usualLag a node is patient with its peers. With maxPatience a system
+	// Above usualLag a node extends its peers' timeouts. With maxExtension a system
 	// range still fails over within 3 s.
-	usualLag    = 25 * time.Millisecond
-	maxPatience = time.Second
+	usualLag     = 25 * time.Millisecond
+	maxExtension = time.Second
 )
 
 // Lag is a node's own: the least that most of its links have.
@@ -31,9 +31,11 @@ type Lag struct {
 	Latest, lasting time.Duration
 }
 
-// Patience is added to each time that the node gives another to answer. A node to
+// TimeoutExtension is added to each time that the node gives another to answer. A node to
 // which most peers seem slow is the likelier to be slow itself.
-func (g Lag) Patience() time.Duration { return min(max(3*(g.lasting-usualLag), 0), maxPatience) }
+func (g Lag) TimeoutExtension() time.Duration {
+	return min(max(3*(g.lasting-usualLag), 0), maxExtension)
+}
 
 func (l *Link) lag() time.Duration { return max(l.RoundTrip-l.bestTrip, 0) }
 
@@ -67,9 +69,9 @@ func (s *Set) gaugeLag() {
 		slices.Sort(lags)
 		g.Latest = lags[(len(lags)-1)/2]
 	}
-	g.lasting += (min(g.Latest, maxPatience/2) - g.lasting) / 8
+	g.lasting += (min(g.Latest, maxExtension/2) - g.lasting) / 8
 	for _, l := range s.Links {
-		l.Patience = g.Patience()
+		l.TimeoutExtension = g.TimeoutExtension()
 		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
 		l.Out.gap = min(min(l.lag(), g.lasting)/4, health.Tick/2)
 	}
@@ -92,7 +94,7 @@ func (l *Link) MayYetAnswer(sent, now clock.Mono) bool {
 	// The last round trip does not show a queue that has grown since. A frame waits up to a tick at each end.
 	lag := max(l.lag(), now.Sub(l.Latest.Echo)-l.bestTrip-2*health.Tick)
 	// An entry waits for the follower's loop twice, before its sync and after.
-	return lag >= StormLag && now.Sub(sent) < FollowerCheck+2*min(lag, maxPatience)
+	return lag >= StormLag && now.Sub(sent) < FollowerCheck+2*min(lag, maxExtension)
 }
 
 // Ration scales down an allowance of work that can wait, by half for each StormLag/2 of lag.

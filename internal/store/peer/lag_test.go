@@ -20,7 +20,7 @@ func TestAnAnswerIsAwaitedOnlyWhileALagExplainsIt(t *testing.T) {
 		{"a long round trip", best + 300*ms, best, FollowerCheck + 599*ms, true},
 		{"which has passed twice", best + 300*ms, best, FollowerCheck + 600*ms, false},
 		{"echoes that have stopped", best, 600 * ms, FollowerCheck, true},
-		{"a lag that never ends", time.Minute, time.Minute, FollowerCheck + 2*maxPatience, false},
+		{"a lag that never ends", time.Minute, time.Minute, FollowerCheck + 2*maxExtension, false},
 	} {
 		l := Link{bestTrip: best}
 		l.RoundTrip, l.Latest.Echo = c.trip, now.Add(-c.echoAge)

@@ -62,7 +62,7 @@ type Link struct {
 
 // Behind reports whether the peer has lately lagged in a range that this node leads.
 func (l *Link) Behind(now clock.Mono) bool {
-	return l.BehindAt != 0 && now.Sub(l.BehindAt) < 2*FollowerCheck+l.Patience
+	return l.BehindAt != 0 && now.Sub(l.BehindAt) < 2*FollowerCheck+l.TimeoutExtension
 }
 
 // Enqueue adds m to the next frame, and reports false if it had to drop it.

@@ -58,7 +58,7 @@ func (s *Set) spreadNews() clock.Mono {
 	if len(n.changes) == 0 {
 		return clock.Never
 	}
-	if due := n.toldAt.Add(s.Self.Lag.Patience()); s.loop.Now.Mono < due {
+	if due := n.toldAt.Add(s.Self.Lag.TimeoutExtension()); s.loop.Now.Mono < due {
 		return due
 	}
 	s.Hooks.Replicas.PeersChanged(n.changes)

@@ -118,7 +118,7 @@ func (s *Set) Judge() (next clock.Mono) {
 	me.Disk.Advance(now)
 	s.Heartbeats.NotePace(me.Disk.Pace())
 	condition := health.Healthy
-	if me.Disk.Quiet(now)-me.Lag.Patience() >= health.Silence {
+	if me.Disk.Quiet(now)-me.Lag.TimeoutExtension() >= health.Silence {
 		condition = health.Silent
 	}
 	if condition != me.Condition {
@@ -151,7 +151,7 @@ func (s *Set) Judge() (next clock.Mono) {
 	}
 	next = min(next, s.spreadNews())
 	s.Published.progress.Store(int64(me.Disk.Progress()))
-	s.Published.patience.Store(int64(me.Lag.Patience()))
+	s.Published.extension.Store(int64(me.Lag.TimeoutExtension()))
 	s.Published.hearsPeer.Store(hearsPeer)
 	return next
 }
@@ -161,7 +161,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	me, now := &s.Self, s.loop.Now.Mono
 	if id == s.loop.Node {
 		return keeper.Node{
-			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.Patience(), Stalled: s.SyncOverdue(now) >= StalledSync,
+			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.TimeoutExtension(), Stalled: s.SyncOverdue(now) >= StalledSync,
 			Leaving: me.leaving, Ailing: me.ailing, Work: s.Planner.Own(),
 		}
 	}
@@ -170,7 +170,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 		return keeper.Node{Condition: health.Silent, Quiet: time.Duration(clock.Never)}
 	}
 	return keeper.Node{
-		Condition: l.Condition(), Quiet: l.Quiet(now), Patience: l.Excused(now),
+		Condition: l.Condition(), Quiet: l.Quiet(now), TimeoutExtension: l.Excused(now),
 		Work: s.Planner.WorkOf(&l.Balance), FairShare: l.Balance.FairShare,
 	}
 }

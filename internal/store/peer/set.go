@@ -37,8 +37,8 @@ type Set struct {
 
 // Published is what the loop and other goroutines leave for each other.
 type Published struct {
-	// progress is when the disk last worked, and patience is that of the node's lag.
-	progress, patience atomic.Int64
+	// progress is when the disk last worked, and extension is the TimeoutExtension of the node's lag.
+	progress, extension atomic.Int64
 	// syncingSince is when the present sync of the log was asked for, or zero. It is overdue after syncAllowance.
 	syncingSince, syncAllowance atomic.Int64
 	// hearsPeer means that in the loop's last turn some peer had been heard within workingPeer.

@@ -18,9 +18,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
-// LoanPatience is how long a stop waits after the last time that it, or any peer's, has moved. It leaves
+// LoanTimeout is how long a stop waits after the last time that it, or any peer's, has moved. It leaves
 // a peer time to apply its log. One that runs release 0.2 never answers.
-const LoanPatience = 30 * time.Second
+const LoanTimeout = 30 * time.Second
 
 // borrower tries to get one stop going again, with records from the range's other replicas.
 //
@@ -88,7 +88,7 @@ func (b *borrower) tend() {
 	b.takeOffers()
 	b.askedAt, b.offers = s.loop.Now.Mono, map[ranges.ReplicaID]state.Piece{}
 	peers, all := b.peers(r)
-	switch overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanPatience; {
+	switch overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanTimeout; {
 	case overdue && all:
 		// Nobody can lend. A salvage may still find each key on a replica whose damage has spared it.
 		b.then((*apply.TaskWriter).Force)

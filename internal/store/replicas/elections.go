@@ -109,7 +109,7 @@ func (e *elections) due(now clock.Mono) clock.Mono {
 
 func (r *Replica) campaign(rank int) {
 	s, k := r.Set, &r.Keeping
-	k.BackoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + r.electionPatience())
+	k.BackoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(k.Campaigns, s.Loop.Random.Float64()) + r.electionExtension())
 	k.Campaigns++
 	r.watchGap()
 	r.gap.Campaigns++
@@ -134,23 +134,23 @@ func (r *Replica) campaign(rank int) {
 func (r *Replica) noteRival(m *consensus.Message) {
 	s, k := r.Set, &r.Keeping
 	if m.Kind == consensus.Vote && k.Campaigns == 1 && m.Term == r.Takeover.standsIn && r.Takeover.Inquiry.Term == m.Term {
-		k.BackoffUntil = min(k.BackoffUntil, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.Patience()))
+		k.BackoffUntil = min(k.BackoffUntil, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.TimeoutExtension()))
 		r.Poke()
 	}
 }
 
-// electionPatience is added to the time that an election is given.
-func (r *Replica) electionPatience() time.Duration {
-	patience := r.Set.Peers.Self.Lag.Patience()
+// electionExtension is added to the time that an election is given.
+func (r *Replica) electionExtension() time.Duration {
+	extension := r.Set.Peers.Self.Lag.TimeoutExtension()
 	if holder := r.Set.Peers.Node(r.Subject().Node); keeper.Suspected(holder.Quiet) {
-		return max(patience, keeper.StormTime(r.State.Desc, holder.Work))
+		return max(extension, keeper.StormTime(r.State.Desc, holder.Work))
 	}
-	return patience
+	return extension
 }
 
 // HoldBack gives an election that is under way time to finish.
 func (r *Replica) HoldBack() {
-	r.Keeping.BackoffUntil = max(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionPatience()))
+	r.Keeping.BackoffUntil = max(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionExtension()))
 	r.Keeping.heldBackAt = r.Set.Loop.Now.Mono
 }
 

@@ -53,7 +53,7 @@ func (r *Replica) WatchFollowers() {
 func (r *Replica) watchFor(index uint64, since clock.Mono) {
 	s := r.Set
 	r.LeaderState.Followers.watched = true
-	s.watched = append(s.watched, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.Patience())})
+	s.watched = append(s.watched, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
 }
 
 // FollowerStates is good until the next call for any replica.

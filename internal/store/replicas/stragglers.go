@@ -5,9 +5,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
-// stragglerPatience is how long a new leader gives its followers to take an entry. It is less than the
+// stragglerTimeout is how long a new leader gives its followers to take an entry. It is less than the
 // time after which a leader that commits nothing is replaced.
-const stragglerPatience = 2 * peer.FollowerCheck
+const stragglerTimeout = 2 * peer.FollowerCheck
 
 // holdup is what a replica found when it last led and could commit nothing. A voter may give its vote and
 // still take no entries, as when it needs a snapshot and its disk is full. If the range cannot do without
@@ -21,7 +21,7 @@ type holdup struct {
 
 // noteStragglers runs on each of a leader's checks of its followers.
 func (r *Replica) noteStragglers() {
-	if r.State.Applied.Term == r.Group.Standing().Term || r.Set.Loop.Now.Mono.Sub(r.Since) < stragglerPatience {
+	if r.State.Applied.Term == r.Group.Standing().Term || r.Set.Loop.Now.Mono.Sub(r.Since) < stragglerTimeout {
 		return
 	}
 	r.holdup = holdup{applied: r.State.Applied.Index}

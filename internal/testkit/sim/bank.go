@@ -8,8 +8,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/books"
 )
 
-// bankPatience is how long a customer waits for an answer under one request ID.
-const bankPatience = 4 * time.Second
+// bankTimeout is how long a customer waits for an answer under one request ID.
+const bankTimeout = 4 * time.Second
 
 // bank moves money between some of the key groups, beside the other clients' traffic.
 type bank struct {
@@ -73,8 +73,8 @@ func (b *bank) attempt(op *books.Op, region int, aborts uint64) {
 		nonce := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, 1+aborts), uint64(op.Number))
 		req.Id = &api.RequestID{UnixMilli: epoch.Add(b.now).UnixMilli(), Nonce: nonce}
 	}
-	b.route(req, region, bankPatience, func() bool { return false }, func(resp *api.Response) {
-		if resp.Error.GetCode() == api.Code_CODE_ABORTED && b.now-op.Began < bankPatience {
+	b.route(req, region, bankTimeout, func() bool { return false }, func(resp *api.Response) {
+		if resp.Error.GetCode() == api.Code_CODE_ABORTED && b.now-op.Began < bankTimeout {
 			b.tally.Aborts++
 			b.after(b.between(0, 100*time.Millisecond), func() { b.attempt(op, region, aborts+1) })
 			return

@@ -15,8 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/participant"
 )
 
-// routerPatience is how long the stand-in for a router waits before it tries another node too.
-const routerPatience = 250 * time.Millisecond
+// routerTimeout is how long the stand-in for a router waits before it tries another node too.
+const routerTimeout = 250 * time.Millisecond
 
 // startDriver gives the process the real driver of transactions.
 func (p *process) startDriver() {
@@ -81,7 +81,7 @@ func (r *routed) try(node ranges.NodeID) {
 	r.attempts++
 	r.unanswered++
 	attempt, way := r.attempts, r.network.distance(r.region, r.nodes[node-1].region)
-	r.after(routerPatience+2*way, func() { r.retry(attempt, 0) })
+	r.after(routerTimeout+2*way, func() { r.retry(attempt, 0) })
 	delay := way
 	if len(r.faults) > 0 && r.bank.stragglers && r.chance(0.03) {
 		delay += r.between(0, 4*time.Second)
