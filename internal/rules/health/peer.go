@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// Tick is how often a node syncs its log and sends each peer a frame, at least.
+	// Tick is the period of the store's loop. A node syncs its log and sends each peer a frame at least this often.
 	Tick = 100 * time.Millisecond
 	// Silence is how long a node may go without a heartbeat before its ranges
 	// elect others. It outlasts a hiccup of 500 ms, with a tick on either side.

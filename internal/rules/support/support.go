@@ -2,9 +2,10 @@
 // and not for each range.
 //
 // On each heartbeat from a peer's process, a node promises to support it for some
-// length of time. An unbroken run of promises is a streak. A candidate for a range's
-// leadership puts a question to each voter, which from then on names the range in its
-// promises, and answers how long its earlier promises have to run.
+// length of time. An unbroken run of promises is a streak, which other systems call a
+// support epoch. A candidate for a range's leadership puts a question to each voter,
+// which from then on names the range in its promises, and answers how long its earlier
+// promises have to run.
 //
 // Three rules are the caller's:
 //

@@ -130,11 +130,11 @@ func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*
 		ID:      uint64(self),
 		Storage: &g.storage,
 		Applied: applied.Index,
-		// Nothing is ever ticked.
+		// Raft is never ticked.
 		HeartbeatTick: 1,
 		ElectionTick:  math.MaxInt32,
 		// CheckQuorum is off because its guard against needless elections never
-		// lifts without ticks. The owner filters pre-votes instead.
+		// lifts without Raft's ticks. The owner filters pre-votes instead.
 		PreVote:                   true,
 		AsyncStorageWrites:        true,
 		DisableProposalForwarding: true,

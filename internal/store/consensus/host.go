@@ -2,7 +2,7 @@
 // It is the only importer of the Raft library.
 //
 // It promises that no vote or acknowledgement leaves before the log has synced
-// what it rests on, and that it never waits for a disk. Groups do not tick: the
+// what it rests on, and that it never waits for a disk. Raft is never ticked: the
 // caller decides when one campaigns, steps down or pings its followers, and
 // moves snapshots itself. A Host and its Groups belong to one goroutine.
 package consensus

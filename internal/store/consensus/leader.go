@@ -83,8 +83,8 @@ func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progres
 	}
 }
 
-// Ping asks a follower where it stands, and repairs it if it is behind. Without
-// ticks nothing else retries a lost append. A tick would ping every follower.
+// Ping asks a follower where it stands, and repairs it if it is behind. Without Raft's
+// own ticks nothing else retries a lost append. Such a tick would ping every follower.
 func (g *Group) Ping(follower ranges.ReplicaID) {
 	if !g.Leading() {
 		return

@@ -209,7 +209,7 @@ func (l *Link) Settle(process ranges.ProcessID, r support.Receipt) []support.Que
 	return l.giver.Settle(process, r)
 }
 
-// AppendNote encodes the part in the support protocol of a frame for the peer's process.
+// AppendNote encodes the support.Note of a frame for the peer's process.
 func (l *Link) AppendNote(buf []byte, peer ranges.ProcessID, now clock.Mono) []byte {
 	l.mu.Lock()
 	defer l.mu.Unlock()

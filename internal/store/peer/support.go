@@ -38,12 +38,12 @@ func (v supporter) counts(now clock.Time, by stamp.Stamp) bool {
 	return (!by.Local || v.where.freezesWithUs(v.streak)) && v.streak.Counts(now, by)
 }
 
-// Majority reports whether a quorum of desc's voters give support at now, by this machine's clocks.
+// Majority reports whether a quorum of desc's voters support the holder at now, by this machine's clocks.
 func (v *Supporters) Majority(desc *ranges.Descriptor, now clock.Time) bool {
 	return v.StampedMajority(desc, now, stamp.Stamp{})
 }
 
-// StampedMajority reports whether they also give support at the instant of the stamp.
+// StampedMajority reports whether they also support it at the instant of the stamp.
 func (v *Supporters) StampedMajority(desc *ranges.Descriptor, now clock.Time, by stamp.Stamp) bool {
 	return v.Doubts.Quorum(desc, func(member ranges.Replica) bool {
 		// Each read comes here several times, and a closure for slices.ContainsFunc would be allocated each time.

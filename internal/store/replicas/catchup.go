@@ -63,7 +63,7 @@ func (d *debt) payable(now clock.Mono) bool {
 	return len(d.queue) > 0 && (d.queue[0].ping && d.link.TakesPings() || d.link.TakesOldEntries(now))
 }
 
-// lack is what one follower waits for. Its leader state lists it until that has been sent.
+// lack is what one follower waits for. The LeaderState lists it until that has been sent.
 type lack struct {
 	replica     *Replica
 	leaderState *LeaderState

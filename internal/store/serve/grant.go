@@ -53,12 +53,12 @@ func (g *Grant) validBy(now clock.Time, by stamp.Stamp) bool {
 //
 // It loads the grant twice. The loop drops a supporter from the grant before it takes a
 // promise that names the range, so an unchanged grant shows that no such promise was counted.
-func (d *SharedState) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
-	after := d.Grant.Load()
+func (s *SharedState) confirms(before *Grant, now clock.Time, by stamp.Stamp) bool {
+	after := s.Grant.Load()
 	if !after.validBy(now, by) || after.Sequence != before.Sequence || after.Desc != before.Desc {
 		return false
 	}
-	again := d.Grant.Load()
+	again := s.Grant.Load()
 	return again != nil && again.Supporters == after.Supporters
 }
 

@@ -66,7 +66,7 @@ func (m *Model) peerSteps(s state, i int, visit visitor) {
 		next := p
 		next.naming = false
 		next.unbroken, next.repeatsID, next.supports = false, p.known && !m.keeps(StreakNamesProcess), period
-		if !m.keeps(VouchAfterStart) {
+		if !m.keeps(SupportAfterStart) {
 			next.supports = 0
 		}
 		become("restarts", next)

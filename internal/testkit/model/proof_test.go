@@ -107,7 +107,7 @@ func TestEveryRuleIsNeeded(t *testing.T) {
 		{"propose after learning", Model{plain, ProposeAfterLearning}},
 		{"a lapse ends a streak", Model{plain, LapseEndsStreak}},
 		{"a streak names its process", Model{restart, StreakNamesProcess}},
-		{"support after a start", Model{restart, VouchAfterStart}},
+		{"support after a start", Model{restart, SupportAfterStart}},
 		{"ask once standing", Model{plain, AskOnceStanding}},
 		{"an answer counts only in its term", Model{plain, AnswerInItsTerm}},
 		{"name the range in later promises", Model{plain, NameLaterPromises}},

@@ -44,8 +44,8 @@ const (
 	LapseEndsStreak
 	// StreakNamesProcess tells apart the streaks of a peer's processes.
 	StreakNamesProcess
-	// VouchAfterStart has a node support everyone for a period after it starts.
-	VouchAfterStart
+	// SupportAfterStart has a node support everyone for a period after it starts.
+	SupportAfterStart
 	// AskOnceStanding puts no question before the rival has stood, as a pre-vote would.
 	AskOnceStanding
 	// AnswerInItsTerm forgets the answers of a campaign that has failed.
