@@ -800,7 +800,12 @@ type Step struct {
 	// With a verb that commits: the commit time, in Unix microseconds.
 	CommitTime int64 `protobuf:"varint,7,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// With VERB_FORGET: the transactions, each as its ID's time in 8 bytes and its nonce.
-	Forget        [][]byte `protobuf:"bytes,8,rep,name=forget,proto3" json:"forget,omitempty"`
+	Forget [][]byte `protobuf:"bytes,8,rep,name=forget,proto3" json:"forget,omitempty"`
+	// The recovery epoch in which the driver expects each part's range to be, in the order
+	// of the parts. It is empty if they are all 0.
+	ExpectedEpochs []uint64 `protobuf:"varint,130,rep,packed,name=expected_epochs,json=expectedEpochs,proto3" json:"expected_epochs,omitempty"`
+	// This part's entry in expected_epochs.
+	ExpectedEpoch uint64 `protobuf:"varint,131,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +894,20 @@ func (x *Step) GetForget() [][]byte {
 		return x.Forget
 	}
 	return nil
+}
+
+func (x *Step) GetExpectedEpochs() []uint64 {
+	if x != nil {
+		return x.ExpectedEpochs
+	}
+	return nil
+}
+
+func (x *Step) GetExpectedEpoch() uint64 {
+	if x != nil {
+		return x.ExpectedEpoch
+	}
+	return 0
 }
 
 // PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, and
@@ -2330,7 +2349,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\x83\x02\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xd5\x02\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2340,7 +2359,9 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x10began_unix_milli\x18\x06 \x01(\x03R\x0ebeganUnixMilli\x12\x1f\n" +
 	"\vcommit_time\x18\a \x01(\x03R\n" +
 	"commitTime\x12\x16\n" +
-	"\x06forget\x18\b \x03(\fR\x06forget\"_\n" +
+	"\x06forget\x18\b \x03(\fR\x06forget\x12(\n" +
+	"\x0fexpected_epochs\x18\x82\x01 \x03(\x04R\x0eexpectedEpochs\x12&\n" +
+	"\x0eexpected_epoch\x18\x83\x01 \x01(\x04R\rexpectedEpoch\"_\n" +
 	"\aPutMany\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +

@@ -35,9 +35,7 @@ request IDs and `KV.Do` needed no new message. Steps are logged as ordinary writ
 - **An ID that is too old gets the same answer as one from before a recovery**, `Lost`. Fencing is safe in both cases, so the separate answer and its rules went.
   The price is that such an abort needs every part to be reachable.
 - **A part is fenced by its epoch.** Each record and each vote of no stores the recovery epoch that it was made in, so a recovery rewrites nothing.
-  Only a *missing* record needs a clock: an ID from before the epoch's time, plus 2 s, is `Lost`, and no ID may be more than 2 s ahead.
-  I looked for a rule with no clock, in which a prepare names the epochs that its driver expects. It fails because a client's retry can reach another driver, which expects others.
-  So an epoch that is started on a clock far behind leaves a narrow hole, and one on a clock far ahead refuses transactions until that time.
+  A *missing* record is `Lost` if the range is not in the epoch that the step's driver expects. That was first decided by the ID's date, which [was a bug](bugs/a-slow-clock-tore-a-transaction.md).
 
 ## Waiters
 

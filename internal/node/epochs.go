@@ -43,6 +43,9 @@ func (m *member) spreadEpochs(ctx context.Context) {
 		if len(known) > 0 {
 			m.tracker.KeepListed(m.id.Node) // Its replicas of any older epoch have been fenced.
 		}
+		for _, span := range known {
+			m.transactions.LearnEpoch(span)
+		}
 		var asking sync.WaitGroup
 		for _, c := range someOf(m.contacts(len(known) > 0), atOnce) {
 			asking.Go(func() {

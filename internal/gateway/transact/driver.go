@@ -17,6 +17,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
@@ -61,7 +62,9 @@ type Driver struct {
 	forgets    []*api.Step
 	forgetting map[string]*api.Step
 	intake     intake
-	counters   Counters
+	// epochs has the recovery epochs that the driver has heard of.
+	epochs   ranges.Epochs
+	counters Counters
 }
 
 type identity struct {
@@ -92,7 +95,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		panic(fmt.Sprintf("transaction %v cannot be copied", txn.IDOf(req.Id)))
 	}
 	groups, _ := batch.Groups(&t) // It has passed the check.
-	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups)
+	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups, d.expectedEpochs(groups))
 	r.caller, r.answer = &api.Request{Caller: req.Caller, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
 	r.began = now
 	for i, part := range t.Parts {
@@ -146,7 +149,7 @@ func (d *Driver) Finish(record *txn.Record) {
 	}
 	d.mu.Unlock()
 	if !busy {
-		r := d.newRun(who, record.Groups)
+		r := d.newRun(who, record.Groups, record.ExpectedEpochs)
 		r.mu.Lock()
 		r.advanceAndUnlock()
 	}

@@ -10,15 +10,12 @@ import (
 // outcome returns the caller's answer, or nil if it is too early for one.
 //
 // A commit is reported only once every part has applied, so that even a request which overtakes
-// sees it. A refusal is reported once every part has voted, so that each repeat gets the same reason.
+// sees it.
 func (r *run) outcome(verdict api.Verb) *api.Response {
-	some := func(standing api.Standing) bool {
-		return r.find(func(v *api.Vote) bool { return v.GetStanding() == standing }) >= 0
-	}
 	switch {
 	case r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Committed || v.Result == nil }) < 0:
 		return r.committed()
-	case some(txn.Refused) && !some(txn.Committed) && (r.ended || !some(api.Standing_STANDING_UNSPECIFIED)):
+	case r.hadNoEffect():
 		return r.refused()
 	case !r.ended:
 		return nil
@@ -26,6 +23,24 @@ func (r *run) outcome(verdict api.Verb) *api.Response {
 		return r.forgotten()
 	}
 	return failure(api.Code_CODE_OUTCOME_UNKNOWN, "the transaction is unfinished, and the cluster will finish it when it can"+r.trouble())
+}
+
+// hadNoEffect reports whether the votes show that no attempt under this ID has committed, or ever will.
+//
+// One refusal does not show that. A recovery may have made its range forget a yes, or may yet make it
+// forget the refusal. Waiting for every vote also gives each repeat the same reason.
+func (r *run) hadNoEffect() bool {
+	some := func(standing api.Standing) bool {
+		return r.find(func(v *api.Vote) bool { return v.GetStanding() == standing }) >= 0
+	}
+	switch {
+	case some(api.Standing_STANDING_UNSPECIFIED) || some(txn.Committed):
+		return false
+	case r.find(func(v *api.Vote) bool { return v.Error.GetCode() == api.Code_CODE_ID_TOO_OLD }) >= 0:
+		// That part may have committed and forgotten it. Only a range that was never rebuilt knows better.
+		return r.find(func(v *api.Vote) bool { return v.Standing == txn.Refused && v.RecoveryEpoch == 0 }) >= 0
+	}
+	return some(txn.Refused) || r.poll.Untouched()
 }
 
 func failure(code api.Code, message string) *api.Response {

@@ -6,6 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
@@ -13,6 +14,8 @@ import (
 type run struct {
 	driver *Driver
 	identity
+	// epochs is Step.ExpectedEpochs. It never changes, so that all the run's votes are of one history of each range.
+	epochs []uint64
 	// caller has what the steps take over from the caller's request. It is nil if a leaseholder asked for the run.
 	caller *api.Request
 	// began is when the caller's prepares were counted in the driver's intake.
@@ -42,8 +45,8 @@ type part struct {
 
 func (p *part) standing() api.Standing { return p.answer.GetVote().GetStanding() }
 
-func (d *Driver) newRun(who identity, groups [][]byte) *run {
-	r := &run{driver: d, identity: who, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
+func (d *Driver) newRun(who identity, groups [][]byte, epochs []uint64) *run {
+	r := &run{driver: d, identity: who, epochs: epochs, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
 	for i, group := range groups {
 		r.parts[i].group = group
 	}
@@ -55,6 +58,9 @@ func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
 		r.driver.mu.Lock()
 		r.driver.intake.answered(r.parts[i].group, r.began)
 		r.driver.mu.Unlock()
+	}
+	if resp.RecoveryEpoch > r.expectedEpoch(i) {
+		r.driver.LearnEpoch(ranges.EpochSpan{Span: keys.GroupSpan(r.parts[i].group), Space: api.Space_SPACE_USER, Epoch: ranges.RecoveryEpoch(resp.RecoveryEpoch)})
 	}
 	r.mu.Lock()
 	r.awaited--
@@ -115,6 +121,7 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 		}
 	}
 	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb
+	step.ExpectedEpochs, step.ExpectedEpoch = r.epochs, r.expectedEpoch(i)
 	req := txn.Request(r.id, step)
 	if req.Caller = r.caller.GetCaller(); i == 0 && step.Verb == api.Verb_VERB_PREPARE {
 		req.RecoveryEpoch, req.ProvedEpoch = r.caller.RecoveryEpoch, r.caller.ProvedEpoch // They are about the first key.

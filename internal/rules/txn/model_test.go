@@ -54,6 +54,7 @@ const (
 	// ageing makes every ID too old for some holders, and young again for their successors.
 	ageing modelFault = "ageing"
 	// recovery rebuilds the first range from an earlier copy, which may have an entry that never committed.
+	// The clock that dates its epoch may be an hour wrong either way.
 	recovery modelFault = "recovery"
 )
 
@@ -137,7 +138,7 @@ func (r *modelRange) step(req *api.Request) *api.Response {
 	if d.Remember {
 		r.memory[r.stepping] = txn.Memory{Found: true, Digest: step.Digest, Vote: d.Vote}
 	}
-	return &api.Response{Vote: d.Vote}
+	return &api.Response{Vote: d.Vote, RecoveryEpoch: uint64(r.holder.Epoch)}
 }
 
 type message struct {
@@ -155,6 +156,8 @@ type model struct {
 	survivor *modelRange
 	rebuilt  bool
 	drivers  []*transact.Driver
+	// attempts has, for each call so far, a function that sends it to a new driver.
+	attempts []func()
 	inFlight []message
 	now      time.Duration
 }
@@ -177,6 +180,9 @@ func (m *model) newDriver() *transact.Driver {
 		},
 		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Version: version.NewGate(version.Latest), Logger: slog.New(slog.DiscardHandler),
 	})
+	if m.random.IntN(3) > 0 {
+		d.LearnEpoch(ranges.EpochSpan{Space: api.Space_SPACE_USER, Span: m.books.Span(0), Epoch: m.ranges[0].holder.Epoch})
+	}
 	m.drivers = append(m.drivers, d)
 	return d
 }
@@ -188,7 +194,15 @@ func (m *model) call() {
 	}
 	m.books.Begin(op, m.now)
 	id := &api.RequestID{UnixMilli: modelUnixMilli, Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(op.Number))}
-	m.newDriver().Run(&api.Request{Id: id, Batch: m.books.Batch(op)}, func(resp *api.Response) { m.books.End(op, resp, m.now) })
+	attempt := func() {
+		m.newDriver().Run(&api.Request{Id: id, Batch: m.books.Batch(op)}, func(resp *api.Response) {
+			if op.Outcome == books.Unknown {
+				m.books.End(op, resp, m.now)
+			}
+		})
+	}
+	m.attempts = append(m.attempts, attempt)
+	attempt()
 }
 
 func (m *model) rangeOf(req *api.Request) *modelRange {
@@ -241,7 +255,7 @@ func (m *model) strike(r *modelRange) {
 		r.late = !r.late
 	case m.fault != recovery || m.rebuilt:
 	case m.random.IntN(3) == 0:
-		m.survivor.holder.Epoch = ranges.RecoveryEpoch(modelUnixMilli * 1000)
+		m.survivor.holder.Epoch = ranges.RecoveryEpoch(modelUnixMilli*1000 + (m.random.Int64N(3)-1)*time.Hour.Microseconds())
 		m.ranges[0], m.rebuilt = m.survivor, true
 	default:
 		m.survivor = m.ranges[0].clone()
@@ -271,6 +285,8 @@ func (m *model) walk() error {
 			m.adopt(r)
 		case n < 24:
 			m.flush()
+		case n < 27:
+			m.attempts[m.random.IntN(len(m.attempts))]()
 		case len(m.inFlight) > 0:
 			m.deliver(false)
 		}

@@ -17,6 +17,7 @@ const (
 	byModel      = "./rules/txn -run Model/messages -walks 5000"
 	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
 	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
+	byEpochs     = "./rules/txn -run Rebuilt"
 	byLocks      = "./store/participant"
 	bySimulation = "./testkit/sim -run Scripts/txn -script-seeds 3"
 )
@@ -29,9 +30,13 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a refusal is not logged", "rules/txn/step.go", "vote.Error = why\n\treturn Decision{Vote: vote, Remember: true}", "vote.Error = why\n\treturn Decision{Vote: vote}", byModel},
 	{"an ID that is too old is taken for new", "rules/txn/step.go", "memory.TooOld || ", "", byAgeing},
 	{"a committed part keeps no record", "rules/txn/step.go", "Save: &done}", "Drop: []*Record{r}}", byAgeing},
-	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", " || id.UnixMilli() < h.trustedFrom()", "", byRecovery},
-	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byRecovery},
-	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byRecovery},
+	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", "case !s.inExpectedEpoch():", "case false:", byRecovery},
+	{"a rebuilt range does not log that it has lost its vote", "rules/txn/step.go", "s.vote(Lost, 0), Remember: true", "s.vote(Lost, 0)", byEpochs},
+	{"a no of the new epoch counts in the old", "rules/txn/step.go", " || !s.inExpectedEpoch()", "", byEpochs},
+	{"a part obeys a driver that expects other epochs", "rules/txn/step.go", "if !settles && ", "if false && !settles && ", byRecovery},
+	{"one refusal is reported without the other votes", "gateway/transact/outcome.go", "case r.hadNoEffect():", "case r.hadNoEffect() || r.ended && r.parts[0].standing() == txn.Refused && r.torn() == nil:", byEpochs},
+	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byEpochs},
+	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byEpochs},
 	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byRecovery},
 	{"nothing is escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byModel},
 	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},

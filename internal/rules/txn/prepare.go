@@ -22,7 +22,7 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 	}
 	r := &Record{
 		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
-		Time: s.Time, Epoch: s.Epoch, Part: kept.Part, footprint: footprintOf(kept.Part),
+		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part, footprint: footprintOf(kept.Part),
 	}
 	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
 		return Decision{Rivals: rivals}, err

@@ -5,6 +5,10 @@
 // when every one of its parts has logged a vote of yes, so any node can find the outcome by
 // asking the parts, and no prepared part ever gives up alone.
 //
+// A recovery can make a range forget its vote and cast another. So a driver names the recovery
+// epoch in which it expects each range, and counts only the votes of those epochs. A part obeys an
+// ordinary commit or abort only from a driver that expects the same epochs as the one that prepared it.
+//
 // A leaseholder keeps a Table of its range's records, decides each step with Table.Decide, and
 // orders the requests that must wait in a Queue. A driver gathers the answers in a Poll, which
 // says what to send next. The caller must let no vote leave before its entry has applied.
@@ -77,6 +81,8 @@ type Record struct {
 	Time clock.Timestamp
 	// Epoch is the range's recovery epoch when the part was prepared.
 	Epoch ranges.RecoveryEpoch
+	// ExpectedEpochs is as in the step that prepared the part.
+	ExpectedEpochs []uint64
 	// Part is nil once it has committed.
 	Part *api.Part
 
@@ -97,7 +103,7 @@ func Request(id ID, step *api.Step) *api.Request {
 
 // Encode returns r as it is stored. Backups keep this form, so later versions must go on reading it.
 func (r *Record) Encode() []byte {
-	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part}
+	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs}
 	size := step.SizeVT()
 	buf := wire.AppendBytes(make([]byte, 0, 64+size), r.ID[:])
 	buf = wire.Append(wire.Append(wire.Append(buf, uint8(r.Standing)), r.Time), r.Epoch)
@@ -132,6 +138,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 		return nil, fmt.Errorf("the record of a transaction's part: %w", err)
 	}
 	r.Group, r.Groups, r.Digest, r.BeganUnixMilli = step.Group, step.Groups, step.Digest, step.BeganUnixMilli
+	r.ExpectedEpochs = step.ExpectedEpochs
 	if r.Open() {
 		r.Part, r.footprint = step.Part, footprintOf(step.Part)
 	}

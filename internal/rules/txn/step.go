@@ -2,6 +2,7 @@ package txn
 
 import (
 	"fmt"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -10,7 +11,7 @@ import (
 )
 
 // MaxLeadMillis is how far ahead of the cluster's time a transaction's ID may be. So a range that
-// has lost records knows that they were all of IDs from before its recovery, plus this much.
+// has been restored knows that the IDs it lacks are all from before its mark, plus this much.
 const MaxLeadMillis = 2000
 
 // Data is a key group as one step finds it. Its errors are the disk's.
@@ -44,12 +45,12 @@ type Holder struct {
 	Mark clock.Wall
 }
 
-// trustedFrom returns the time of the first ID whose records no recovery or restore can have lost.
+// trustedFrom returns the time of the first ID that the range would remember if it had that ID's writes.
 func (h Holder) trustedFrom() (unixMilli int64) {
-	if rebuilt := max(clock.Timestamp(h.Epoch).UnixMilli(), h.Mark.UnixMilli()); rebuilt > 0 {
-		return rebuilt + MaxLeadMillis
+	if h.Mark == 0 {
+		return 0
 	}
-	return 0
+	return h.Mark.UnixMilli() + MaxLeadMillis
 }
 
 // Decision is what a holder does about one step.
@@ -92,6 +93,9 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 		vote := s.vote(Lost, 0)
 		vote.Error = &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: present}
 		return Decision{Vote: vote, Remember: true}, nil
+	case !s.inExpectedEpoch():
+		// This is logged too, so that a driver which knows of the recovery cannot get a yes afterwards.
+		return Decision{Vote: s.vote(Lost, 0), Remember: true}, nil
 	case step.Verb != api.Verb_VERB_PREPARE:
 		// A part that has not voted votes no, so a prepare that is still on its way will be refused.
 		return s.refuse(nil), nil
@@ -125,6 +129,10 @@ type stepper struct {
 	crowd *crowd
 }
 
+// inExpectedEpoch reports whether the range is in the epoch whose vote the driver asks for.
+// If it is not, it cannot say what that vote was, since a recovery may have lost or replaced it.
+func (s *stepper) inExpectedEpoch() bool { return uint64(s.Epoch) == s.ExpectedEpoch }
+
 func (s *stepper) vote(standing api.Standing, at clock.Timestamp) *api.Vote {
 	return &api.Vote{Standing: standing, Time: int64(at), RecoveryEpoch: uint64(s.Epoch)}
 }
@@ -138,6 +146,9 @@ func (s *stepper) refuse(why *api.Error) Decision {
 // reused refuses a transaction whose ID belongs to another request. That request's own record
 // keeps the refusal in force.
 func (s *stepper) reused() Decision {
+	if !s.inExpectedEpoch() {
+		return Decision{Vote: s.vote(Lost, 0)}
+	}
 	why := &api.Error{Code: api.Code_CODE_INVALID, Message: "the request ID was already used for a different request: give each write an ID of its own"}
 	return Decision{Vote: s.refuse(why).Vote}
 }
@@ -147,7 +158,7 @@ func (s *stepper) repeat(memory Memory) Decision {
 	case vote.GetStanding() == Lost:
 	case vote == nil || memory.Digest != s.Digest:
 		return s.reused()
-	case vote.Standing == Refused && vote.RecoveryEpoch != uint64(s.Epoch):
+	case vote.Standing == Refused && (vote.RecoveryEpoch != uint64(s.Epoch) || !s.inExpectedEpoch()):
 		// A recovery applies entries that never committed, so this no may have been replaced by a yes.
 		return Decision{Vote: s.vote(Lost, 0)}
 	}
@@ -160,7 +171,13 @@ func (s *stepper) resolve(r *Record) (Decision, error) {
 	if r.Epoch != s.Epoch {
 		standing = Fenced // A recovery may equally have brought back a yes that a no had replaced.
 	}
-	switch verb := s.Verb; {
+	verb := s.Verb
+	settles := verb == api.Verb_VERB_SETTLE_COMMIT || verb == api.Verb_VERB_SETTLE_ABORT
+	if !settles && !slices.Equal(s.ExpectedEpochs, r.ExpectedEpochs) {
+		// This driver counts other votes than the one that prepared the part, so the two could disagree.
+		verb = api.Verb_VERB_FENCE
+	}
+	switch {
 	case verb == api.Verb_VERB_SETTLE_COMMIT, verb == api.Verb_VERB_COMMIT && standing == Prepared:
 		return s.commit(r)
 	case verb == api.Verb_VERB_SETTLE_ABORT, verb == api.Verb_VERB_ABORT && standing == Prepared:
