@@ -70,7 +70,7 @@ The lab now chooses its ports below the kernel's range.
 
 | Bug | Shown by | Fix |
 |---|---|---|
-| A read that had waited a beat for a peer's clock was tried again only with a reply to the very latest request. With the nearest peer 150 ms away a later request had always been sent, so 65 unstamped reads of 100 failed after a second | `TestDistantWitnessClearsEveryRead` | A read keeps its place until its reply comes, and the reply itself says whether it answers a poll |
+| A read that had waited a beat for a peer's clock was tried again only with a reply to the very latest request. With the nearest peer 150 ms away a later request had always been sent, so 65 unstamped reads of 100 failed after a second | `TestDistantClockPeerClearsEveryRead` | A read keeps its place until its reply comes, and the reply itself says whether it answers a poll |
 | Copies of all five directories, made at one instant, proved each other current. Started after the originals had taken more writes, **they served the old values** | `TestCopiesOfEveryNodeDoNotProveEachOther` | A copy needs one peer that is not an unproved copy, so a move of the whole cluster takes `--moved` on one node |
 | The one byte that said a record has a checksum was not itself covered. With a bit of it flipped the record passed for format 1, and `100` **was served with three bytes in front of it** | `TestNoChangeToOneByteOfARecordGoesUnnoticed` | Two zero bytes open the record. Format 1 has a zero in neither place, so either is enough |
 

@@ -92,6 +92,6 @@ wrongly found that a short promise may end a longer one.
 - **Stale reads have no values.** One needs either two nodes serving, or a holder whose engine lacks an acknowledged
   write. The second is checked, but is little more than the rule that prevents it.
 - **The term and the asker on an answer** are modelled by their effect: answers are forgotten when a campaign ends.
-- **Serial numbers on names, and the limit on them**, are left to a property test in `vouch`, which reorders and repeats promises and receipts.
+- **Serial numbers on names, and the limit on them**, are left to a property test in `support`, which reorders and repeats promises and receipts.
 - A read is one instant, so the store's check on both sides of it is not covered. Nor are snapshots, old disks, Raft's
   own safety through a membership change, more than one split or replacement, or liveness.

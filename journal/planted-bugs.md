@@ -10,7 +10,7 @@ about 280 s on one core. The unit tests came afterwards, and were run against th
 
 | Bug | The change | Seeds that fail | Scripts | Unit test |
 |---|---|---|---|---|
-| No stasis | `ServeUntil` subtracts nothing | 0 of 300 | 21a | `lease`: `ServeUntil`, `HolderHasStoppedWhenItsLeaseLapses`; `vouch`: `Counts` |
+| No stasis | `ServeUntil` subtracts nothing | 0 of 300 | 21a | `lease`: `ServeUntil`, `HolderHasStoppedWhenItsLeaseLapses`; `support`: `Counts` |
 | No sequence check on writes | `Apply` skips `Covers` for a write | 0 of 300 | none | `replica`: `CommandOutsideItsLeaseDoesNothing` |
 | Acknowledging before the sync | A follower sends its reply as it appends | 2 of 24 | none | `consensus`: `AcknowledgementWaitsForTheWriteThatHasItsEntry` |
 | Serving after a release | The grant stays for reads while the lease moves | 1 of 24 | 13, 20a | `store`: `HolderStopsServingInTheTurnThatItReleases` |
@@ -18,7 +18,7 @@ about 280 s on one core. The unit tests came afterwards, and were run against th
 | Forgetting request IDs at a split | An ID's key includes the range's ID | 1 of 24 | none | `store`: `RetryAfterASplitAppliesOnce` |
 | No vouch check | A grant is valid until it expires | 17 of 24 | 08, 12, 18 and 5 more | none |
 | Counting a streak before an entry has applied | A new streak goes straight into the grant | 2 of 300 | 24, written for it | none |
-| Answers from before the election | `Denied` takes any answer | 0 of 300 | none | `vouch`: `OnlyAnAnswerFromAfterTheElectionCounts`, `LaterElectionNeedsALaterAnswer` |
+| Answers from before the election | `Denied` takes any answer | 0 of 300 | none | `support`: `OnlyAnAnswerFromAfterTheElectionCounts`, `LaterElectionNeedsALaterAnswer` |
 | Serving the right half after proposing a split | The grant keeps the whole span | 10 of 300 | 20b | `store`: `RightHalfIsNotServedOnceASplitIsProposed` |
 | Serving before the engine has the earlier writes | The grant ignores the applier | 0 of 300 | none | `store`: `NewHolderWaitsForItsEngine` |
 | A vote request before its term is durable | It is sent as Raft offers it | 0 of 300 | none | `consensus`: `VoteRequestWaitsForItsTerm`, `NoTermIsWonTwice` |

@@ -23,4 +23,4 @@ and 2.3 s in one, which we did not trace.
 
 ## Test
 
-`TestPatienceGrowsOnlyIfARedialDoesNotBringTheAnswers` in `internal/gateway/router`.
+`TestTheTimeoutGrowsOnlyIfARedialDoesNotBringTheAnswers` in `internal/gateway/router`.

@@ -36,4 +36,4 @@ the next checkpoint. Neither was measured.
 
 ## Test
 
-`TestAStateFromBeforeARemovalIsRefusedOnceTheLogIsGone` in `internal/store`, and `TestDamageNeverLowersTheCountOfBurials` in `internal/storage/state`.
+`TestAStateFromBeforeARemovalIsRefusedOnceTheLogIsGone` in `internal/store`, and `TestDamageNeverLowersTheCountOfReplicaGCs` in `internal/storage/state`.

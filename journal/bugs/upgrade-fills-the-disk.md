@@ -29,4 +29,4 @@ A compaction needs room while it runs, so a node can still dip below its reserve
 
 ## Test
 
-`TestSealingNeedsNoRoomForASecondCopy` in `internal/storage/state`.
+`TestABackfillNeedsNoRoomForASecondCopy` in `internal/storage/state`.

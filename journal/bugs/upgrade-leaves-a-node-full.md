@@ -15,5 +15,5 @@ would then move its leases twice in every such period, for good.
 
 **Cost.** During such an upgrade a node goes in and out of being full, as often as once a second.
 
-**Test.** `TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve` in `internal/node`, and `TestReclaimFreesTheLastRecordsThatSealingLeaves` in `internal/storage/state`.
+**Test.** `TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve` in `internal/node`, and `TestReclaimFreesTheLastRecordsThatABackfillLeaves` in `internal/storage/state`.
 On node processes the same upgrade now ended with 261 to 269 MiB free, and took puts.
