@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -31,10 +33,14 @@ as its renewals. Nodes close its connections within seconds. This cannot be
 undone: to let its holder back in, create a new certificate.
 
 You cannot revoke the certificate that you run this with, so an admin is always
-left. Nor can you revoke that of a node which is running with it.`,
+left. Nor can you revoke that of a node which is running with it.
+
+The cluster's revocations are also saved in the folder 'revoked' of --certs.
+'leasekeeper restore' reads them there, since a backup lacks any that came later.`,
 		Example: "  leasekeeper cert revoke certs/app/client.crt --addr n1.example.com:7001 --certs certs/admin",
 	}
 	cluster := addClusterFlags(cmd, certs.Admin)
+	saveIn := cmd.Flags().String("revoked", "", "save the cluster's revocations in this `DIR` (default 'revoked' in --certs)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		file, err := readInput(cmd, args[0], maxCertFileBytes)
 		if err != nil {
@@ -49,6 +55,11 @@ left. Nor can you revoke that of a node which is running with it.`,
 			resp, err := node.Revoke(cmd.Context(), &api.RevokedKeys{Keys: []*api.RevokedKey{{Key: key[:], Name: name}}})
 			if err != nil {
 				return err
+			}
+			dir := cmp.Or(*saveIn, filepath.Join(cluster.certs, revokedDir))
+			if err := saveRevocations(cmd.Context(), node, dir, &api.RevokedKey{Key: key[:], Name: name, UnixMilli: time.Now().UnixMilli()}); err != nil {
+				return fmt.Errorf("the certificate of %q is revoked, but that could not be saved, so restoring an earlier backup would let it back in: %w\n"+
+					"Repeat the command, with --revoked DIR if %s cannot be written", name, err, dir)
 			}
 			result := revocation{name, key.String(), resp.Repeat, warnOfSilent(cmd, resp.Silent, "it will find out when it next reaches another node")}
 			return printWritten(cmd, result, func(w io.Writer) {

@@ -9,7 +9,7 @@ import (
 )
 
 // pathFlags name a file or a directory, in every command that has them.
-var pathFlags = []string{"dir", "certs", "ca", "file", "save"}
+var pathFlags = []string{"dir", "certs", "ca", "file", "save", "revoked"}
 
 var (
 	// pathArguments matches the form of a command whose arguments are files or directories.

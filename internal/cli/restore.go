@@ -21,7 +21,10 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Create a cluster from the backup in DIR, in place of init: start the nodes on
 empty directories first. The whole backup is checked before any node is asked
 anything. The cluster refuses clients until it has all of it. If the command
-stops, repeat it to go on. A cluster that exists already is never changed.`,
+stops, repeat it to go on. A cluster that exists already is never changed.
+
+Certificates stay revoked if the backup lists them, or if 'cert revoke' has saved
+them in the folder 'revoked' of --certs. Name other admins' folders with --revoked.`,
 		Example: `  leasekeeper restore --addr 127.0.0.1:7001 /backups/monday
   leasekeeper restore --check /backups/monday`,
 		Args: arguments(1, 1),
@@ -32,6 +35,7 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
 	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
+	revoked := cmd.Flags().StringArray("revoked", nil, "also apply the revocations that 'cert revoke' saved in this `DIR` (can be repeated)")
 	explicit(cmd.Flags(), "check", "no-placement", "partial", "mixed-moments")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
@@ -63,6 +67,12 @@ stops, repeat it to go on. A cluster that exists already is never changed.`,
 		if len(source.Missing) > 0 && !*partial {
 			return errors.New("nothing was changed. The missing keys would be unavailable until they are restored from another backup or released: add --partial to restore it all the same")
 		}
+
+		later, err := laterRevocations(cmd, flags.certs, *revoked, source.Revoked)
+		if err != nil {
+			return fmt.Errorf("%w\nNothing was changed", err)
+		}
+		source.Revoked = append(source.Revoked, later...)
 
 		layout := source.Layout()
 		if *noPlacement {

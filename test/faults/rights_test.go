@@ -93,8 +93,13 @@ func TestARevocationOutlastsACrashAndARestore(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.awaitSuccess(t, c.Certs, "status", "--check")
 	c.says(t, true, "", c.Certs, "backup", backup)
+	later := c.newClientCerts(t, "later")
+	c.says(t, true, "is now revoked", c.Certs, "cert", "revoke", filepath.Join(later, "client.crt"))
 	c.loseEverything(t)
 	c.says(t, true, "", c.Certs, "restore", backup, "--nodes", fmt.Sprint(len(c.Nodes)))
 	checkShutOut(c.Addrs()...)
+	for _, addr := range c.Addrs() {
+		c.says(t, false, "revoked", later, "get", "--addr", addr, "east/{7}/k")
+	}
 	c.says(t, true, "leaked", c.Certs, "cert", "list-revoked")
 }

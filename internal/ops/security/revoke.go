@@ -41,16 +41,20 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokedKeys) (*api.Revoke
 	}
 	var keys list
 	for _, k := range req.Keys {
-		name := strings.ToValidUTF8(k.Name[:min(len(k.Name), maxName)], "")
-		keys = append(keys, &api.RevokedKey{Key: k.Key, Name: name, UnixMilli: time.Now().UnixMilli()})
+		keys = append(keys, &api.RevokedKey{Key: k.Key, Name: shortName(k.Name), UnixMilli: time.Now().UnixMilli()})
 	}
 	return s.revoke(ctx, keys)
 }
 
-// Restore revokes the keys that a backup lists, for the caller that is restoring it.
+func shortName(name string) string { return strings.ToValidUTF8(name[:min(len(name), maxName)], "") }
+
+// Restore revokes the keys that a backup lists and those revoked since, for the caller that is restoring it.
 func (s *Service) Restore(ctx context.Context, keys []*api.RevokedKey) error {
 	if len(keys) == 0 {
 		return nil
+	}
+	for _, k := range keys {
+		k.Name = shortName(k.Name)
 	}
 	_, err := s.revoke(ctx, keys)
 	return err

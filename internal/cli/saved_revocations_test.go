@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/spf13/cobra"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
+)
+
+func TestARestoreMergesSavedRevocationsAndStopsAtAnyThatItCannotRead(t *testing.T) {
+	cmd, certsDir, other := &cobra.Command{}, t.TempDir(), t.TempDir()
+	cmd.SetErr(io.Discard)
+	if later, err := laterRevocations(cmd, certsDir, nil, nil); err != nil || len(later) > 0 {
+		t.Errorf("an admin who has revoked nothing got %v, %v", later, err)
+	}
+	own, keys := filepath.Join(certsDir, revokedDir), []auth.KeyID{{1}, {2}, {2}, {3}}
+	for i, dir := range []string{own, own, other, other} {
+		if err := writeRevocation(dir, &api.RevokedKey{Key: keys[i][:]}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	later, err := laterRevocations(cmd, certsDir, []string{other}, []backup.Revoked{{Key: keys[0][:]}})
+	if err != nil || len(later) != 2 || later[0].Key[0] != 2 || later[1].Key[0] != 3 {
+		t.Errorf("two folders gave %v, %v", later, err)
+	}
+	if _, err := laterRevocations(cmd, certsDir, []string{filepath.Join(other, "mistyped")}, nil); err == nil {
+		t.Error("a missing folder was passed over")
+	}
+	if err := os.WriteFile(filepath.Join(own, "cut.json"), []byte(`{"key":"AA=="}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := laterRevocations(cmd, certsDir, nil, nil); err == nil {
+		t.Error("a damaged file was passed over")
+	}
+}
