@@ -46,7 +46,9 @@ func connected(t *testing.T) (near, far *framed.Conn) {
 func TestALoanThatEndsWithinAFrameTakesEachRequestOnce(t *testing.T) {
 	store := unreachedStore{controller: admission.New(admission.Config{})}
 	defer store.controller.Close()
-	forbid := func(*api.Request) *api.Response { return session.Refusal(api.Code_CODE_INVALID, "") }
+	forbid := func(*api.Request) (*api.Response, session.Prerequisite) {
+		return session.Refusal(api.Code_CODE_INVALID, ""), nil
+	}
 	run := session.New(t.Context(), session.Config{Store: store, Forbid: forbid})
 	near, far := connected(t)
 	stream := &serverStream{in: receiver{conn: far}, driver: drivertest.Start(t, store.controller)}

@@ -87,11 +87,11 @@ func TestFrameOfRefusalsAndALargeResultFitsGRPCsDefault(t *testing.T) {
 	const refused, grpcDefault = 1000, 4 << 20
 	var answer func(*api.Response)
 	submitted := make(chan struct{})
-	forbid := func(req *api.Request) *api.Response {
+	forbid := func(req *api.Request) (*api.Response, session.Prerequisite) {
 		if req.Tag == 0 {
-			return nil
+			return nil, nil
 		}
-		return session.Refusal(api.Code_CODE_INVALID, strings.Repeat("why ", 30))
+		return session.Refusal(api.Code_CODE_INVALID, strings.Repeat("why ", 30)), nil
 	}
 	s := session.New(t.Context(), session.Config{Forbid: forbid, Store: &store{submit: func(_ *api.Request, done func(*api.Response)) {
 		answer = done

@@ -17,6 +17,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
@@ -36,9 +37,11 @@ const usersOnly = "only the user space is open to clients"
 // Store is the part of a node's store that serves requests.
 type Store = session.Store
 
-// Guard says why a caller may not do something, or returns nil. Its methods must not wait.
+// Guard says why a caller may not do something, or returns nil. Only RecordDeletes may wait.
 type Guard interface {
-	CheckRequest(*auth.Caller, *api.Request) error
+	// CheckRequest also returns the spans that RecordDeletes must take before the request runs.
+	CheckRequest(*auth.Caller, *api.Request) (deletes []keys.Span, _ error)
+	RecordDeletes(context.Context, *auth.Caller, []keys.Span) error
 	CheckLookup(*auth.Caller) error
 }
 
@@ -90,16 +93,35 @@ func New(cfg Config) *Server {
 // Admission returns the controller that decides the server's requests.
 func (s *Server) Admission() *admission.Controller { return s.controller }
 
-// forbid keeps users to what is open to them. It returns nil if the caller may send req. Every
-// request for keys passes here, whichever API it came by.
-func (s *Server) forbid(who *auth.Caller, req *api.Request) *api.Response {
+// forbid keeps users to what is open to them. It returns no response if the caller may send req,
+// and then perhaps what req must wait for. Every request for keys passes here, whichever API it came by.
+func (s *Server) forbid(who *auth.Caller, req *api.Request) (*api.Response, session.Prerequisite) {
 	if s.cfg.System {
-		return s.forbidEarlyStep(req)
+		return s.forbidEarlyStep(req), nil
 	}
+	var deletes []keys.Span
 	var denied error
 	if s.cfg.Guard != nil {
-		denied = s.cfg.Guard.CheckRequest(who, req) // It comes first, since it also records what is refused.
+		deletes, denied = s.cfg.Guard.CheckRequest(who, req) // It comes first, since it also records what is refused.
 	}
+	if refused := s.forbidUser(who, req, denied); refused != nil || len(deletes) == 0 {
+		return refused, nil
+	}
+	return nil, s.recording(who, deletes)
+}
+
+// recording returns the wait for the audit records of a request's deletes.
+func (s *Server) recording(who *auth.Caller, deletes []keys.Span) session.Prerequisite {
+	return func(ctx context.Context) *api.Response {
+		if err := s.cfg.Guard.RecordDeletes(ctx, who, deletes); err != nil {
+			return session.Refusal(api.Code_CODE_UNAVAILABLE, err.Error())
+		}
+		return nil
+	}
+}
+
+// forbidUser returns the refusal of a user's request, or nil. The guard's verdict is in denied.
+func (s *Server) forbidUser(who *auth.Caller, req *api.Request, denied error) *api.Response {
 	switch {
 	case req.Space != api.Space_SPACE_USER:
 		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
@@ -152,7 +174,8 @@ func (s *Server) Do(ctx context.Context, req *api.Request) (*api.Response, error
 }
 
 func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
-	if refused := s.forbid(auth.CallerOf(ctx), req); refused != nil {
+	refused, prerequisite := s.forbid(auth.CallerOf(ctx), req)
+	if refused != nil {
 		return refused
 	}
 	size := req.SizeVT() + admission.CallOverhead
@@ -162,6 +185,11 @@ func (s *Server) do(ctx context.Context, req *api.Request) *api.Response {
 		return s.controller.Refuse(refused)
 	}
 	defer s.controller.Unreserve(caller, size)
+	if prerequisite != nil {
+		if refused := prerequisite(ctx); refused != nil {
+			return refused
+		}
+	}
 	resp := s.route(ctx, req)
 	if resp.Result != nil && !s.unsent.hasRoom(ctx, resp.SizeVT()) {
 		shape, _ := batch.Check(req) // It has a result, so it has passed.
@@ -211,7 +239,7 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
 	who, sealing := auth.CallerOf(ctx), streamSeals{seals: &s.seals}
-	forbid := func(req *api.Request) *api.Response {
+	forbid := func(req *api.Request) (*api.Response, session.Prerequisite) {
 		sealing.note(req)
 		return s.forbid(who, req)
 	}

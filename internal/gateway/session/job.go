@@ -14,6 +14,8 @@ type job struct {
 	req     *api.Request
 	// memory is nil unless req is in memory that can be used again.
 	memory Memory
+	// prerequisite is nil once the request has nothing to wait for.
+	prerequisite Prerequisite
 	// redirect is the store's answer, when what is left is to forward.
 	redirect *api.Error
 	// done is the method served. Jobs are reused with it, so that a request allocates nothing here.
@@ -44,6 +46,12 @@ func (j *job) free(storeIsDone bool) {
 // Run implements admission.Job.
 func (j *job) Run() {
 	s := j.session
+	if j.prerequisite != nil {
+		// This may be the node's driver, which must not wait for a disk.
+		j.ticket.Park()
+		go j.awaitPrerequisite()
+		return
+	}
 	if j.redirect == nil {
 		s.cfg.Store.Serve(j.req, &j.ticket, j.done)
 		return
@@ -54,6 +62,15 @@ func (j *job) Run() {
 	// store, or being encoded, so the request's memory must never go to another request.
 	j.memory = nil
 	s.cfg.Forward(s.ctx, j.req, j.redirect, j.answer)
+}
+
+func (j *job) awaitPrerequisite() {
+	if refused := j.prerequisite(j.session.ctx); refused != nil {
+		j.answer(refused)
+		return
+	}
+	j.prerequisite = nil
+	j.ticket.Requeue()
 }
 
 // Refuse implements admission.Job.

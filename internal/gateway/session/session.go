@@ -34,11 +34,16 @@ type Store interface {
 	Now() clock.Wall
 }
 
+// Prerequisite waits for something that must happen before a request runs, such as the sync of its
+// audit record. It returns the request's refusal, or nil. Other requests go ahead meanwhile.
+type Prerequisite func(context.Context) *api.Response
+
 // Config connects a Session to its node.
 type Config struct {
 	Store Store
 	// Forbid, if set, returns the answer to a request that this caller may not send, or nil.
-	Forbid func(*api.Request) *api.Response
+	// A request that it lets through may have a prerequisite.
+	Forbid func(*api.Request) (*api.Response, Prerequisite)
 	// SampleClock, if set, reads the store's clock for a caller that stamps its reads.
 	SampleClock func() *api.ClockSample
 	// Forward, if set, takes over a request that asks to be forwarded, once the
@@ -139,8 +144,10 @@ func (s *Session) accept(req *api.Request, memory Memory, now clock.Mono) bool {
 
 // admit queues req, or returns its refusal.
 func (s *Session) admit(req *api.Request, memory Memory, now clock.Mono) *api.Response {
+	var prerequisite Prerequisite
 	if s.cfg.Forbid != nil {
-		if refused := s.cfg.Forbid(req); refused != nil {
+		var refused *api.Response
+		if refused, prerequisite = s.cfg.Forbid(req); refused != nil {
 			return refused
 		}
 	}
@@ -150,6 +157,7 @@ func (s *Session) admit(req *api.Request, memory Memory, now clock.Mono) *api.Re
 		}
 	}
 	j := newJob(s, req, memory)
+	j.prerequisite = prerequisite
 	if refused := s.client.Add(&j.ticket, j, req, now); refused != nil {
 		j.free(true)
 		return s.controller.Refuse(refused)

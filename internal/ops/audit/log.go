@@ -3,6 +3,8 @@ package audit
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -14,12 +16,11 @@ import (
 )
 
 const (
-	// maxUnwritten bounds each kind's records that wait for the disk. Further ones are counted.
+	// maxUnwritten bounds each kind's records that wait for the disk. Further ones are counted,
+	// and commits are refused.
 	maxUnwritten = 16 << 10
 	// maxUncopied bounds the records that wait to be sent to other nodes. Further ones get no copy.
 	maxUncopied = 4096
-	// patience is how long Flush waits for a disk that may be stalled.
-	patience = 500 * time.Millisecond
 	// writeEvery spaces the writes that nobody waits for, so a flood costs few syncs.
 	writeEvery = 50 * time.Millisecond
 )
@@ -38,9 +39,9 @@ type Config struct {
 // Log is safe for concurrent use. It keeps records in memory until Run writes them.
 type Log struct {
 	cfg Config
-	// wake tells Run of new records, and flushes that somebody waits for them to be written.
-	wake    chan struct{}
-	flushes chan chan struct{}
+	// wake tells Run of new records, and urgent that somebody waits for them to be written.
+	wake   chan struct{}
+	urgent chan struct{}
 	// uncopied has the node's own records that other nodes should keep too.
 	uncopied chan Record
 	kinds    map[Kind]*ofKind
@@ -55,34 +56,102 @@ type ofKind struct {
 	// unwritten is only appended to, until Run drops the first ones once it has written them.
 	unwritten []Record
 	dropped   uint64
+	// next is the write that will take all of unwritten. It is nil while nobody waits for that.
+	next *groupCommit
 }
+
+// groupCommit is one write and sync, shared by all who began to wait before it started.
+type groupCommit struct {
+	done chan struct{}
+	err  error // set before done is closed
+}
+
+// ErrNotRecorded means that a record may not be on disk, so its action must not be carried out.
+var ErrNotRecorded = errors.New("nothing was done, because this node cannot write its audit log")
+
+var errSlowDisk = errors.New("its disk is stalled or too slow")
 
 // New returns a log that has yet to touch the disk.
 func New(cfg Config) *Log {
-	l := &Log{cfg: cfg, wake: make(chan struct{}, 1), flushes: make(chan chan struct{}), uncopied: make(chan Record, maxUncopied), kinds: map[Kind]*ofKind{}}
+	l := &Log{cfg: cfg, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), uncopied: make(chan Record, maxUncopied), kinds: map[Kind]*ofKind{}}
 	for _, kind := range Kinds {
-		l.kinds[kind] = &ofKind{files: newFiles(cfg.FS, cfg.Dir, kind, cmp.Or(cfg.FileBytes, fileBytes)), thinning: newThinning(kind)}
+		l.kinds[kind] = &ofKind{files: newFiles(cfg, kind), thinning: newThinning(kind)}
 	}
 	return l
 }
 
-// Add records that something has just happened on this node. It fills in the time, node and count.
-func (l *Log) Add(r Record) { l.add(r, false) }
+// Commit records actions of one kind that are about to be carried out, and returns once the records
+// are synced or ctx ends. It fills in their time, node and count. Any error wraps ErrNotRecorded, though the
+// records may still be written later.
+func (l *Log) Commit(ctx context.Context, records ...Record) error {
+	return l.commit(ctx, records, func(*thinning, Record) bool { return true })
+}
 
-// Count is Add for what may happen very often. Its repeats are counted, and written as one
-// record. It reports whether r is written by itself.
-func (l *Log) Count(r Record) bool { return l.add(r, true) }
+// CommitStep is Commit for a call that one command repeats for each range. The first in each period
+// is written and the others are counted, so a crash can lose only how many there were.
+func (l *Log) CommitStep(ctx context.Context, r Record) error {
+	return l.commit(ctx, []Record{r}, (*thinning).admitUnlessRepeat)
+}
 
-func (l *Log) add(r Record, thin bool) bool {
+func (l *Log) commit(ctx context.Context, records []Record, admit func(*thinning, Record) bool) error {
+	if len(records) == 0 {
+		return nil
+	}
+	group, err := l.join(records, admit)
+	signal(l.urgent)
+	if err == nil {
+		err = group.wait(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%w (%w): try another node", ErrNotRecorded, err)
+	}
+	return nil
+}
+
+// join queues all the records or none, and returns the write that will take them.
+func (l *Log) join(records []Record, admit func(*thinning, Record) bool) (*groupCommit, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	k := l.kinds[records[0].Kind]
+	if len(k.unwritten) >= maxUnwritten {
+		return nil, errSlowDisk
+	}
+	for _, r := range records {
+		if r = l.stamp(r.clipped()); admit(k.thinning, r) {
+			k.unwritten = append(k.unwritten, r)
+			l.offerCopy(r)
+		}
+	}
+	if k.next == nil {
+		k.next = &groupCommit{done: make(chan struct{})}
+	}
+	return k.next, nil
+}
+
+func (g *groupCommit) wait(ctx context.Context) error {
+	select {
+	case <-g.done:
+		return g.err
+	case <-ctx.Done():
+		return errSlowDisk
+	}
+}
+
+// Count records something that has just happened and changed nothing. It never waits, so a crash
+// can lose the record. Repeats are counted, and written as one record.
+func (l *Log) Count(r Record) {
 	r = r.clipped()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	r.UnixNano, r.Node, r.Count = l.now(), l.cfg.Node, 1
-	if thin && !l.kinds[r.Kind].thinning.admit(r) {
-		return false
+	if r = l.stamp(r); l.kinds[r.Kind].thinning.admit(r) {
+		l.queueOwn(r)
 	}
-	l.queueOwn(r)
-	return true
+}
+
+// stamp needs the lock.
+func (l *Log) stamp(r Record) Record {
+	r.UnixNano, r.Node, r.Count = l.now(), l.cfg.Node, 1
+	return r
 }
 
 // now needs the lock.
@@ -94,11 +163,16 @@ func (l *Log) now() int64 {
 // queueOwn needs the lock.
 func (l *Log) queueOwn(records ...Record) {
 	for _, r := range records {
-		if l.queue(r); r.Kind.Copied() {
-			select {
-			case l.uncopied <- r:
-			default:
-			}
+		l.queue(r)
+		l.offerCopy(r)
+	}
+}
+
+func (l *Log) offerCopy(r Record) {
+	if r.Kind.Copied() {
+		select {
+		case l.uncopied <- r:
+		default:
 		}
 	}
 }
@@ -110,8 +184,12 @@ func (l *Log) queue(r Record) {
 	} else {
 		k.dropped += r.Count
 	}
+	signal(l.wake)
+}
+
+func signal(c chan struct{}) {
 	select {
-	case l.wake <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -128,39 +206,24 @@ func (l *Log) KeepCopy(r Record) {
 	}
 }
 
-// Flush waits until the records so far have been written, the disk has failed, or a short time has passed.
-func (l *Log) Flush() {
-	written, limit := make(chan struct{}), time.After(patience)
-	select {
-	case l.flushes <- written:
-		select {
-		case <-written:
-		case <-limit:
-		}
-	case <-limit:
-	}
-}
-
 // Run writes records until ctx ends, and then once more. It tries a write that fails again each period.
 func (l *Log) Run(ctx context.Context) {
 	periods := time.NewTicker(period)
 	defer periods.Stop()
 	var pause <-chan time.Time
 	for wake, failing := l.wake, false; ctx.Err() == nil; {
-		written := make(chan struct{})
 		select {
 		case <-pause:
 			wake = l.wake
 			continue
 		case <-wake:
 			wake, pause = nil, time.After(writeEvery)
-		case written = <-l.flushes:
+		case <-l.urgent:
 		case <-periods.C:
 			l.takeCounts((*thinning).endPeriod)
 		case <-ctx.Done():
 		}
 		err := l.write()
-		close(written)
 		if err != nil && !failing {
 			l.cfg.Logger.Warn("cannot write the audit log, so its records wait in memory", "error", err)
 		}
@@ -189,8 +252,16 @@ func (l *Log) unwritten(k *ofKind) []Record {
 func (l *Log) write() (failure error) {
 	for _, kind := range Kinds {
 		k := l.kinds[kind]
-		records := l.unwritten(k)
-		if err := k.files.add(records); err != nil {
+		l.mu.Lock()
+		records, group := k.unwritten, k.next
+		k.next = nil
+		l.mu.Unlock()
+		err := k.files.add(records)
+		if group != nil {
+			group.err = err
+			close(group.done)
+		}
+		if err != nil {
 			failure = err
 			continue
 		}
@@ -231,7 +302,8 @@ func (l *Log) Read(req *api.AuditRequest) (*api.AuditPage, error) {
 // page starts after the last record's time, so all the records with that time stay.
 func Trim(page *api.AuditPage, limit int) {
 	order := func(a, b *api.AuditRecord) int {
-		return cmp.Or(cmp.Compare(a.UnixNano, b.UnixNano), cmp.Compare(a.Node, b.Node))
+		// A summary has the time of its last record, of which another node may still have a copy.
+		return cmp.Or(cmp.Compare(a.UnixNano, b.UnixNano), cmp.Compare(a.Node, b.Node), cmp.Compare(a.Detail, b.Detail))
 	}
 	slices.SortFunc(page.Records, order)
 	records := slices.CompactFunc(page.Records, func(a, b *api.AuditRecord) bool { return order(a, b) == 0 })

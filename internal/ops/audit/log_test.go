@@ -2,8 +2,10 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
@@ -52,18 +55,16 @@ func refusal(who string, i int) Record {
 	return Record{Kind: Refusal, Who: who, Key: who, From: fmt.Sprintf("10.0.0.1:%d", i%60000), Action: "request", Error: fmt.Sprint("key ", i)}
 }
 
-func TestAFlushedRecordOutlastsAPowerCutAndATornWrite(t *testing.T) {
+func TestACommittedRecordOutlastsAPowerCutAndATornWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewCrashableMem()
 		before := start(t, fs)
-		before.Add(Record{Kind: Command, Action: "first"})
-		before.Flush()
+		must(0, before.Commit(t.Context(), Record{Kind: Command, Action: "first"}))
 		crashed, path := fs.CrashClone(vfs.CrashCloneCfg{}), "/audit/command.jsonl"
 		must(0, disk.WriteFile(crashed, path, append(must(disk.ReadFile(crashed, path)), `{"unix_nano":"5","kind":"comm`...)))
 		time.Sleep(time.Second)
 		after := start(t, crashed)
-		after.Add(Record{Kind: Command, Action: "second"})
-		after.Flush()
+		must(0, after.Commit(t.Context(), Record{Kind: Command, Action: "second"}))
 		if got, _ := read(after, Command); len(got) != 2 || got[0].Action != "first" || got[1].Action != "second" {
 			t.Errorf("the log has %v", got)
 		}
@@ -91,13 +92,13 @@ func TestAFloodFromEverywhereIsBoundedAndPushesOutNoOtherKind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := vfs.NewMem()
 		l := start(t, fs)
-		l.Add(Record{Kind: Command, Action: "Admin/Split"})
-		l.Count(Record{Kind: SpanDelete, Action: "delete"})
+		must(0, l.Commit(t.Context(), Record{Kind: Command, Action: "Admin/Split"}))
+		must(0, l.Commit(t.Context(), deletion("early", 0)))
 		for i := range 30_000 {
 			l.Count(refusal(fmt.Sprint("caller", i), i))
 			time.Sleep(time.Millisecond)
 		}
-		l.Flush()
+		time.Sleep(2 * writeEvery)
 		for _, name := range must(fs.List("/audit")) {
 			if size := must(fs.Stat("/audit/" + name)).Size(); size > smallFile {
 				t.Errorf("%s has %d bytes", name, size)
@@ -117,7 +118,7 @@ func TestACallersTextCannotForgeARecord(t *testing.T) {
 		l := start(t, vfs.NewMem())
 		forgery := "\"}\n" + `{"unix_nano":"5","kind":"command","who":"alice","count":"1"}` + "\n"
 		l.Count(Record{Kind: Refusal, Who: forgery, Error: strings.Repeat("\xffé", 1<<20)})
-		l.Flush()
+		time.Sleep(2 * writeEvery)
 		commands, _ := read(l, Command)
 		if got, _ := read(l, Refusal); len(commands) > 0 || len(got) != 1 || got[0].Who != forgery || len(got[0].Error) > maxText {
 			t.Errorf("the log has %v and %v", commands, got)
@@ -140,22 +141,143 @@ func (d *troubledDisk) OpenReadWrite(name string, category vfs.DiskWriteCategory
 	return d.FS.OpenReadWrite(name, category, opts...)
 }
 
-func TestAFullOrStalledDiskHoldsUpNoCommandAndLosesNoRecord(t *testing.T) {
+func TestAFullOrStalledDiskFailsACommitAndLosesNoRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &troubledDisk{FS: vfs.NewMem(), stalled: make(chan struct{})}
 		l, began := start(t, d), time.Now()
 		for _, full := range []bool{true, false} {
 			d.full.Store(full)
-			l.Add(Record{Kind: Command})
-			l.Flush()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			err := l.Commit(ctx, Record{Kind: Command})
+			if cancel(); !errors.Is(err, ErrNotRecorded) {
+				t.Errorf("with full=%v the commit gave %v", full, err)
+			}
 		}
-		if waited := time.Since(began); waited > patience {
+		if waited := time.Since(began); waited > time.Second {
 			t.Errorf("the commands waited %v", waited)
 		}
 		close(d.stalled)
-		l.Flush()
-		if _, total := read(start(t, d.FS), Command); total != 2 {
+		must(0, l.Commit(t.Context(), Record{Kind: Command}))
+		if _, total := read(start(t, d.FS), Command); total != 3 {
 			t.Errorf("the disk has %d commands", total)
 		}
 	})
+}
+
+func deletion(who string, i int) Record {
+	return Record{Kind: SpanDelete, Who: who, Key: who, Action: "delete", Detail: fmt.Sprint("span ", i)}
+}
+
+func TestCommitsThatWaitTogetherShareASync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var syncs atomic.Int64
+		d := &troubledDisk{FS: disk.Observe(vfs.NewMem(), func() { syncs.Add(1) }, func() {}), stalled: make(chan struct{})}
+		l := start(t, d)
+		// The first commit also syncs the new directory.
+		go func() { d.stalled <- struct{}{} }()
+		must(0, l.Commit(t.Context(), deletion("app", 0)))
+		syncs.Store(0)
+		var callers sync.WaitGroup
+		for i := range 40 { // These fit in one write, which is an eighth of a file.
+			callers.Go(func() { must(0, l.Commit(t.Context(), deletion("app", i))) })
+		}
+		synctest.Wait()
+		close(d.stalled)
+		if callers.Wait(); syncs.Load() > 2 {
+			t.Errorf("40 commits took %d syncs", syncs.Load())
+		}
+	})
+}
+
+func TestARepeatedStepHasARecordOnDiskWhateverItsCallerHasSpent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewCrashableMem()
+		l := start(t, fs)
+		l.kinds[Command].thinning.spent["alice"] = allowances[Command].burst
+		for range 100 {
+			must(0, l.CommitStep(t.Context(), Record{Kind: Command, Key: "alice", Action: "Backup/Load"}))
+		}
+		if got, _ := read(start(t, fs.CrashClone(vfs.CrashCloneCfg{})), Command); len(got) != 1 || got[0].Action != "Backup/Load" {
+			t.Errorf("the log has %v", got)
+		}
+	})
+}
+
+func TestSustainedDeletesEraseNoEarlierRecordAndAreAllCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		l := start(t, fs)
+		const flood = 6000
+		for i := range flood {
+			must(0, l.Commit(t.Context(), deletion("flooder", i)))
+			if i%100 == 0 {
+				must(0, l.Commit(t.Context(), deletion("other", i)))
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		got, _ := read(l, SpanDelete)
+		counted, listed := map[string]uint64{}, map[string][]string{}
+		for _, r := range got {
+			if counted[r.Who] += r.Count; r.Action == "delete" {
+				listed[r.Who] = append(listed[r.Who], r.Detail)
+			}
+		}
+		if own := listed["flooder"]; !slices.Contains(own, "span 0") || !slices.Contains(own, fmt.Sprint("span ", flood-1)) {
+			t.Error("the flooder's first or last delete is not listed")
+		}
+		if len(listed["other"]) != flood/100 || counted["flooder"] != flood {
+			t.Errorf("the log lists %d of the other caller's deletes, and counts %v", len(listed["other"]), counted)
+		}
+		for _, name := range must(fs.List("/audit")) {
+			if size := must(fs.Stat("/audit/" + name)).Size(); size > smallFile+1024 {
+				t.Errorf("%s has %d bytes", name, size)
+			}
+		}
+	})
+}
+
+func TestAPowerCutAtAnyStepOfArchivingCountsEachRecordOnce(t *testing.T) {
+	mem, acknowledged := vfs.NewCrashableMem(), uint64(0)
+	open := func(fs vfs.FS) *files { return newFiles(Config{FS: fs, Dir: "/audit", FileBytes: 600}, SpanDelete) }
+	f := open(errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		// The restarted node writes enough to replace each file again.
+		const more = 12
+		after, total := open(mem.CrashClone(vfs.CrashCloneCfg{})), uint64(0)
+		for i := range int64(more) {
+			must(0, after.add([]Record{{UnixNano: 1000 + i, Kind: SpanDelete, Count: 1}}))
+		}
+		must(0, after.read(func(r Record) { total += r.Count }))
+		if total -= more; total != acknowledged && total != acknowledged+1 {
+			t.Fatalf("after a power cut at %v, the log counts %d records of %d", op, total, acknowledged)
+		}
+		return nil
+	})))
+	for ; acknowledged < 40; acknowledged++ {
+		must(0, f.add([]Record{{UnixNano: int64(acknowledged + 1), Kind: SpanDelete, Count: 1}}))
+	}
+}
+
+func TestAFullArchiveMakesRoomOnlyFromRecordsPastTheirRetention(t *testing.T) {
+	now := time.Now()
+	for age, want := range map[time.Duration]string{retention - time.Second: "span 0", retention: "span 1"} {
+		old, recent := deletion("app", 0), deletion("app", 1)
+		old.UnixNano, recent.UnixNano = now.Add(-age).UnixNano(), now.UnixNano()
+		if got := compact([]Record{old, recent}, len(old.line()), "n1:7001", now); len(got) != 2 || got[0].Detail != want || !got[1].isSummary() {
+			t.Errorf("at an age of %v the archive has %v", age, got)
+		}
+	}
+}
+
+func TestSummariesOfManyCallersAreBoundedAndCountEverything(t *testing.T) {
+	var records []Record
+	for i := range int64(2 * maxSummaries) {
+		records = append(records, Record{UnixNano: i + 1, Key: fmt.Sprint(i), Count: 1})
+	}
+	got, total := compact(records, 0, "n1:7001", time.Now()), uint64(0)
+	for _, r := range got {
+		total += r.Count
+	}
+	if len(got) != maxSummaries || total != 2*maxSummaries {
+		t.Errorf("%d summaries count %d records", len(got), total)
+	}
 }

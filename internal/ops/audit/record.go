@@ -1,11 +1,13 @@
 // Package audit keeps one node's record of who did what, and of what was refused.
 //
 // Each kind of record has files and a limit of its own, so a flood of one kind pushes out no
-// other. Adding a record never waits for the disk, since a node must refuse callers and obey
-// operators while its disk is stalled or full.
+// other. Whoever is about to change data or the cluster calls Commit, and goes on only if that
+// succeeds, so no crash leaves an effect without its record. Everything else is recorded by Count,
+// which never waits, since a node must refuse callers and answer queries while its disk is stalled.
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,6 +36,9 @@ var Kinds = []Kind{Command, Query, SpanDelete, GroupDelete, Refusal}
 // Copied reports whether other nodes keep a copy of such records, so that they outlast a disk.
 func (k Kind) Copied() bool { return k == Command || k == SpanDelete }
 
+// archived reports whether such records are about changes, and so must never leave the log uncounted.
+func (k Kind) archived() bool { return k == Command || k == SpanDelete || k == GroupDelete }
+
 // Record is one line of the log.
 type Record struct {
 	// UnixNano rises with each record of a process. With Node, it tells a record from all others.
@@ -51,7 +56,12 @@ type Record struct {
 	Error string `json:"error,omitempty"`
 	// Count is how many times it happened.
 	Count uint64 `json:"count,string"`
+	// FirstUnixNano is set only in a summary, which stands for records from then until UnixNano.
+	FirstUnixNano int64 `json:"first_unix_nano,string,omitempty"`
 }
+
+// caller tells callers apart by their certificate's key or, without TLS, by their host.
+func (r Record) caller() string { return cmp.Or(r.Key, sameness(r).From) }
 
 // maxText bounds each text of a record, since callers choose them.
 const maxText = 1024
@@ -85,5 +95,5 @@ func (r Record) Proto() *api.AuditRecord {
 
 // FromProto is the inverse of Proto.
 func FromProto(p *api.AuditRecord) Record {
-	return Record{p.GetUnixNano(), Kind(p.GetKind()), p.GetWho(), p.GetKey(), p.GetFrom(), p.GetNode(), p.GetAction(), p.GetDetail(), p.GetError(), p.GetCount()}
+	return Record{p.GetUnixNano(), Kind(p.GetKind()), p.GetWho(), p.GetKey(), p.GetFrom(), p.GetNode(), p.GetAction(), p.GetDetail(), p.GetError(), p.GetCount(), 0}
 }

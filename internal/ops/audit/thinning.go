@@ -18,12 +18,9 @@ const maxCallers = 1024
 // refill each period. Past that its records are only counted.
 type allowance struct{ burst, refill int }
 
-// A caller that is refused all day writes three records a period, or about 8 MB. One that
-// deletes ten spans a second on each node has them all written. A burst of span deletes fits in one
-// file together with the copies of two other nodes' bursts.
-var allowances = map[Kind]allowance{
-	Command: {10_000, 1000}, Query: {200, 10}, SpanDelete: {4000, 100}, GroupDelete: {10_000, 100}, Refusal: {200, 1},
-}
+// A caller that is refused all day writes three records a period, or about 8 MB. Deletes have no
+// allowance, because each is committed with a record of its own.
+var allowances = map[Kind]allowance{Command: {10_000, 1000}, Query: {200, 10}, Refusal: {200, 1}}
 
 // textPerRecord is how many bytes of a caller's text count as one more record.
 const textPerRecord = 128
@@ -62,7 +59,7 @@ func sameness(r Record) Record {
 func (t *thinning) admit(r Record) bool {
 	same := sameness(r)
 	if t.counted[same] == nil {
-		caller := cmp.Or(r.Key, same.From)
+		caller := r.caller()
 		if _, known := t.spent[caller]; !known && len(t.spent) >= maxCallers {
 			caller, r.Who, r.Key = "", "", ""
 		}
@@ -79,6 +76,15 @@ func (t *thinning) admit(r Record) bool {
 	}
 	t.counted[same] = &r
 	return false
+}
+
+// admitUnlessRepeat is admit for a record that must be written even if its caller has no allowance left.
+func (t *thinning) admitUnlessRepeat(r Record) bool {
+	if same := sameness(r); t.counted[same] == nil {
+		t.counted[same] = &Record{}
+		return true
+	}
+	return t.admit(r)
 }
 
 // counts returns a record for all that has been counted, dated by the last of each, and counts again from zero.

@@ -107,22 +107,33 @@ func (g *Guard) operate(ctx context.Context, method, detail string, run func() e
 	if err := g.checkCall(who, method); err != nil {
 		return status.Error(codes.PermissionDenied, err.Error())
 	}
-	switch record := recordOf(audit.Command, who, action, detail, nil); class {
-	case auth.Query:
-		record.Kind = audit.Query
-		g.log.Count(record)
-		return run()
-	case auth.Command:
-		g.log.Add(record)
-		g.log.Flush()
-	default:
-		g.log.Count(record) // A step waits for no sync, since a backup holds clients' writes between two of them.
-	}
-	err := run()
+	err := g.recordCall(ctx, class, recordOf(audit.Command, who, action, detail, nil))
 	if err != nil {
+		err = status.Error(codes.Unavailable, err.Error())
+	} else {
+		err = run()
+	}
+	if err != nil && class != auth.Query {
 		g.log.Count(recordOf(audit.Command, who, action, detail, errors.New(status.Convert(err).Message())))
 	}
 	return err
+}
+
+// recordCall waits for the disk only if the call changes data or the cluster.
+func (g *Guard) recordCall(ctx context.Context, class auth.Class, record audit.Record) error {
+	switch class {
+	case auth.Query:
+		record.Kind = audit.Query
+		g.log.Count(record)
+		return nil
+	case auth.Step:
+		g.log.Count(record) // A backup holds clients' writes between two steps, and must work on a full disk.
+		return nil
+	case auth.WritingStep:
+		return g.log.CommitStep(ctx, record)
+	default:
+		return g.log.Commit(ctx, record)
+	}
 }
 
 // describe returns a call's arguments for the audit log, which must never hold a user's value.

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -29,7 +30,7 @@ import (
 // maxKnown bounds the connections whose callers are remembered. It is twice the gRPC connections that a node takes.
 const maxKnown = 8192
 
-// Guard is safe for concurrent use. Only Intercept and InterceptStream ever wait.
+// Guard is safe for concurrent use. Only Intercept, InterceptStream and RecordDeletes ever wait.
 type Guard struct {
 	// keyring is nil without TLS, when every caller is trusted as an admin.
 	keyring *certs.Keyring
@@ -125,31 +126,51 @@ func (g *Guard) RefusedConnection(from net.Addr, cert *x509.Certificate, why err
 
 var errSystemSpace = errors.New("permission denied: only nodes may use the system space")
 
-// CheckRequest says why a caller may not send a request for keys, or returns nil.
-func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) error {
+// CheckRequest says why a caller may not send a request for keys. If it may, CheckRequest returns the
+// spans that the request could delete, and the request must not run until RecordDeletes has taken them.
+func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys.Span, _ error) {
 	g.meter.Observe(who, req)
 	if who.InLedger {
-		return nil // Its call has been checked, and must not be stopped half way.
+		return nil, nil // Its call has been checked, and must not be stopped half way.
 	}
 	if req.Space != api.Space_SPACE_USER {
-		return g.refused(who, "request", errSystemSpace)
+		return nil, g.refused(who, "request", errSystemSpace)
 	}
 	deletes, err := who.MaySend(req.Batch)
 	if err == nil {
 		err = g.checkRevoked(who)
 	}
 	if err != nil {
-		return g.refused(who, "request", err)
+		return nil, g.refused(who, "request", err)
 	}
 	if len(deletes) == 0 || malformed(req) {
-		return nil
+		return nil, nil
 	}
+	return deletes, nil
+}
+
+// recordTimeout is how long a delete waits for its record, before its client is sent to another node.
+// An operator's call is not retried by itself, so it waits as long as its caller does.
+const recordTimeout = 5 * time.Second
+
+// RecordDeletes returns once the audit log has the spans on disk. After an error they must not be deleted.
+func (g *Guard) RecordDeletes(ctx context.Context, who *auth.Caller, deletes []keys.Span) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	byKind, seen := map[audit.Kind][]audit.Record{}, map[audit.Record]bool{}
 	for _, span := range deletes {
 		kind := audit.SpanDelete
 		if !span.Contains(span.Start) || keys.GroupSpan(span.Start).Covers(span) {
 			kind = audit.GroupDelete
 		}
-		g.log.Count(recordOf(kind, who, "delete", auth.Brief(span), nil))
+		if r := recordOf(kind, who, "delete", auth.Brief(span), nil); !seen[r] {
+			byKind[kind], seen[r] = append(byKind[kind], r), true
+		}
+	}
+	for _, records := range byKind {
+		if err := g.log.Commit(ctx, records...); err != nil {
+			return g.refused(who, "delete", err)
+		}
 	}
 	return nil
 }

@@ -1,9 +1,9 @@
 package guard
 
 import (
-	"encoding/json"
+	"context"
 	"fmt"
-	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,17 +20,27 @@ func deleting(start, end string) *api.Request {
 	return &api.Request{Batch: &api.Batch{ThenOps: []*api.Op{op}}}
 }
 
-// recordsOf returns what the audit log has after one client's requests.
+// recordsOf returns what the audit log has after one client's requests and a power cut.
 func recordsOf(t *testing.T, requests ...*api.Request) []*api.AuditRecord {
-	log := audit.New(audit.Config{FS: vfs.NewMem(), Node: "n1.example.com:7001"})
+	fs := vfs.NewCrashableMem()
+	log := audit.New(audit.Config{FS: fs, Dir: "/audit", Node: "n1.example.com:7001"})
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { log.Run(ctx) })
+	defer running.Wait()
+	defer cancel()
 	g := New(nil, log, traffic.NewMeter(time.Now()))
 	who := &auth.Caller{Name: "reports", Key: auth.KeyID{1}, Role: auth.Client, Addr: "10.0.7.3:53196"}
 	for _, req := range requests {
-		if err := g.CheckRequest(who, req); err != nil {
+		deletes, err := g.CheckRequest(who, req)
+		if err == nil {
+			err = g.RecordDeletes(ctx, who, deletes)
+		}
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
-	page, err := log.Read(&api.AuditRequest{Limit: 1 << 20})
+	page, err := audit.New(audit.Config{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Dir: "/audit"}).Read(&api.AuditRequest{Limit: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -46,25 +56,12 @@ func TestOnlyADeleteThatCouldRunIsRecorded(t *testing.T) {
 	}
 }
 
-func TestABurstOfDeletesCannotFillAnAuditFile(t *testing.T) {
-	// A node also keeps copies of two other nodes' records.
-	const share = (8 << 20) / 3
-	for _, length := range []int{0, 26, 190} {
-		var burst []*api.Request
-		padding := strings.Repeat(`"`, length)
-		for i := range 10_000 {
-			burst = append(burst, deleting(fmt.Sprint("a", i, padding), "b"+padding))
-		}
-		size := 0
-		for _, r := range recordsOf(t, burst...) {
-			line, err := json.Marshal(audit.FromProto(r))
-			if err != nil {
-				t.Fatal(err)
-			}
-			size += len(line)
-		}
-		if size == 0 || size > share {
-			t.Errorf("with keys of about %d bytes, the burst takes %d bytes of %d", length, size, share)
-		}
+func TestEveryDeleteOfABurstOutlastsAPowerCut(t *testing.T) {
+	var burst []*api.Request
+	for i := range 10_000 {
+		burst = append(burst, deleting(fmt.Sprint("a", i/2), "b"))
+	}
+	if got := recordsOf(t, burst...); len(got) != len(burst) {
+		t.Errorf("the log has %d records of %d", len(got), len(burst))
 	}
 }

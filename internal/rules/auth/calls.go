@@ -24,8 +24,10 @@ const (
 	Query
 	// Command calls are each something that an operator has asked for.
 	Command
-	// Step calls are those that one command, such as a backup, repeats for each range.
+	// Step calls are those that one command, such as a backup, repeats for each range. They change no data.
 	Step
+	// WritingStep calls are the steps that do, such as those of a restore.
+	WritingStep
 )
 
 // calls has every call that a node takes from anything but another node. A new one is refused until it is here.
@@ -41,14 +43,16 @@ var calls = tabulate(map[string]map[Class][]string{
 	},
 	"leasekeeper.v1.Upgrade": {Query: {"Status"}, Command: {"Finalize"}},
 	"leasekeeper.v1.Backup": {
-		Query:   {"Describe", "Identify", "ListPins", "ListUnmarked", "LastLoaded"},
-		Command: {"FinishRestore"},
-		Step:    {"Hold", "Resume", "Release", "Export", "Checksum", "Load", "ChangeLoss"},
+		Query:       {"Describe", "Identify", "ListPins", "ListUnmarked", "LastLoaded"},
+		Command:     {"FinishRestore"},
+		Step:        {"Hold", "Resume", "Release", "Export", "Checksum"},
+		WritingStep: {"Load", "ChangeLoss"},
 	},
 	"leasekeeper.v1.Recovery": {
-		Query:   {"ListCopies"},
-		Command: {"Enlist", "Bar", "Settle"},
-		Step:    {"ReadCopy", "MendCopy", "Rebuild", "Choose"},
+		Query:       {"ListCopies"},
+		Command:     {"Enlist", "Bar", "Settle"},
+		Step:        {"ReadCopy"},
+		WritingStep: {"MendCopy", "Rebuild", "Choose"},
 	},
 	"leasekeeper.v1.Scrub":    {Query: {"Inventory"}, Step: {"CheckTables", "CompareRange"}},
 	"leasekeeper.v1.Security": {Query: {"ListRevoked", "Audit", "Top"}, Command: {"Revoke"}},
