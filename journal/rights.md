@@ -40,7 +40,7 @@ counts, until the range has had 1.5 s to answer. Waiting for the range for good 
 | A file on each node | A lost disk takes its records with it |
 | **Files on each node, with commands and span deletes copied to two others** | It works with no range, and outlasts two disks. The copies follow a moment later, so a disk lost in that moment loses the record |
 
-A command runs even if its record cannot be written within half a second. Operators need a node most when its disk is stalled or full.
+At first a command ran even if its record could not be written. [A later entry](audit-losses.md) says why it no longer does.
 
 ## What the check costs
 
