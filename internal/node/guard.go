@@ -34,16 +34,21 @@ func (p *process) postGuard() {
 	}
 }
 
-// keepGuardsFiles loads the revoked keys, and then saves them and the audit log until the returned
-// function is called. The data directory must be open for all that time.
-func (p *process) keepGuardsFiles() (stop func()) {
-	data, err := p.dir.Read(datadir.RevokedFile)
+// loadRevoked does not wait for the data directory to be opened, since the HTTP port serves before that.
+func (p *process) loadRevoked() {
+	data, err := datadir.Peek(p.cfg.FS, p.cfg.Dir, datadir.RevokedFile)
 	if err == nil {
 		err = p.guarded.Revocations.Load(data)
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		p.log.Error("the node's list of revoked certificates is lost, so it will ask the other nodes", "error", err)
 	}
+	p.guard.RevocationsLoaded()
+}
+
+// keepGuardsFiles saves the revoked keys and the audit log until the returned function is called.
+// The data directory must be open for all that time.
+func (p *process) keepGuardsFiles() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var work sync.WaitGroup
 	work.Go(func() { p.guarded.Log.Run(ctx) })

@@ -174,6 +174,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	p.loading.Store(true)
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
+	p.loadRevoked()
 	if !p.awaitConversion(ctx) {
 		p.log.Info("stopped")
 		return nil

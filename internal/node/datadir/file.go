@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"hash/crc32"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/version"
 )
@@ -55,8 +57,11 @@ func withHeader(format uint32, data []byte) []byte {
 }
 
 // Read returns what Write saved, or an error that wraps fs.ErrNotExist.
-func (d *Dir) Read(file File) ([]byte, error) {
-	content, err := disk.ReadFile(d.fs, d.join(string(file)))
+func (d *Dir) Read(file File) ([]byte, error) { return Peek(d.fs, d.path, file) }
+
+// Peek is Read for a directory that has not been opened.
+func Peek(files vfs.FS, path string, file File) ([]byte, error) {
+	content, err := disk.ReadFile(files, files.PathJoin(path, string(file)))
 	if err != nil {
 		return nil, err
 	}

@@ -30,12 +30,14 @@ import (
 // maxKnown bounds the connections whose callers are remembered. It is twice the gRPC connections that a node takes.
 const maxKnown = 8192
 
-// Guard is safe for concurrent use. Only Intercept, InterceptStream and RecordDeletes ever wait.
+// Guard is safe for concurrent use. Only Intercept, InterceptStream, BeginPage and RecordDeletes ever wait.
 type Guard struct {
 	// keyring is nil without TLS, when every caller is trusted as an admin.
 	keyring *certs.Keyring
 	log     *audit.Log
 	meter   *traffic.Meter
+	// loaded is closed once a starting node has read its own list of revoked keys.
+	loaded chan struct{}
 	// informed, if set, is closed once a starting node has asked the others what is revoked.
 	informed atomic.Pointer[chan struct{}]
 
@@ -52,7 +54,7 @@ type connection struct {
 
 // New returns a node's guard. The keyring is nil without TLS.
 func New(keyring *certs.Keyring, log *audit.Log, meter *traffic.Meter) *Guard {
-	return &Guard{keyring: keyring, log: log, meter: meter, known: map[connection]*auth.Caller{}}
+	return &Guard{keyring: keyring, log: log, meter: meter, loaded: make(chan struct{}), known: map[connection]*auth.Caller{}}
 }
 
 func leafOf(state *tls.ConnectionState) *x509.Certificate {

@@ -2,7 +2,9 @@ package guard
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/ops/traffic"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
@@ -53,6 +56,17 @@ func TestOnlyADeleteThatCouldRunIsRecorded(t *testing.T) {
 	padded.ProvedEpoch = &api.EpochSpan{Seal: make([]byte, 16<<20)} // The node drops this, and runs the rest.
 	if got := recordsOf(t, invalid, padded); len(got) != 1 || got[0].Detail != `["c", "d")` {
 		t.Errorf("the log has %v", got)
+	}
+}
+
+func TestOnlyProbesAreAnsweredBeforeTheRevokedKeysAreLoaded(t *testing.T) {
+	g := New(new(certs.Keyring), audit.New(audit.Config{FS: vfs.NewMem()}), nil)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for path, want := range map[string]error{"/livez": nil, "/metrics": context.Canceled, "/debug/pprof/": context.Canceled} {
+		if _, err := g.BeginPage(httptest.NewRequestWithContext(ended, "GET", path, nil)); !errors.Is(err, want) {
+			t.Errorf("%s gave %v", path, err)
+		}
 	}
 }
 

@@ -28,9 +28,20 @@ func roleFor(path string) auth.Role {
 // ErrOutdated means that a connection's certificate would no longer pass a handshake.
 var ErrOutdated = errors.New("the certificate has expired or been revoked, or its authority is no longer trusted")
 
+// RevocationsLoaded must be called once, when the node has read its own list of revoked keys. Pages
+// that need a certificate wait until then, or a revoked admin could open them at each restart.
+func (g *Guard) RevocationsLoaded() { close(g.loaded) }
+
 // BeginPage refuses an HTTP request, or returns it with its caller in its context.
 func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
 	who, least, action := g.Identify(r.RemoteAddr, r.TLS), roleFor(r.URL.Path), r.Method+" "+r.URL.Path
+	if g.keyring != nil && least != auth.Nobody {
+		select {
+		case <-g.loaded:
+		case <-r.Context().Done():
+			return nil, r.Context().Err()
+		}
+	}
 	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r), who.Has(least))); err != nil {
 		return nil, err
 	}
