@@ -108,13 +108,13 @@ func crashedUpgradeOf(t *testing.T, logs [][][]byte, committed uint64, damaged [
 
 // expectServed waits for each key's range to have a holder, and checks the key's value there.
 // Every replica that runs must then be refilled.
-func (c *site) expectServed(patience time.Duration, want map[string]string) {
+func (c *site) expectServed(want map[string]string) {
 	c.t.Helper()
 	for key, value := range want {
 		holds := func(n *node) bool {
 			return !n.muted && slices.ContainsFunc(n.Replicas.Leases(), func(h stats.Held) bool { return h.Desc.Span.Contains([]byte(key)) })
 		}
-		for deadline := c.now.Add(patience); !slices.ContainsFunc(c.nodes, holds); c.advance(step) {
+		for deadline := c.now.Add(repair.LoanTimeout - time.Second); !slices.ContainsFunc(c.nodes, holds); c.advance(step) {
 			if !c.now.Before(deadline) {
 				c.t.Fatalf("nobody serves %s", key)
 			}
@@ -149,7 +149,7 @@ func TestAKeySurvivesThoughEachReplicaFailsAnOldEntryThatWritesIt(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := crashedUpgrade(t, tc.log, tc.damaged...)
-			c.expectServed(repair.LoanTimeout-time.Second, eachKeyAddedTo)
+			c.expectServed(eachKeyAddedTo)
 		})
 	}
 }
@@ -180,7 +180,7 @@ func TestRandomDamageUnderOldEntriesCostsNoKey(t *testing.T) {
 			crashed := c.nodes[random.IntN(5)]
 			c.await("idle workers", func() bool { return len(slices.Concat(crashed.jobs[:]...)) == 0 })
 			c.boot(crashed, c.image(crashed))
-			c.expectServed(repair.LoanTimeout-time.Second, want)
+			c.expectServed(want)
 		})
 	}
 }
@@ -193,14 +193,14 @@ func TestStoppedReplicasLendToTheSalvageOfOneThatFinishedALongLog(t *testing.T) 
 		log = append(log, oldAdds(t, 10+i, "g}total", fmt.Sprint("g}new", i)))
 	}
 	c := crashedUpgrade(t, log, []int{0}, []int{0}, []int{4})
-	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
+	c.expectServed(map[string]string{"g}0": "2", "g}4": "1", "g}total": "1101"})
 }
 
 // The keys are in the right half of a split that no replica can reach by itself.
 func TestTheHalfOfASplitWaitsBehindItsParentsStop(t *testing.T) {
 	split := oldEntry(replica.Split, append(wire.Append(nil, theRange+1), "g}"...))
 	c := crashedUpgrade(t, append(addsToEachKey(t, 0, 1, 2), split), []int{0}, []int{1}, []int{2})
-	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
+	c.expectServed(map[string]string{"a": "", "g}2": "2", "g}3": "1", "g}total": "3"})
 }
 
 // Only node 3 has g}1. Meanwhile the others take checkpoints, and restart.
@@ -223,7 +223,7 @@ func TestStoppedReplicasKeepTheirLogsUntilALenderReturns(t *testing.T) {
 	for _, n := range c.nodes {
 		c.boot(n, c.image(n))
 	}
-	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // With node 3 down, node 2 cannot be elected until the stopped node has led and sent it the last entry.
@@ -231,7 +231,7 @@ func TestAStoppedReplicaLeadsWhileItAloneHasTheLastOldEntry(t *testing.T) {
 	log := addsToEachKey(t, 0, 1)
 	c := crashedUpgradeOf(t, [][][]byte{log, log[:1], log}, 1, [][]int{{0}, {}, {}})
 	c.halt(c.nodes[2])
-	c.expectServed(repair.LoanTimeout-time.Second, map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+	c.expectServed(map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
 }
 
 // Nobody has g}1, so only a recovery gets the range past the entry that adds to it.
@@ -253,8 +253,8 @@ func TestARecoveryGoesPastAnOldEntryThatNobodyCanEvaluate(t *testing.T) {
 	survivor.expectReads(map[string]string{"g}0": "2", "g}1": keysLost, "g}2": "2", "g}total": keysLost})
 }
 
-// Node 1 is the furthest, and the only other copy of g}1 is behind an entry that may change it.
-func TestReplicasThatCannotLendFallBackOnASalvage(t *testing.T) {
+// Node 1 is the furthest, and the only other copy of g}1 is behind an entry that could have changed it.
+func TestAKeyIsLentPastAnEntryWhoseOtherBranchWouldChangeIt(t *testing.T) {
 	conditional := &api.Request{Batch: &api.Batch{
 		Conditions: []*api.Condition{{Key: []byte("g}missing"), Target: api.Target_TARGET_VERSION}},
 		ElseOps:    []*api.Op{{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(oldKey(1))}}}},
@@ -263,7 +263,23 @@ func TestReplicasThatCannotLendFallBackOnASalvage(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	log := [][]byte{oldAdds(t, 0, oldKey(0)), oldEntry(replica.Request, data), oldAdds(t, 1, oldKey(1))}
+	log := slices.Insert(addsToEachKey(t, 0, 1), 1, oldEntry(replica.Request, data))
 	c := crashedUpgrade(t, log, []int{1}, []int{0}, []int{0, 1})
-	c.expectServed(2*repair.LoanTimeout, map[string]string{"g}0": "2", "g}1": "2"})
+	c.expectServed(map[string]string{"g}0": "2", "g}1": "2", "g}total": "2"})
+}
+
+// Nobody has g}4. That must not cost the total, which depends only on keys that some replica has.
+func TestAKeyThatNoReplicaHasCostsOnlyTheKeysThatDependOnIt(t *testing.T) {
+	log := [][]byte{oldAdds(t, 10, oldKey(4), "g}other"), oldAdds(t, 11, "g}other")}
+	c := crashedUpgrade(t, append(log, addsToEachKey(t, 0, 1, 2)...), []int{0, 4}, []int{1, 4}, []int{2, 4})
+	c.advance(repair.LoanTimeout + 20*time.Second)
+	finished := slices.IndexFunc(c.nodes, func(n *node) bool { return len(n.applier.Writer.Stops) == 0 })
+	if finished < 0 {
+		t.Fatal("no replica has finished the log")
+	}
+	survivor := c.nodes[finished]
+	c.halt(c.around(survivor)...)
+	c.advance(15 * time.Second)
+	c.rebuildAlone(survivor, true)
+	survivor.expectReads(map[string]string{"g}0": "2", "g}1": "2", "g}2": "2", "g}total": "3", "g}4": keysLost, "g}other": keysLost})
 }

@@ -44,73 +44,131 @@ func (w *Writer) replayOrFail(request []byte, at *replica.State, force bool) err
 }
 
 func (w *Writer) replay(request []byte, at *replica.State, force bool) error {
-	req := new(api.Request)
-	if err := req.UnmarshalVTUnsafe(request); err != nil {
-		return fmt.Errorf("the logged request: %w", err)
+	req, runs, err := OldEntry{request, at}.decode()
+	if !runs {
+		return err
+	}
+	if err := w.look(); err != nil {
+		return err
+	}
+	err = req.run(checkedView{view: &w.view, engine: w.engine}, w.writeFormat1)
+	if !IsDamage(err) {
+		return err
+	}
+	_ = w.view.close() // It would report the same damage again.
+	if !force {
+		if why := w.engine.unreadable(at.Desc, err); !w.givenUp.contains(why.Need.From) {
+			return why
+		}
+	}
+	if err := w.loseTargets(req); err != nil {
+		return err
+	}
+	return req.recordAnswer(lostAnswer, w.writeFormat1)
+}
+
+func (w *Writer) writeFormat1(key, value []byte) {
+	if value == nil {
+		w.changes.delete(key)
+		return
+	}
+	w.engine.noteID(key)
+	w.set(key, value)
+}
+
+// OldEntry is a request in a log of format 1, with the state of its range at that entry.
+type OldEntry struct {
+	Request []byte
+	At      *replica.State
+}
+
+// oldRequest is an OldEntry that has passed every check that reads no record.
+type oldRequest struct {
+	batch *api.Batch
+	shape batch.Shape
+	at    *replica.State
+	// id is the store's key for the request's ID, or nil if it has none.
+	id []byte
+}
+
+// recordWriter takes a record of the store, and must copy what it keeps. A nil value deletes the record.
+type recordWriter func(key, value []byte)
+
+// decode reports false if every replica refuses the request, whatever it has stored.
+func (e OldEntry) decode() (_ oldRequest, runs bool, _ error) {
+	req, at := new(api.Request), e.At
+	if err := req.UnmarshalVTUnsafe(e.Request); err != nil {
+		return oldRequest{}, false, fmt.Errorf("the logged request: %w", err)
 	}
 	shape, err := batch.Format1.Check(req)
 	if refused := err != nil || req.Space != at.Desc.Space || !shape.In(at.Desc.Span); refused {
-		return nil
+		return oldRequest{}, false, nil
 	}
-	if imported := batch.Imported(req.Batch); imported != nil {
-		kvs, _ := importable(imported.Kvs, at.Desc, at.Importing, int64(at.Applied.Index)-1)
+	decoded := oldRequest{batch: req.Batch, shape: shape, at: at}
+	if req.Id == nil || batch.Imported(req.Batch) != nil {
+		return decoded, true, nil
+	}
+	decoded.id = idKey(nil, req.Space, keys.Group(shape.Key), req.Id)
+	tooOld := req.Id.UnixMilli < at.Mark.UnixMilli()
+	tooNew := at.Mark != 0 && req.Id.UnixMilli > at.Mark.Add(2*batch.IDLifetime).UnixMilli()
+	return decoded, !tooOld && !tooNew, nil
+}
+
+// run evaluates the request, unless its ID is on record already. It writes nothing if a read fails.
+func (r oldRequest) run(view checkedView, write recordWriter) error {
+	desc, revision := r.at.Desc, int64(r.at.Applied.Index)
+	view.view.space = desc.Space
+	writeKey := func(key []byte, record batch.Record) {
+		var value []byte
+		if record.Exists() {
+			value = appendRecord(nil, key, record)
+		}
+		write(dataKey(nil, desc.Space, key), value)
+	}
+	if imported := batch.Imported(r.batch); imported != nil {
+		kvs, _ := importable(imported.Kvs, desc, r.at.Importing, revision-1)
 		for _, kv := range kvs {
-			w.writeFormat1(req.Space, kv.Key, importedRecord(kv))
+			writeKey(kv.Key, importedRecord(kv))
 		}
 		return nil
 	}
-	var id []byte
-	if req.Id != nil {
-		id = idKey(nil, req.Space, keys.Group(shape.Key), req.Id)
-		tooOld := req.Id.UnixMilli < at.Mark.UnixMilli()
-		tooNew := at.Mark != 0 && req.Id.UnixMilli > at.Mark.Add(2*batch.IDLifetime).UnixMilli()
-		if tooOld || tooNew {
-			return nil
+	if r.id != nil {
+		if ran, err := view.hasID(r.id, keys.GroupSpan(r.shape.Key)); ran || err != nil {
+			return err
 		}
 	}
-	resp, err := w.runFormat1(req, id, shape, at)
-	if IsDamage(err) {
-		_ = w.view.close() // It would report the same damage again.
-		if !force {
-			return w.engine.unreadable(at.Desc, err)
-		}
-		// Whether it ran now or before, the sound replicas have its ID, and skip any repeat.
-		resp, err = lostAnswer, w.loseTargets(req.Batch, shape, at.Desc)
-	}
-	if err != nil || resp == nil || id == nil {
+	evaluator, resp := batch.Evaluator{Rules: batch.Format1}, &api.Response{Revision: revision}
+	if err := evaluator.Run(r.batch, view, desc.Span, revision, resp); err != nil {
 		return err
 	}
-	w.engine.noteID(id)
-	_, err = resp.MarshalToSizedBufferVT(w.changes.set(id, resp.SizeVT()))
+	for key, record := range evaluator.Writes() {
+		writeKey(key, record)
+	}
+	return r.recordAnswer(resp, write)
+}
+
+// recordAnswer puts the request's ID on record. That is right even for a request that could not be
+// evaluated: whether it ran now or before, the sound replicas have its ID, and skip any repeat.
+func (r oldRequest) recordAnswer(resp *api.Response, write recordWriter) error {
+	if r.id == nil {
+		return nil
+	}
+	answer, err := resp.MarshalVT()
+	if err == nil {
+		write(r.id, answer)
+	}
 	return err
 }
 
-// runFormat1 returns no response if id, the key of the request's ID, is on record already.
-func (w *Writer) runFormat1(req *api.Request, id []byte, shape batch.Shape, at *replica.State) (*api.Response, error) {
-	if err := w.look(); err != nil {
-		return nil, err
-	}
-	w.view.space = req.Space
-	view := checkedView{&w.view, w.engine}
-	if id != nil {
-		if ran, err := view.hasID(id, keys.GroupSpan(shape.Key)); ran || err != nil {
-			return nil, err
+// targets returns every key that the request can change, whatever it reads. An import reads
+// nothing and so never fails, and has none.
+func (r oldRequest) targets() (all []extent) {
+	desc := r.at.Desc
+	bounds := dataExtent(extent{}, desc.Space, desc.Span)
+	for _, span := range batch.Targets(r.batch) {
+		if x, some := dataExtent(extent{}, desc.Space, span).within(bounds); some {
+			all = append(all, x)
 		}
 	}
-	evaluator, resp := batch.Evaluator{Rules: batch.Format1}, &api.Response{Revision: int64(at.Applied.Index)}
-	if err := evaluator.Run(req.Batch, view, at.Desc.Span, resp.Revision, resp); err != nil {
-		return nil, err
-	}
-	for key, record := range evaluator.Writes() {
-		w.writeFormat1(req.Space, key, record)
-	}
-	return resp, nil
-}
-
-func (w *Writer) writeFormat1(space api.Space, key []byte, r batch.Record) {
-	if w.key = dataKey(w.key[:0], space, key); r.Exists() {
-		w.set(w.key, appendRecord(nil, key, r))
-	} else {
-		w.changes.delete(w.key)
-	}
+	return all
 }

@@ -6,7 +6,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -28,6 +27,8 @@ var lostAnswer = &api.Response{Error: &api.Error{
 type checkedView struct {
 	view   *view
 	engine *Engine
+	// unknown has further keys whose values a dry run could not work out.
+	unknown extentSet
 }
 
 func (v checkedView) Get(key []byte) (batch.Record, error) {
@@ -41,7 +42,11 @@ func (v checkedView) Scan(span keys.Span, reverse bool, visit func([]byte, batch
 }
 
 func (v checkedView) intact(span keys.Span) error {
-	return v.engine.watchLosses().readable(dataExtent(extent{}, v.view.space, span))
+	x := dataExtent(extent{}, v.view.space, span)
+	if unknown, some := v.unknown.firstIn(x); some {
+		return lostRecordsError{unknown}
+	}
+	return v.engine.watchLosses().readable(x)
 }
 
 // hasID reports whether a request of the given key group is on record, and fails if its record may be lost.
@@ -76,12 +81,17 @@ func (e lostRecordsError) Error() string {
 
 func (lostRecordsError) Unwrap() error { return ErrCorrupt }
 
+// GiveUp notes that no replica can supply the first of the needed records. Replay then goes past
+// the entries that depend on it, as ForceReplay does, and still stops for any other damage.
+func (w *Writer) GiveUp(need Need) { w.givenUp.add(extent{need.From, keys.Next(need.From)}) }
+
 // loseTargets lists as lost all the keys that a request might have changed.
-func (w *Writer) loseTargets(b *api.Batch, shape batch.Shape, desc *ranges.Descriptor) error {
-	listed, bounds := w.engine.watchLosses(), dataExtent(extent{}, desc.Space, desc.Span)
+func (w *Writer) loseTargets(req oldRequest) error {
+	listed, desc := w.engine.watchLosses(), req.at.Desc
 	var lost []loss
-	for _, span := range batch.Targets(b) {
-		if x, some := dataExtent(extent{}, desc.Space, span).within(bounds); some && !listed.covers(x) {
+	for _, x := range req.targets() {
+		w.givenUp.add(x)
+		if !listed.covers(x) {
 			lost = append(lost, loss{extent: x})
 		}
 	}
@@ -91,8 +101,11 @@ func (w *Writer) loseTargets(b *api.Batch, shape batch.Shape, desc *ranges.Descr
 	if w.targetsLost += len(lost); w.targetsLost <= maxTargetsLost {
 		return w.engine.losses.add(lost...)
 	}
-	if shape.Spans {
-		return w.engine.losses.add(loss{extent: bounds})
+	span := keys.GroupSpan(req.shape.Key)
+	if req.shape.Spans {
+		span = desc.Span
 	}
-	return w.engine.losses.add(loss{extent: dataExtent(extent{}, desc.Space, keys.GroupSpan(shape.Key))})
+	whole := dataExtent(extent{}, desc.Space, span)
+	w.givenUp.add(whole)
+	return w.engine.losses.add(loss{extent: whole})
 }

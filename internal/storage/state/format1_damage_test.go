@@ -152,6 +152,44 @@ func (c copyOf) replayUntilStopped(log [][]byte) ([][]byte, *UnreadableError) {
 	return nil, nil
 }
 
+// dryRun evaluates the requests as the next entries of c's log.
+func (c copyOf) dryRun(log [][]byte) *DryRun {
+	var entries []OldEntry
+	for i, request := range log {
+		at := *c.st
+		at.Applied.Index += uint64(i + 1)
+		entries = append(entries, OldEntry{request, &at})
+	}
+	run, err := c.w.DryRun(entries)
+	must(c.t, err)
+	return run
+}
+
+func TestAStoppedReplicaLendsWhatASoundOneWouldStoreAndChangesNothing(t *testing.T) {
+	first := request(id(now, 10), add(groupKey(1), 1), put("g}new", "x"))
+	log := encoded(t, first, request(id(now, 11), add(groupKey(1), 5)), first)
+	copies := upgraded(t, func(copyOf, int) {})
+	lender, sound := copies[0], copies[1]
+	before := lender.dump(dataPrefix)
+	if _, why := sound.replayUntilStopped(log); why != nil {
+		t.Fatal(why)
+	}
+	snap := sound.Snapshot(*sound.st, 0)
+	defer snap.Close()
+	// The request IDs come first, and then the keys.
+	for want := (Piece{}); !want.Last(); {
+		got, err := lender.dryRun(log).Piece(sound.st, want.Next)
+		must(t, err)
+		want, err = snap.Piece(want.Next)
+		if must(t, err); !slices.Equal(got.Encode(), want.Encode()) {
+			t.Fatalf("it lent %q, want %q", got.Encode(), want.Encode())
+		}
+	}
+	if after := lender.dump(dataPrefix); !maps.Equal(before, after) {
+		t.Errorf("the lender had %q, and now has %q", before, after)
+	}
+}
+
 func encoded(t *testing.T, requests ...*api.Request) (log [][]byte) {
 	for _, req := range requests {
 		data, err := req.MarshalVT()
@@ -191,7 +229,7 @@ func TestAReplicaThatBorrowsEndsUpAsASoundOneDoes(t *testing.T) {
 			if why.Need.From == nil {
 				continue // The bad value has only now been listed.
 			}
-			piece, err := lender.w.Lend(lender.st.Desc, why.Need, log[:len(log)-len(rest)])
+			piece, err := lender.dryRun(log[:len(log)-len(rest)]).Lend(lender.st.Desc, why.Need)
 			must(t, err)
 			if taken, err := furthest.w.Borrow(why.Need, piece); !taken || err != nil {
 				t.Fatalf("%s: borrowing %q gave %v and %v", name, why.Need, piece, err)
@@ -212,14 +250,18 @@ func TestALoanEndsBeforeAnyRecordThatMayBeWrong(t *testing.T) {
 		// through is the key before which the loan ends.
 		through int
 	}{
-		"nothing is in between":          {lost: 0, through: 4},
-		"an entry only reads a key":      {between: []*api.Request{request(nil, get(groupKey(2)), put("g}other", ""))}, through: 4},
-		"an entry changes a later key":   {between: []*api.Request{request(nil, add(groupKey(3), 1))}, through: 3},
-		"an entry changes the first key": {between: []*api.Request{request(nil, add(groupKey(1), 1))}, through: 1},
-		"the lender has lost a key":      {lost: 2, through: 2},
+		"nothing is in between":               {lost: 0, through: 4},
+		"an entry only reads a key":           {between: []*api.Request{request(nil, get(groupKey(2)), put("g}other", ""))}, through: 4},
+		"an entry changes a key":              {between: []*api.Request{request(nil, add(groupKey(1), 1))}, through: 4},
+		"a later key depends on a lost one":   {between: []*api.Request{request(nil, add(groupKey(0), 1), add(groupKey(3), 1))}, through: 3},
+		"the first key depends on a lost one": {between: []*api.Request{request(nil, add(groupKey(0), 1), add(groupKey(1), 1))}, through: 1},
+		"a key depends on a lost one through another": {through: 2, between: []*api.Request{
+			request(nil, add(groupKey(0), 1), add("g}other", 1)), request(nil, add("g}other", 1), add(groupKey(2), 1)),
+		}},
+		"the lender has lost a key": {lost: 2, through: 2},
 	} {
 		copies := upgraded(t, loseOwnKey)
-		piece, err := copies[c.lost].w.Lend(copies[0].st.Desc, need, encoded(t, c.between...))
+		piece, err := copies[c.lost].dryRun(encoded(t, c.between...)).Lend(copies[0].st.Desc, need)
 		if must(t, err); piece.Empty() != (c.through == 1) || !piece.Empty() && string(piece.Next) != string(stored(c.through)) {
 			t.Errorf("when %s, the loan is from %q to %q", name, piece.From, piece.Next)
 		}

@@ -5,27 +5,15 @@ import (
 	"errors"
 	"fmt"
 
-	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 // A replica that cannot read what an entry of format 1 needs stops before that entry. Another that has
-// stopped no later can lend it those records, as far as none of the entries in between can change them.
+// stopped no later can lend it those records, as far as a dry run of the entries in between shows their values.
 
 // Need is the records of the store from From up to To.
 type Need struct{ From, To []byte }
-
-// KeysFrom returns the rest of the range's keys, from the given record of the store on. It is zero
-// if that is before the first of them, as request IDs are.
-func KeysFrom(desc *ranges.Descriptor, from []byte) Need {
-	if data := dataExtent(extent{}, desc.Space, desc.Span); data.contains(from) {
-		return Need{from, data.hi}
-	}
-	return Need{}
-}
 
 // UnreadableError means that Replay has changed nothing, because the entry depends on damaged records.
 type UnreadableError struct {
@@ -57,68 +45,34 @@ func partWith(desc *ranges.Descriptor, key []byte) extent {
 	return dataExtent(extent{}, desc.Space, desc.Span)
 }
 
-// Lend returns the first of the needed records of a range that has stopped, as they would be after the
-// given requests, which follow the entry at which it stands. The piece ends before any record that those
-// can change or that is damaged here, and so may be empty. Lend first commits.
-func (w *Writer) Lend(desc *ranges.Descriptor, need Need, between [][]byte) (Piece, error) {
-	if err := w.Commit(); err != nil {
-		return Piece{}, err
-	}
+// Lend returns the first of the needed records. The piece ends before any record that
+// is damaged here or depends on one that is, and so may be empty.
+func (d *DryRun) Lend(desc *ranges.Descriptor, need Need) (Piece, error) {
 	wanted, some := extent{need.From, need.To}.within(partWith(desc, need.From))
 	if !some || !bytes.Equal(wanted.lo, need.From) {
 		return Piece{}, nil
 	}
-	for _, request := range between {
-		changed, err := changedBy(request)
-		if err != nil {
-			return Piece{}, fmt.Errorf("lending records of range %d: %w", desc.ID, err)
-		}
-		for _, x := range changed {
-			if x.overlaps(wanted) {
-				wanted.hi = x.lo
-			}
-		}
-		if bytes.Compare(wanted.lo, wanted.hi) >= 0 {
-			return Piece{}, nil
-		}
-	}
-	snap := w.engine.Snapshot(replica.State{Desc: desc}, 0)
-	defer snap.Close()
-	p := Piece{From: wanted.lo, Next: wanted.lo}
-	err := withCursor(snap.view, func(c *cursor) error { return p.read(c, []extent{wanted}, wanted.hi) })
-	if err != nil && !IsDamage(err) {
-		return Piece{}, fmt.Errorf("lending records of range %d: %w", desc.ID, err)
-	}
-	data := dataExtent(extent{}, desc.Space, desc.Span)
-	p = p.shortOfLosses(snap.losses, data)
-	p.last = bytes.Equal(p.Next, data.hi)
-	return p, nil
+	return d.soundPart(desc, wanted.lo, func(p *Piece, c *cursor) error { return p.read(c, []extent{wanted}, wanted.hi) })
 }
 
-// changedBy returns every record that a logged request can change, whatever it reads.
-func changedBy(request []byte) (changed []extent, _ error) {
-	req := new(api.Request)
-	if err := req.UnmarshalVTUnsafe(request); err != nil {
-		return nil, fmt.Errorf("a logged request: %w", err)
+// Piece is Snapshot.Piece for a dry run that has brought its range to st.
+func (d *DryRun) Piece(st *replica.State, from []byte) (Piece, error) {
+	return d.soundPart(st.Desc, from, func(p *Piece, c *cursor) error { return p.readRange(c, st) })
+}
+
+// soundPart returns the piece that fill reads, up to the first record that may be wrong.
+func (d *DryRun) soundPart(desc *ranges.Descriptor, from []byte, fill func(*Piece, *cursor) error) (Piece, error) {
+	p, losses := Piece{From: from, Next: from}, d.engine.watchLosses()
+	if err := withCursor(d.batch, func(c *cursor) error { return fill(&p, c) }); err != nil && !IsDamage(err) {
+		return Piece{}, fmt.Errorf("lending records of range %d: %w", desc.ID, err)
 	}
-	shape, refusal := batch.Format1.Check(req)
-	if refusal != nil {
-		return nil, nil //nolint:nilerr // A request that is refused changes nothing.
+	if unknown, some := d.unknown.firstIn(extent{p.From, p.Next}); some {
+		p = p.before(unknown.lo)
 	}
-	if imported := batch.Imported(req.Batch); imported != nil {
-		last := imported.Kvs[len(imported.Kvs)-1].Key
-		return []extent{dataExtent(extent{}, req.Space, keys.Span{Start: shape.Key, End: keys.Next(last)})}, nil
-	}
-	for _, span := range batch.Targets(req.Batch) {
-		if span.Contains(span.Start) {
-			changed = append(changed, dataExtent(extent{}, req.Space, span))
-		}
-	}
-	if req.Id != nil {
-		id := idKey(nil, req.Space, keys.Group(shape.Key), req.Id)
-		changed = append(changed, extent{id, keys.Next(id)})
-	}
-	return changed, nil
+	data := dataExtent(extent{}, desc.Space, desc.Span)
+	p = p.shortOfLosses(losses, data)
+	p.last, p.forgotten = bytes.Equal(p.Next, data.hi), d.engine.forgotten.Load()
+	return p, nil
 }
 
 // Borrow replaces damaged records with a piece that Lend gave for the entry before which their range has

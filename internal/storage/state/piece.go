@@ -36,16 +36,7 @@ func (p *Piece) Last() bool { return p.last }
 func (s *Snapshot) Piece(from []byte) (Piece, error) {
 	desc := s.State.Desc
 	p, data := Piece{From: from, Next: from}, dataExtent(extent{}, desc.Space, desc.Span)
-	err := withCursor(s.view, func(c *cursor) error {
-		if bytes.Compare(from, data.lo) >= 0 {
-			return p.read(c, []extent{data}, data.hi)
-		}
-		extents, err := c.extents(desc.Space, desc.Span, firstBucket(s.State.Mark))
-		if err != nil {
-			return err
-		}
-		return p.read(c, extents[:len(extents)-1], data.lo)
-	})
+	err := withCursor(s.view, func(c *cursor) error { return p.readRange(c, &s.State) })
 	if err != nil && !IsDamage(err) {
 		return Piece{}, fmt.Errorf("reading a piece of range %d: %w", desc.ID, err)
 	}
@@ -54,6 +45,19 @@ func (s *Snapshot) Piece(from []byte) (Piece, error) {
 	}
 	p.last, p.forgotten = bytes.Equal(p.Next, data.hi), s.engine.forgotten.Load()
 	return p, nil
+}
+
+// readRange adds the range's request IDs from p.From on, or its keys if p.From is past the IDs.
+func (p *Piece) readRange(c *cursor, st *replica.State) error {
+	data := dataExtent(extent{}, st.Desc.Space, st.Desc.Span)
+	if bytes.Compare(p.From, data.lo) >= 0 {
+		return p.read(c, []extent{data}, data.hi)
+	}
+	extents, err := c.extents(st.Desc.Space, st.Desc.Span, firstBucket(st.Mark))
+	if err != nil {
+		return err
+	}
+	return p.read(c, extents[:len(extents)-1], data.lo)
 }
 
 // shortOfLosses returns the part of p before any loss since l was the latest list.

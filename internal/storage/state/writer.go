@@ -30,6 +30,8 @@ type Writer struct {
 	err error
 	// targetsLost counts toward maxTargetsLost.
 	targetsLost int
+	// givenUp has the lost records for which Replay no longer stops.
+	givenUp extentSet
 
 	// Spare memory.
 	key, value []byte
@@ -72,7 +74,7 @@ func (w *Writer) Value(space api.Space, key []byte) []byte {
 		return nil
 	}
 	w.view.space = space
-	record, err := checkedView{&w.view, w.engine}.Get(key)
+	record, err := checkedView{view: &w.view, engine: w.engine}.Get(key)
 	if IsDamage(err) {
 		_ = w.view.close() // It would report the same damage again.
 		return nil

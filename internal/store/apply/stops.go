@@ -2,6 +2,7 @@ package apply
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -23,6 +24,19 @@ type Stop struct {
 	Why   *state.UnreadableError
 	// held has the entry's task and all later ones for those keys. Only the apply worker uses it.
 	held []Task
+	// dryRuns has the latest few, since a peer asks again each second and a long log is slow to
+	// evaluate. Only the apply worker uses it.
+	dryRuns []dryRun
+}
+
+// maxDryRuns is one for each of a range's other replicas.
+const maxDryRuns = 4
+
+// dryRun covers the first entries that a stop holds for one range's keys.
+type dryRun struct {
+	*state.DryRun
+	desc    *ranges.Descriptor
+	entries int
 }
 
 // Overlaps reports whether the stop holds back any of desc's keys.
@@ -112,16 +126,55 @@ func (w *TaskWriter) BorrowAtStop(p *Stop, piece state.Piece) error {
 	return w.Resume(p)
 }
 
+// GiveUpAtStop resumes p, if it still stands, without the first record that it needs.
+func (w *TaskWriter) GiveUpAtStop(p *Stop) error {
+	if !slices.Contains(w.Stops, p) {
+		return nil
+	}
+	w.GiveUp(p.Why.Need)
+	return w.Resume(p)
+}
+
 // LendAtStop returns needed records of desc's keys, as they would be just before the entry with the given index.
-// The right half of a split goes on from its parent's index, so the indexes of one key's entries only rise.
 func (w *TaskWriter) LendAtStop(p *Stop, desc *ranges.Descriptor, need state.Need, index uint64) (state.Piece, error) {
-	var between [][]byte
+	run, err := w.dryRunBefore(index, p, desc)
+	if err != nil {
+		return state.Piece{}, err
+	}
+	return run.Lend(desc, need)
+}
+
+// PieceAtStop returns a piece of the range as it would be in st, once all of p's tasks had run.
+func (w *TaskWriter) PieceAtStop(p *Stop, st *replica.State, from []byte) (state.Piece, error) {
+	run, err := w.dryRunBefore(math.MaxUint64, p, st.Desc)
+	if err != nil {
+		return state.Piece{}, err
+	}
+	return run.Piece(st, from)
+}
+
+// dryRunBefore covers the requests for desc's keys that p holds, up to the entry with the given index.
+// The right half of a split goes on from its parent's index, so the indexes of one key's entries only rise.
+func (w *TaskWriter) dryRunBefore(index uint64, p *Stop, desc *ranges.Descriptor) (*state.DryRun, error) {
+	var entries []state.OldEntry
 	for i := range p.held {
 		if t := &p.held[i]; t.Request != nil && t.State.Applied.Index < index && t.State.Desc.Span.Overlaps(desc.Span) {
-			between = append(between, t.Request)
+			entries = append(entries, state.OldEntry{Request: t.Request, At: &t.State})
 		}
 	}
-	return w.Lend(desc, need, between)
+	for _, kept := range p.dryRuns {
+		if kept.entries == len(entries) && kept.desc.Span.Covers(desc.Span) && desc.Span.Covers(kept.desc.Span) {
+			return kept.DryRun, nil
+		}
+	}
+	run, err := w.DryRun(entries)
+	if err != nil {
+		return nil, err
+	}
+	if p.dryRuns = append(p.dryRuns, dryRun{run, desc, len(entries)}); len(p.dryRuns) > maxDryRuns {
+		p.dryRuns = slices.Delete(p.dryRuns, 0, 1)
+	}
+	return run, nil
 }
 
 // OnStops has the apply worker call use, once it has taken every earlier task for desc's keys.

@@ -3,7 +3,6 @@ package repair
 import (
 	"bytes"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -18,8 +17,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
-// LoanTimeout is how long a stop waits after the last time that it, or any peer's, has moved. It leaves
-// a peer time to apply its log. One that runs release 0.2 never answers.
+// LoanTimeout is how long every stop of a range must have stood still before a record counts as being on
+// no replica. Until then a peer that has refused a loan may be borrowing what it needs to work the record out.
 const LoanTimeout = 30 * time.Second
 
 // borrower tries to get one stop going again, with records from the range's other replicas.
@@ -35,6 +34,8 @@ type borrower struct {
 	// standings has each peer's latest, and offers the pieces that they have given since askedAt.
 	standings map[ranges.ReplicaID]uint64
 	offers    map[ranges.ReplicaID]state.Piece
+	// refusals has the record that each peer has tried and failed to lend since askedAt.
+	refusals map[ranges.ReplicaID][]byte
 }
 
 // Borrowers has one for each of the applier's stops, as of its last commit. The loop owns it.
@@ -71,12 +72,31 @@ func (b *borrower) then(step func(*apply.TaskWriter, *apply.Stop) error) {
 	b.service.applier.OnStops(p.Desc, func(w *apply.TaskWriter) error { return step(w, p) })
 }
 
-// peers returns the range's other replicas that can be heard, and whether that is all of them.
-func (b *borrower) peers(r *Upkeep) (heard []ranges.Replica, all bool) {
-	heard = slices.DeleteFunc(slices.Clone(r.State.Desc.Replicas), func(member ranges.Replica) bool {
+// peers returns the range's other replicas that can be heard.
+func (b *borrower) peers(r *Upkeep) []ranges.Replica {
+	return slices.DeleteFunc(slices.Clone(r.State.Desc.Replicas), func(member ranges.Replica) bool {
 		return member.ID == r.Self || !b.service.peers.Reaches(member.Node)
 	})
-	return heard, len(heard) == len(r.State.Desc.Replicas)-1
+}
+
+// refusedByAll reports whether every other replica has said that it lacks the needed record too. Silence
+// is no refusal, and nor is the answer of a replica that is further on, which will refill this one.
+func (b *borrower) refusedByAll(r *Upkeep) bool {
+	needed := b.Why.Need.From
+	return needed != nil && !slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
+		return member.ID != r.Self && !bytes.Equal(b.refusals[member.ID], needed)
+	})
+}
+
+// standAside lets a replica that has finished the log lead. This one can still lend to its salvage.
+// But while this one may have entries that the other lacks, the other may be unable to win.
+func (b *borrower) standAside(r *Upkeep) {
+	if r.hasUnapplied(func(replica.Kind) bool { return true }) {
+		return
+	}
+	if r.Keeping.BackoffUntil = b.service.loop.Now.Mono.Add(salvageTurn); r.LeaderState != nil {
+		r.Resign()
+	}
 }
 
 // tend runs on each tick.
@@ -86,12 +106,16 @@ func (b *borrower) tend() {
 		return
 	}
 	b.takeOffers()
-	b.askedAt, b.offers = s.loop.Now.Mono, map[ranges.ReplicaID]state.Piece{}
-	peers, all := b.peers(r)
-	switch overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanTimeout; {
-	case overdue && all:
-		// Nobody can lend. A salvage may still find each key on a replica whose damage has spared it.
-		b.then((*apply.TaskWriter).Force)
+	refused := b.refusedByAll(r)
+	b.askedAt, b.offers, b.refusals = s.loop.Now.Mono, map[ranges.ReplicaID]state.Piece{}, map[ranges.ReplicaID][]byte{}
+	peers := b.peers(r)
+	overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanTimeout
+	if overdue && slices.ContainsFunc(peers, func(member ranges.Replica) bool { return b.standings[member.ID] == 0 }) {
+		b.standAside(r) // A peer that runs release 0.2 never stops, and never answers.
+	}
+	switch {
+	case overdue && refused:
+		b.then((*apply.TaskWriter).GiveUpAtStop)
 		return
 	case overdue && !r.damage.stranded:
 		r.damage.stranded = true
@@ -144,7 +168,9 @@ func (r *Upkeep) hearAskLoan(a *peer.OutOfBand) {
 			}
 		}
 		if p := w.StopIn(asked); p != nil && p.Index <= index && p.Desc.Span.Covers(asked.Span) {
-			piece, err = w.LendAtStop(p, asked, need, index)
+			if piece, err = w.LendAtStop(p, asked, need, index); piece.Empty() {
+				piece = state.Piece{From: need.From} // A refusal names the record, since it may arrive late.
+			}
 		}
 		return err
 	}), func() {
@@ -155,23 +181,23 @@ func (r *Upkeep) hearAskLoan(a *peer.OutOfBand) {
 	})
 }
 
-// lendToSalvage answers a peer that has finished the log and wants the keys from the given one on. It gives
+// lendToSalvage answers a peer that has finished the log and wants the records from the given one on. It gives
 // no answer if the stop has ended meanwhile, and is then asked again.
 func (bs *Borrowers) lendToSalvage(r *Upkeep, from []byte, reply func(state.Piece)) {
-	s, desc := r.service, r.State.Desc
+	s, st, desc := r.service, r.State, r.State.Desc
 	var piece state.Piece
 	var lender *apply.Stop
 	s.pieceReads++
 	s.applier.After(s.applier.OnStops(desc, func(w *apply.TaskWriter) (err error) {
 		if lender = w.StopIn(desc); lender != nil {
-			piece, err = w.LendAtStop(lender, desc, state.KeysFrom(desc, from), math.MaxUint64)
+			piece, err = w.PieceAtStop(lender, &st, from)
 		}
 		return err
 	}), func() {
 		s.pieceReads--
 		for _, b := range bs.all {
 			if b.Stop == lender && !piece.Empty() {
-				b.movedAt = s.loop.Now.Mono // A long salvage must not outlast its lenders' patience.
+				b.movedAt = s.loop.Now.Mono // A long salvage is no reason to report the range as stranded.
 			}
 		}
 		if lender != nil {
@@ -201,13 +227,7 @@ func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.OutOfBand) {
 	}
 	b := bs.all[i]
 	if standing == 0 {
-		// That replica has finished the log, so it must lead. This one can still lend to its salvage.
-		// But while this one may have entries that the other lacks, the other may be unable to win.
-		if !r.hasUnapplied(func(replica.Kind) bool { return true }) {
-			if r.Keeping.BackoffUntil = b.service.loop.Now.Mono.Add(salvageTurn); r.LeaderState != nil {
-				r.Resign()
-			}
-		}
+		b.standAside(r)
 		return
 	}
 	if b.standings[a.From()] != standing {
@@ -216,7 +236,10 @@ func (bs *Borrowers) hearLoan(r *Upkeep, a *peer.OutOfBand) {
 	if piece.Empty() || bytes.Equal(piece.From, b.Why.Need.From) {
 		b.offers[a.From()] = piece
 	}
-	if peers, _ := b.peers(r); len(b.offers) >= len(peers) {
+	if piece.Empty() {
+		b.refusals[a.From()] = piece.From
+	}
+	if len(b.offers) >= len(b.peers(r)) {
 		b.takeOffers()
 	}
 }

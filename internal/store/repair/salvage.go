@@ -247,14 +247,13 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 	if s.unnoted > 0 || s.pieceReads == maxPieceReads || s.peers.Links.Find(a.Sender.Node).Out.Congested() {
 		return
 	}
-	if stopped := &s.Borrowers; stopped.HoldBack(r.State.Desc) && state.KeysFrom(r.State.Desc, from).From != nil {
+	if stopped := &s.Borrowers; stopped.HoldBack(r.State.Desc) {
 		stopped.lendToSalvage(r, from, func(lent state.Piece) {
 			piece = lent
 			reply()
 		})
 		return
 	}
-	s.applier.ForceStops(r.State.Desc) // A replica that has stopped lacks the IDs of the requests that it holds.
 	s.pieceReads++
 	var p *Pin
 	finish := func(error) {
