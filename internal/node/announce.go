@@ -40,6 +40,12 @@ func (m *member) announce(ctx context.Context) {
 	defer gossiping.Wait()
 	gossiping.Go(func() { m.gossip(ctx) })
 	system.Repeat(ctx, m.log, "recording this node's address", announceEvery, func(ctx context.Context) error {
+		if err := m.tracker.CheckOwner(ctx, m.id.Node, m.id.Directory); err != nil {
+			if errors.Is(err, membership.ErrIDTaken) {
+				m.fail(err)
+			}
+			return err
+		}
 		// Until peers have had their say, this may be an old copy of a node that runs elsewhere.
 		if !m.misrecorded() || !m.store.Monitor.Status().Vetted {
 			return nil
@@ -178,13 +184,15 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 			return nil, status.Errorf(codes.FailedPrecondition, "the node at %s was decommissioned: name a member in --join to add one there", addr)
 		}
 	}
-	replaces := ranges.NodeID(req.Replaces)
-	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(replaces)); err != nil {
+	applicant := membership.Applicant{
+		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: ranges.NodeID(req.Replaces),
+	}
+	applicant.Replaces = f.tracker.View().Predecessor(applicant, req.FormerDirectory)
+	req.Replaces = uint32(applicant.Replaces)
+	if err := f.lobby.formation.Screen(ctx, req, f.book.resolve(applicant.Replaces)); err != nil {
 		return nil, err
 	}
-	node, err := f.tracker.Register(ctx, membership.Applicant{
-		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: replaces,
-	})
+	node, err := f.tracker.Register(ctx, applicant)
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}

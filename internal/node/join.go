@@ -53,7 +53,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 		}
 	}
 	if loss != nil {
-		cfg.Self.Directory, cfg.Replaces = rand.Text(), uint32(id.Node)
+		cfg.Self.Directory, cfg.Replaces, cfg.FormerDirectory = rand.Text(), uint32(id.Node), id.Directory
 		phase = fmt.Sprintf("%s, since it can no longer be node %d (%v)", phase, id.Node, loss)
 		p.log.Error("this directory can no longer be the node that it was, and will join as a new one", "node", id.Node, "why", loss)
 	}
@@ -115,7 +115,10 @@ func (p *process) setWaiting(waiting bool) {
 // node is running from another directory.
 func (p *process) resume(ctx context.Context, f *formation.Node, view *membership.View) (*membership.View, error) {
 	id := p.dir.Identity()
-	if was, _ := view.Node(id.Node); was.Addr != p.advertise && f.Runs(ctx, id.Cluster, uint32(id.Node), was.Addr) {
+	was, _ := view.Node(id.Node)
+	// A directory is no copy of one with another name. The stored list decides which of those two keeps the ID.
+	moved := was.Addr != p.advertise && !view.GivesToAnother(id.Node, id.Directory)
+	if moved && f.Runs(ctx, id.Cluster, uint32(id.Node), was.Addr) {
 		return nil, formation.CopyError(uint32(id.Node), was.Addr)
 	}
 	if !id.Copied && !p.cfg.Moved {

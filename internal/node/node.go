@@ -204,7 +204,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		lobby = p.openLobby()
 		loss = nil
 		switch {
-		case errors.Is(err, errUnusable):
+		case errors.Is(err, errUnusable), errors.Is(err, membership.ErrIDTaken):
 			loss = err
 		case errors.Is(err, loop.ErrOldDisk):
 			if err := p.dir.MarkOld(err.Error(), p.voted); err != nil {

@@ -57,6 +57,8 @@ type Config struct {
 	Cluster string
 	// Replaces is the node that the directory can no longer be, or zero.
 	Replaces uint32
+	// FormerDirectory is the name that the directory had as that node, or empty if it is not known.
+	FormerDirectory string
 	// Promised is the last plan that Promise saved, or nil.
 	Promised *peerpb.Plan
 	Promise  func(*peerpb.Plan) error

@@ -68,7 +68,10 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 		if member != nil {
 			var joined *peerpb.JoinResponse
 			joined, err = call(joining, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
-				&peerpb.JoinRequest{Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces, Summoned: n.cfg.Cluster == "" && len(n.named()) == 0})
+				&peerpb.JoinRequest{
+					Self: n.cfg.Self, Cluster: member.Cluster, Replaces: n.cfg.Replaces, FormerDirectory: n.cfg.FormerDirectory,
+					Summoned: n.cfg.Cluster == "" && len(n.named()) == 0,
+				})
 			switch status.Code(err) {
 			case codes.OK:
 				n.enter(member.Cluster, joined)

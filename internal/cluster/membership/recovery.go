@@ -19,9 +19,10 @@ const reseeded = 1 << 20
 // idEpoch is from when the IDs of a recovered cluster count seconds. That keeps them short enough to type.
 var idEpoch = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// nextID returns an ID that no node has had.
-func (v *View) nextID(now time.Time) ranges.NodeID {
-	if v.Version >= reseeded {
+// nextID returns an ID that no node has had. epoch is that of the liveness range. An override
+// such as "node confirm" starts one without rebuilding the list, which may still have lost nodes.
+func (v *View) nextID(now time.Time, epoch ranges.RecoveryEpoch) ranges.NodeID {
+	if v.Version >= reseeded || epoch != 0 {
 		return v.nextIDAfterLoss(now)
 	}
 	return v.Nodes[len(v.Nodes)-1].ID + 1

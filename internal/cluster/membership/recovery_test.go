@@ -22,6 +22,12 @@ func TestTwoRecoveriesGiveOutDifferentIDs(t *testing.T) {
 	}
 }
 
+func TestAnOverrideThatKeepsTheListStillSkipsTheSmallIDs(t *testing.T) {
+	if got := (&View{Version: 5, Nodes: []Node{{ID: 5}}}).nextID(idEpoch.Add(time.Hour), 1); got != 3600 {
+		t.Errorf("got %d, want 3600", got)
+	}
+}
+
 func TestTheNextNodeID(t *testing.T) {
 	for name, c := range map[string]struct {
 		version uint64
@@ -33,7 +39,7 @@ func TestTheNextNodeID(t *testing.T) {
 		"by a clock that was reset":    {5 + reseeded, time.Unix(0, 0), 6},
 		"by one that is a long way on": {5 + reseeded, idEpoch.AddDate(200, 0, 0), 1<<31 - 1},
 	} {
-		if got := (&View{Version: c.version, Nodes: []Node{{ID: 5}}}).nextID(c.now); got != c.want {
+		if got := (&View{Version: c.version, Nodes: []Node{{ID: 5}}}).nextID(c.now, 0); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

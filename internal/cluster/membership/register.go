@@ -63,7 +63,11 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 			if err != nil {
 				return nil, err
 			}
-			node = Node{ID: v.nextID(time.Now()), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
+			epoch, err := t.do.EpochOf(ctx, []byte(versionKey))
+			if err != nil {
+				return nil, fmt.Errorf("reading the liveness range: %w", err)
+			}
+			node = Node{ID: v.nextID(time.Now(), epoch), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
 			untaken, err := t.untaken(ctx, v, a.Replaces)
 			return v.seat(node, a.Replaces, untaken...), err
 		}

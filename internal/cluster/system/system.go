@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // A new cluster has one system range for each of these prefixes, in this order.
@@ -51,6 +52,13 @@ func (do Do) Get(ctx context.Context, key []byte) ([]byte, error) {
 		return nil, err
 	}
 	return result.Kvs[0].Value, nil
+}
+
+// EpochOf returns the recovery epoch of the range that serves a key.
+func (do Do) EpochOf(ctx context.Context, key []byte) (ranges.RecoveryEpoch, error) {
+	get := &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: key}}}
+	resp, err := do(ctx, &api.Request{Space: api.Space_SPACE_SYSTEM, Batch: &api.Batch{ThenOps: []*api.Op{get}}})
+	return ranges.RecoveryEpoch(resp.GetRecoveryEpoch()), err
 }
 
 // Add raises a counter and returns its new value.

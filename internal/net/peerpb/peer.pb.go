@@ -720,9 +720,11 @@ type JoinRequest struct {
 	// The node that this directory was until it proved old or damaged, or 0.
 	Replaces uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The applicant is empty, was told of no cluster, and only follows a call to its address.
-	Summoned      bool `protobuf:"varint,4,opt,name=summoned,proto3" json:"summoned,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summoned bool `protobuf:"varint,4,opt,name=summoned,proto3" json:"summoned,omitempty"`
+	// The name that the directory had as the node that it replaces, if it still knows. Release 0.2 leaves it out.
+	FormerDirectory string `protobuf:"bytes,145,opt,name=former_directory,json=formerDirectory,proto3" json:"former_directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -781,6 +783,13 @@ func (x *JoinRequest) GetSummoned() bool {
 		return x.Summoned
 	}
 	return false
+}
+
+func (x *JoinRequest) GetFormerDirectory() string {
+	if x != nil {
+		return x.FormerDirectory
+	}
+	return ""
 }
 
 type JoinResponse struct {
@@ -1055,12 +1064,13 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x05rival\x18\x01 \x01(\v2\x19.leasekeeper.peer.v1.PlanR\x05rival\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\"(\n" +
 	"\fBeginRequest\x12\x18\n" +
-	"\acluster\x18\x01 \x01(\tR\acluster\"\x93\x01\n" +
+	"\acluster\x18\x01 \x01(\tR\acluster\"\xbf\x01\n" +
 	"\vJoinRequest\x122\n" +
 	"\x04self\x18\x01 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x1a\n" +
-	"\bsummoned\x18\x04 \x01(\bR\bsummoned\"_\n" +
+	"\bsummoned\x18\x04 \x01(\bR\bsummoned\x12*\n" +
+	"\x10former_directory\x18\x91\x01 \x01(\tR\x0fformerDirectory\"_\n" +
 	"\fJoinResponse\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x12\n" +
 	"\x04view\x18\x02 \x01(\fR\x04view\x12'\n" +
