@@ -1,5 +1,7 @@
 # A damaged replica stops before an old entry, and borrows
 
+What may be lent, and when a replica goes on, [changed later](lending-by-a-dry-run.md).
+
 ## The problem
 
 A log of 0.1 holds requests, which each replica evaluates for itself. In 0.2 a replica that could not read what one needed [gave up every key that it could change](bugs/old-entry-loses-its-group.md).
