@@ -121,14 +121,14 @@ func (s *Service) KeepHistoryFrom(engine *state.Engine, st replica.State, span k
 	st.Desc.Span = span
 	snap := engine.Snapshot(st, 0)
 	defer snap.Close()
-	// Of a replica that is damaged as well, the file has the keys before the damage.
-	if _, err = snap.WriteTo(file); state.IsDamage(err) {
-		err = nil
-	}
+	damaged, err := snap.WriteReadable(file)
 	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, s.conflictsDir())); err != nil {
 		return fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, errors.Join(err, files.Remove(path)))
 	}
 	s.loop.Logger.Error(why, "range", st.Desc.ID, "file", path)
+	if len(damaged) > 0 {
+		s.loop.Logger.Error("a kept copy lacks the keys that were damaged in it", "file", path, "keys", damaged)
+	}
 	_, err = s.Conflicts()
 	return err
 }
