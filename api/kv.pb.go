@@ -1237,9 +1237,12 @@ type RangeRecovery struct {
 	// The recovery epoch that this started: about its time in Unix microseconds.
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The epoch of the log that it continued, and the entry from which it did.
-	ParentEpoch   uint64 `protobuf:"varint,2,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	ParentEpoch uint64 `protobuf:"varint,2,opt,name=parent_epoch,json=parentEpoch,proto3" json:"parent_epoch,omitempty"`
+	Term        uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Index       uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	// The keys that the range went on without, because no copy in reach had them. It may cover more
+	// than those, and does not change when they are restored or released.
+	Dropped       []*KeySpan `protobuf:"bytes,140,rep,name=dropped,proto3" json:"dropped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,6 +1305,66 @@ func (x *RangeRecovery) GetIndex() uint64 {
 	return 0
 }
 
+func (x *RangeRecovery) GetDropped() []*KeySpan {
+	if x != nil {
+		return x.Dropped
+	}
+	return nil
+}
+
+// KeySpan has the keys from start up to end. An empty end has no limit.
+type KeySpan struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeySpan) Reset() {
+	*x = KeySpan{}
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeySpan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeySpan) ProtoMessage() {}
+
+func (x *KeySpan) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
+func (*KeySpan) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *KeySpan) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *KeySpan) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
 // EpochSpan says that some keys have reached a recovery epoch.
 type EpochSpan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1318,7 +1381,7 @@ type EpochSpan struct {
 
 func (x *EpochSpan) Reset() {
 	*x = EpochSpan{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1393,7 @@ func (x *EpochSpan) String() string {
 func (*EpochSpan) ProtoMessage() {}
 
 func (x *EpochSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1406,7 @@ func (x *EpochSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochSpan.ProtoReflect.Descriptor instead.
 func (*EpochSpan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochSpan) GetSpace() Space {
@@ -1393,7 +1456,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1468,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1481,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Replica) GetId() uint32 {
@@ -1469,7 +1532,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1544,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1557,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LocateRequest) GetSpace() Space {
@@ -1557,7 +1620,7 @@ type LocateResponse struct {
 
 func (x *LocateResponse) Reset() {
 	*x = LocateResponse{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1632,7 @@ func (x *LocateResponse) String() string {
 func (*LocateResponse) ProtoMessage() {}
 
 func (x *LocateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1645,7 @@ func (x *LocateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateResponse.ProtoReflect.Descriptor instead.
 func (*LocateResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LocateResponse) GetRanges() []*LocatedRange {
@@ -1631,7 +1694,7 @@ type LocatedRange struct {
 
 func (x *LocatedRange) Reset() {
 	*x = LocatedRange{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1706,7 @@ func (x *LocatedRange) String() string {
 func (*LocatedRange) ProtoMessage() {}
 
 func (x *LocatedRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1719,7 @@ func (x *LocatedRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocatedRange.ProtoReflect.Descriptor instead.
 func (*LocatedRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LocatedRange) GetRange() *Range {
@@ -1684,7 +1747,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1696,7 +1759,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_kv_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1709,7 +1772,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1819,12 +1882,16 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x0fnext_replica_id\x18\a \x01(\rR\rnextReplicaId\x12=\n" +
 	"\n" +
 	"recoveries\x182 \x03(\v2\x1d.leasekeeper.v1.RangeRecoveryR\n" +
-	"recoveries\"r\n" +
+	"recoveries\"\xa6\x01\n" +
 	"\rRangeRecovery\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12!\n" +
 	"\fparent_epoch\x18\x02 \x01(\x04R\vparentEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x04R\x05index\"\x8a\x01\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x122\n" +
+	"\adropped\x18\x8c\x01 \x03(\v2\x17.leasekeeper.v1.KeySpanR\adropped\"1\n" +
+	"\aKeySpan\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x8a\x01\n" +
 	"\tEpochSpan\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1912,7 +1979,7 @@ func file_leasekeeper_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_leasekeeper_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(Space)(0),             // 0: leasekeeper.v1.Space
 	(Standing)(0),          // 1: leasekeeper.v1.Standing
@@ -1929,54 +1996,56 @@ var file_leasekeeper_v1_kv_proto_goTypes = []any{
 	(*Error)(nil),          // 12: leasekeeper.v1.Error
 	(*Range)(nil),          // 13: leasekeeper.v1.Range
 	(*RangeRecovery)(nil),  // 14: leasekeeper.v1.RangeRecovery
-	(*EpochSpan)(nil),      // 15: leasekeeper.v1.EpochSpan
-	(*Replica)(nil),        // 16: leasekeeper.v1.Replica
-	(*LocateRequest)(nil),  // 17: leasekeeper.v1.LocateRequest
-	(*LocateResponse)(nil), // 18: leasekeeper.v1.LocateResponse
-	(*LocatedRange)(nil),   // 19: leasekeeper.v1.LocatedRange
-	(*NodeAddress)(nil),    // 20: leasekeeper.v1.NodeAddress
-	(*Batch)(nil),          // 21: leasekeeper.v1.Batch
-	(*BatchResult)(nil),    // 22: leasekeeper.v1.BatchResult
+	(*KeySpan)(nil),        // 15: leasekeeper.v1.KeySpan
+	(*EpochSpan)(nil),      // 16: leasekeeper.v1.EpochSpan
+	(*Replica)(nil),        // 17: leasekeeper.v1.Replica
+	(*LocateRequest)(nil),  // 18: leasekeeper.v1.LocateRequest
+	(*LocateResponse)(nil), // 19: leasekeeper.v1.LocateResponse
+	(*LocatedRange)(nil),   // 20: leasekeeper.v1.LocatedRange
+	(*NodeAddress)(nil),    // 21: leasekeeper.v1.NodeAddress
+	(*Batch)(nil),          // 22: leasekeeper.v1.Batch
+	(*BatchResult)(nil),    // 23: leasekeeper.v1.BatchResult
 }
 var file_leasekeeper_v1_kv_proto_depIdxs = []int32{
 	8,  // 0: leasekeeper.v1.Requests.requests:type_name -> leasekeeper.v1.Request
 	10, // 1: leasekeeper.v1.Responses.responses:type_name -> leasekeeper.v1.Response
 	6,  // 2: leasekeeper.v1.Responses.clock:type_name -> leasekeeper.v1.ClockSample
 	6,  // 3: leasekeeper.v1.Stamp.sample:type_name -> leasekeeper.v1.ClockSample
-	21, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
+	22, // 4: leasekeeper.v1.Request.batch:type_name -> leasekeeper.v1.Batch
 	9,  // 5: leasekeeper.v1.Request.id:type_name -> leasekeeper.v1.RequestID
 	0,  // 6: leasekeeper.v1.Request.space:type_name -> leasekeeper.v1.Space
 	7,  // 7: leasekeeper.v1.Request.stamp:type_name -> leasekeeper.v1.Stamp
-	15, // 8: leasekeeper.v1.Request.proved_epoch:type_name -> leasekeeper.v1.EpochSpan
-	22, // 9: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
+	16, // 8: leasekeeper.v1.Request.proved_epoch:type_name -> leasekeeper.v1.EpochSpan
+	23, // 9: leasekeeper.v1.Response.result:type_name -> leasekeeper.v1.BatchResult
 	12, // 10: leasekeeper.v1.Response.error:type_name -> leasekeeper.v1.Error
-	15, // 11: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
+	16, // 11: leasekeeper.v1.Response.epoch_span:type_name -> leasekeeper.v1.EpochSpan
 	11, // 12: leasekeeper.v1.Response.vote:type_name -> leasekeeper.v1.Vote
 	1,  // 13: leasekeeper.v1.Vote.standing:type_name -> leasekeeper.v1.Standing
-	22, // 14: leasekeeper.v1.Vote.result:type_name -> leasekeeper.v1.BatchResult
+	23, // 14: leasekeeper.v1.Vote.result:type_name -> leasekeeper.v1.BatchResult
 	12, // 15: leasekeeper.v1.Vote.error:type_name -> leasekeeper.v1.Error
 	2,  // 16: leasekeeper.v1.Error.code:type_name -> leasekeeper.v1.Code
 	13, // 17: leasekeeper.v1.Error.range:type_name -> leasekeeper.v1.Range
 	0,  // 18: leasekeeper.v1.Range.space:type_name -> leasekeeper.v1.Space
-	16, // 19: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
+	17, // 19: leasekeeper.v1.Range.replicas:type_name -> leasekeeper.v1.Replica
 	14, // 20: leasekeeper.v1.Range.recoveries:type_name -> leasekeeper.v1.RangeRecovery
-	0,  // 21: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
-	3,  // 22: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
-	0,  // 23: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
-	19, // 24: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
-	20, // 25: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
-	13, // 26: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
-	8,  // 27: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
-	4,  // 28: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
-	17, // 29: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
-	10, // 30: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
-	5,  // 31: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
-	18, // 32: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
-	30, // [30:33] is the sub-list for method output_type
-	27, // [27:30] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	15, // 21: leasekeeper.v1.RangeRecovery.dropped:type_name -> leasekeeper.v1.KeySpan
+	0,  // 22: leasekeeper.v1.EpochSpan.space:type_name -> leasekeeper.v1.Space
+	3,  // 23: leasekeeper.v1.Replica.role:type_name -> leasekeeper.v1.Role
+	0,  // 24: leasekeeper.v1.LocateRequest.space:type_name -> leasekeeper.v1.Space
+	20, // 25: leasekeeper.v1.LocateResponse.ranges:type_name -> leasekeeper.v1.LocatedRange
+	21, // 26: leasekeeper.v1.LocateResponse.nodes:type_name -> leasekeeper.v1.NodeAddress
+	13, // 27: leasekeeper.v1.LocatedRange.range:type_name -> leasekeeper.v1.Range
+	8,  // 28: leasekeeper.v1.KV.Do:input_type -> leasekeeper.v1.Request
+	4,  // 29: leasekeeper.v1.KV.Stream:input_type -> leasekeeper.v1.Requests
+	18, // 30: leasekeeper.v1.KV.Locate:input_type -> leasekeeper.v1.LocateRequest
+	10, // 31: leasekeeper.v1.KV.Do:output_type -> leasekeeper.v1.Response
+	5,  // 32: leasekeeper.v1.KV.Stream:output_type -> leasekeeper.v1.Responses
+	19, // 33: leasekeeper.v1.KV.Locate:output_type -> leasekeeper.v1.LocateResponse
+	31, // [31:34] is the sub-list for method output_type
+	28, // [28:31] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_kv_proto_init() }
@@ -1991,7 +2060,7 @@ func file_leasekeeper_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_kv_proto_rawDesc), len(file_leasekeeper_v1_kv_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -288,59 +288,6 @@ func (x *ListCopiesResponse) GetMarksLostKeys() bool {
 	return false
 }
 
-// KeySpan has the keys from start up to end. An empty end has no limit.
-type KeySpan struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *KeySpan) Reset() {
-	*x = KeySpan{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *KeySpan) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*KeySpan) ProtoMessage() {}
-
-func (x *KeySpan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use KeySpan.ProtoReflect.Descriptor instead.
-func (*KeySpan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *KeySpan) GetStart() []byte {
-	if x != nil {
-		return x.Start
-	}
-	return nil
-}
-
-func (x *KeySpan) GetEnd() []byte {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
 // LogPosition names an entry of a range's log.
 type LogPosition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -352,7 +299,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +311,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +324,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LogPosition) GetIndex() uint64 {
@@ -428,14 +375,17 @@ type RangeCopy struct {
 	// The rebooted nodes that keep the replica's range from a quorum, although it hears a majority.
 	UnprovedVoters []uint32 `protobuf:"varint,45,rep,packed,name=unproved_voters,json=unprovedVoters,proto3" json:"unproved_voters,omitempty"`
 	// The copy is of a replica that met another history of its keys, saved them and stopped.
-	Forked        bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
+	Forked bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
+	// The replica is known to remember all that it has acknowledged. After a reboot that is not
+	// known until its range has proved it current, since its disk may have been restored.
+	ProvedCurrent bool `protobuf:"varint,140,opt,name=proved_current,json=provedCurrent,proto3" json:"proved_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RangeCopy) Reset() {
 	*x = RangeCopy{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +397,7 @@ func (x *RangeCopy) String() string {
 func (*RangeCopy) ProtoMessage() {}
 
 func (x *RangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +410,7 @@ func (x *RangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeCopy.ProtoReflect.Descriptor instead.
 func (*RangeCopy) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangeCopy) GetApplied() *Range {
@@ -589,6 +539,13 @@ func (x *RangeCopy) GetForked() bool {
 	return false
 }
 
+func (x *RangeCopy) GetProvedCurrent() bool {
+	if x != nil {
+		return x.ProvedCurrent
+	}
+	return false
+}
+
 type OldFiles struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint32                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -600,7 +557,7 @@ type OldFiles struct {
 
 func (x *OldFiles) Reset() {
 	*x = OldFiles{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +569,7 @@ func (x *OldFiles) String() string {
 func (*OldFiles) ProtoMessage() {}
 
 func (x *OldFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +582,7 @@ func (x *OldFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OldFiles.ProtoReflect.Descriptor instead.
 func (*OldFiles) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OldFiles) GetNodeId() uint32 {
@@ -652,7 +609,7 @@ type EnlistRequest struct {
 
 func (x *EnlistRequest) Reset() {
 	*x = EnlistRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +621,7 @@ func (x *EnlistRequest) String() string {
 func (*EnlistRequest) ProtoMessage() {}
 
 func (x *EnlistRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +634,7 @@ func (x *EnlistRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnlistRequest.ProtoReflect.Descriptor instead.
 func (*EnlistRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EnlistRequest) GetClusterId() string {
@@ -704,7 +661,7 @@ type EnlistResponse struct {
 
 func (x *EnlistResponse) Reset() {
 	*x = EnlistResponse{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +673,7 @@ func (x *EnlistResponse) String() string {
 func (*EnlistResponse) ProtoMessage() {}
 
 func (x *EnlistResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +686,7 @@ func (x *EnlistResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnlistResponse.ProtoReflect.Descriptor instead.
 func (*EnlistResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EnlistResponse) GetView() []byte {
@@ -751,7 +708,7 @@ type BarRequest struct {
 
 func (x *BarRequest) Reset() {
 	*x = BarRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +720,7 @@ func (x *BarRequest) String() string {
 func (*BarRequest) ProtoMessage() {}
 
 func (x *BarRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +733,7 @@ func (x *BarRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BarRequest.ProtoReflect.Descriptor instead.
 func (*BarRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BarRequest) GetClusterId() string {
@@ -814,7 +771,7 @@ type CopyPart struct {
 
 func (x *CopyPart) Reset() {
 	*x = CopyPart{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +783,7 @@ func (x *CopyPart) String() string {
 func (*CopyPart) ProtoMessage() {}
 
 func (x *CopyPart) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +796,7 @@ func (x *CopyPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyPart.ProtoReflect.Descriptor instead.
 func (*CopyPart) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CopyPart) GetClusterId() string {
@@ -886,7 +843,7 @@ type RebuildRequest struct {
 
 func (x *RebuildRequest) Reset() {
 	*x = RebuildRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +855,7 @@ func (x *RebuildRequest) String() string {
 func (*RebuildRequest) ProtoMessage() {}
 
 func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +868,7 @@ func (x *RebuildRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuildRequest.ProtoReflect.Descriptor instead.
 func (*RebuildRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RebuildRequest) GetClusterId() string {
@@ -966,7 +923,7 @@ type RebuiltRange struct {
 
 func (x *RebuiltRange) Reset() {
 	*x = RebuiltRange{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +935,7 @@ func (x *RebuiltRange) String() string {
 func (*RebuiltRange) ProtoMessage() {}
 
 func (x *RebuiltRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +948,7 @@ func (x *RebuiltRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RebuiltRange.ProtoReflect.Descriptor instead.
 func (*RebuiltRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RebuiltRange) GetRange() *Range {
@@ -1042,7 +999,7 @@ type ChooseRequest struct {
 
 func (x *ChooseRequest) Reset() {
 	*x = ChooseRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1054,7 +1011,7 @@ func (x *ChooseRequest) String() string {
 func (*ChooseRequest) ProtoMessage() {}
 
 func (x *ChooseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1067,7 +1024,7 @@ func (x *ChooseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChooseRequest.ProtoReflect.Descriptor instead.
 func (*ChooseRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ChooseRequest) GetClusterId() string {
@@ -1104,7 +1061,7 @@ type SettleRequest struct {
 
 func (x *SettleRequest) Reset() {
 	*x = SettleRequest{}
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1116,7 +1073,7 @@ func (x *SettleRequest) String() string {
 func (*SettleRequest) ProtoMessage() {}
 
 func (x *SettleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1129,7 +1086,7 @@ func (x *SettleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettleRequest.ProtoReflect.Descriptor instead.
 func (*SettleRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_recovery_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SettleRequest) GetClusterId() string {
@@ -1199,13 +1156,10 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aA\n" +
 	"\x13HeardMillisAgoEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"1\n" +
-	"\aKeySpan\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"7\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xd1\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x05\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1225,7 +1179,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
 	"\timporting\x18\x10 \x01(\bR\timporting\x12'\n" +
 	"\x0funproved_voters\x18- \x03(\rR\x0eunprovedVoters\x12\x16\n" +
-	"\x06forked\x182 \x01(\bR\x06forked\"7\n" +
+	"\x06forked\x182 \x01(\bR\x06forked\x12&\n" +
+	"\x0eproved_current\x18\x8c\x01 \x01(\bR\rprovedCurrent\"7\n" +
 	"\bOldFiles\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\"B\n" +
@@ -1293,63 +1248,63 @@ func file_leasekeeper_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_recovery_proto_rawDescData
 }
 
-var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_leasekeeper_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	(*RecoveryDone)(nil),       // 0: leasekeeper.v1.RecoveryDone
 	(*ListCopiesRequest)(nil),  // 1: leasekeeper.v1.ListCopiesRequest
 	(*ListCopiesResponse)(nil), // 2: leasekeeper.v1.ListCopiesResponse
-	(*KeySpan)(nil),            // 3: leasekeeper.v1.KeySpan
-	(*LogPosition)(nil),        // 4: leasekeeper.v1.LogPosition
-	(*RangeCopy)(nil),          // 5: leasekeeper.v1.RangeCopy
-	(*OldFiles)(nil),           // 6: leasekeeper.v1.OldFiles
-	(*EnlistRequest)(nil),      // 7: leasekeeper.v1.EnlistRequest
-	(*EnlistResponse)(nil),     // 8: leasekeeper.v1.EnlistResponse
-	(*BarRequest)(nil),         // 9: leasekeeper.v1.BarRequest
-	(*CopyPart)(nil),           // 10: leasekeeper.v1.CopyPart
-	(*RebuildRequest)(nil),     // 11: leasekeeper.v1.RebuildRequest
-	(*RebuiltRange)(nil),       // 12: leasekeeper.v1.RebuiltRange
-	(*ChooseRequest)(nil),      // 13: leasekeeper.v1.ChooseRequest
-	(*SettleRequest)(nil),      // 14: leasekeeper.v1.SettleRequest
-	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
-	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	nil,                        // 18: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
-	(*Range)(nil),              // 19: leasekeeper.v1.Range
+	(*LogPosition)(nil),        // 3: leasekeeper.v1.LogPosition
+	(*RangeCopy)(nil),          // 4: leasekeeper.v1.RangeCopy
+	(*OldFiles)(nil),           // 5: leasekeeper.v1.OldFiles
+	(*EnlistRequest)(nil),      // 6: leasekeeper.v1.EnlistRequest
+	(*EnlistResponse)(nil),     // 7: leasekeeper.v1.EnlistResponse
+	(*BarRequest)(nil),         // 8: leasekeeper.v1.BarRequest
+	(*CopyPart)(nil),           // 9: leasekeeper.v1.CopyPart
+	(*RebuildRequest)(nil),     // 10: leasekeeper.v1.RebuildRequest
+	(*RebuiltRange)(nil),       // 11: leasekeeper.v1.RebuiltRange
+	(*ChooseRequest)(nil),      // 12: leasekeeper.v1.ChooseRequest
+	(*SettleRequest)(nil),      // 13: leasekeeper.v1.SettleRequest
+	nil,                        // 14: leasekeeper.v1.ListCopiesResponse.TombstonesEntry
+	nil,                        // 15: leasekeeper.v1.ListCopiesResponse.LogStartsEntry
+	nil,                        // 16: leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	(*Range)(nil),              // 18: leasekeeper.v1.Range
+	(*KeySpan)(nil),            // 19: leasekeeper.v1.KeySpan
 	(*KeyValue)(nil),           // 20: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
-	5,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
-	15, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
-	16, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
-	17, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
-	18, // 4: leasekeeper.v1.ListCopiesResponse.heard_millis_ago:type_name -> leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
-	19, // 5: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
-	19, // 6: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
-	3,  // 7: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
-	6,  // 8: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
-	4,  // 9: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
-	4,  // 10: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
-	3,  // 11: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
-	19, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
-	5,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
+	4,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
+	14, // 1: leasekeeper.v1.ListCopiesResponse.tombstones:type_name -> leasekeeper.v1.ListCopiesResponse.TombstonesEntry
+	15, // 2: leasekeeper.v1.ListCopiesResponse.log_starts:type_name -> leasekeeper.v1.ListCopiesResponse.LogStartsEntry
+	16, // 3: leasekeeper.v1.ListCopiesResponse.applicants:type_name -> leasekeeper.v1.ListCopiesResponse.ApplicantsEntry
+	17, // 4: leasekeeper.v1.ListCopiesResponse.heard_millis_ago:type_name -> leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
+	18, // 5: leasekeeper.v1.RangeCopy.applied:type_name -> leasekeeper.v1.Range
+	18, // 6: leasekeeper.v1.RangeCopy.range:type_name -> leasekeeper.v1.Range
+	19, // 7: leasekeeper.v1.RangeCopy.span:type_name -> leasekeeper.v1.KeySpan
+	5,  // 8: leasekeeper.v1.RangeCopy.old_files:type_name -> leasekeeper.v1.OldFiles
+	3,  // 9: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
+	3,  // 10: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
+	19, // 11: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
+	18, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
+	4,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
 	20, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
-	12, // 15: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	19, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
-	5,  // 17: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	19, // 18: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
-	19, // 19: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	11, // 15: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
+	18, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	4,  // 17: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
+	18, // 18: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
+	18, // 19: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
 	1,  // 20: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	7,  // 21: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	9,  // 22: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	10, // 23: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 24: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	11, // 25: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	13, // 26: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
-	14, // 27: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	6,  // 21: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	8,  // 22: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	9,  // 23: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	9,  // 24: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 25: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	12, // 26: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
+	13, // 27: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
 	2,  // 28: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	8,  // 29: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	7,  // 29: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
 	0,  // 30: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	10, // 31: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	9,  // 31: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
 	0,  // 32: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
 	0,  // 33: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
 	0,  // 34: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
@@ -1374,7 +1329,7 @@ func file_leasekeeper_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_recovery_proto_rawDesc), len(file_leasekeeper_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

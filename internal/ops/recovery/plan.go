@@ -120,6 +120,7 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 	}
 	for _, r := range p.Ranges {
 		p.describe(r)
+		p.outset.begin(r)
 		r.noteMembers(named)
 	}
 	// Keys whose last members are not known may be on any node that was leaving, where they would be served again.
@@ -234,7 +235,6 @@ func (p *Plan) lose(s *stretch, createEmpty bool) {
 // describe fills in all that depends on the range's final span.
 func (p *Plan) describe(r *Rebuild) {
 	desc := r.Desc
-	p.outset.begin(r)
 	for _, c := range r.Copies {
 		desc.NextReplica = max(desc.NextReplica, ranges.ReplicaID(c.GetRange().GetNextReplicaId()))
 	}
