@@ -17,3 +17,16 @@ func (s Span) Cut(other Span) (inside Span, outside []Span) {
 	}
 	return inside, outside
 }
+
+// CutEach divides spans into their parts inside other, and their parts outside it.
+func CutEach(spans []Span, other Span) (inside, outside []Span) {
+	for _, span := range spans {
+		if !span.Overlaps(other) {
+			outside = append(outside, span)
+			continue
+		}
+		in, out := span.Cut(other)
+		inside, outside = append(inside, in), append(outside, out...)
+	}
+	return inside, outside
+}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 // RecoveryEpoch numbers the histories of a key. It is zero until an operator overrides the
@@ -40,7 +41,13 @@ type Recovery struct {
 	// They are zero if no other copy can be taken for a part of that log.
 	Parent      RecoveryEpoch
 	Term, Index uint64
+	// Dropped covers the keys that it went on without, because no copy in reach had them. A copy
+	// that returns may be the only one of those keys, however early its log ends.
+	Dropped []keys.Span
 }
+
+// maxDroppedBytes bounds what one Recovery's Dropped adds to a descriptor, which travels in routes.
+const maxDroppedBytes = 1 << 10
 
 // maxRecoveries bounds a descriptor's size. A copy that has missed more is simply kept.
 const maxRecoveries = 4
@@ -64,9 +71,28 @@ func (d *Descriptor) StartEpoch(epoch RecoveryEpoch, parent *Descriptor, term, i
 	d.Generation, d.Recoveries = uint64(epoch), recoveries
 }
 
+// NoteDropped follows StartEpoch, and records the keys that the new epoch starts without.
+// A list that is too long becomes the span of all keys, which only causes more copies to be kept.
+func (d *Descriptor) NoteDropped(spans []keys.Span) {
+	if (&api.RangeRecovery{Dropped: spansProto(spans)}).SizeVT() > maxDroppedBytes {
+		spans = []keys.Span{{}}
+	}
+	d.Recoveries[0].Dropped = spans
+}
+
+// DroppedSince returns the keys that d's history has gone on without since an older epoch.
+func (d *Descriptor) DroppedSince(older RecoveryEpoch) (dropped []keys.Span) {
+	for _, r := range d.Recoveries {
+		if r.Epoch > older {
+			dropped = append(dropped, r.Dropped...)
+		}
+	}
+	return dropped
+}
+
 // Continues reports whether d's history has every acknowledged write of a copy from an older
-// epoch, given the last entry that changed that copy's keys. As in an election, a log that
-// ends no earlier than another has all of the other's committed entries.
+// epoch, apart from the dropped keys, given the last entry that changed that copy's keys. As in
+// an election, a log that ends no earlier than another has all of the other's committed entries.
 func (d *Descriptor) Continues(older RecoveryEpoch, term, index uint64) bool {
 	for _, r := range d.Recoveries {
 		if r.Parent == older {
@@ -78,14 +104,25 @@ func (d *Descriptor) Continues(older RecoveryEpoch, term, index uint64) bool {
 
 func recoveriesProto(all []Recovery) (ps []*api.RangeRecovery) {
 	for _, r := range all {
-		ps = append(ps, &api.RangeRecovery{Epoch: uint64(r.Epoch), ParentEpoch: uint64(r.Parent), Term: r.Term, Index: r.Index})
+		ps = append(ps, &api.RangeRecovery{Epoch: uint64(r.Epoch), ParentEpoch: uint64(r.Parent), Term: r.Term, Index: r.Index, Dropped: spansProto(r.Dropped)})
+	}
+	return ps
+}
+
+func spansProto(spans []keys.Span) (ps []*api.KeySpan) {
+	for _, span := range spans {
+		ps = append(ps, &api.KeySpan{Start: span.Start, End: span.End})
 	}
 	return ps
 }
 
 func recoveriesFromProto(ps []*api.RangeRecovery) (all []Recovery) {
 	for _, p := range ps {
-		all = append(all, Recovery{Epoch: RecoveryEpoch(p.GetEpoch()), Parent: RecoveryEpoch(p.GetParentEpoch()), Term: p.GetTerm(), Index: p.GetIndex()})
+		r := Recovery{Epoch: RecoveryEpoch(p.GetEpoch()), Parent: RecoveryEpoch(p.GetParentEpoch()), Term: p.GetTerm(), Index: p.GetIndex()}
+		for _, span := range p.GetDropped() {
+			r.Dropped = append(r.Dropped, keys.Span{Start: span.GetStart(), End: span.GetEnd()}.Clone())
+		}
+		all = append(all, r)
 	}
 	return all
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"reflect"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -47,7 +48,7 @@ func TestARebuiltRangeRecordsItsEpochAndWhereItContinuedFrom(t *testing.T) {
 		"of two histories, the one that is in no file, and no position": {[]held{copyOn(1, 2, 8, nil), copyOn(2, 3, 7, stoppedAtFork)}, 1, ranges.Recovery{Epoch: epoch}},
 	} {
 		r := planAtNoon(t, true, []uint32{1, 2}, tc.copies...).Ranges[0]
-		if r.Source.Host.GetNodeId() != tc.source || r.Desc.Recoveries[0] != tc.want || r.Desc.Generation != uint64(epoch) {
+		if r.Source.Host.GetNodeId() != tc.source || !reflect.DeepEqual(r.Desc.Recoveries[0], tc.want) || r.Desc.Generation != uint64(epoch) {
 			t.Errorf("%s: the source is on node %d, and the range is %+v", name, r.Source.Host.GetNodeId(), r.Desc)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
@@ -89,11 +90,12 @@ func (o *outset) startEpoch(c *Census, generation uint64) {
 	}
 }
 
-// begin gives a range its first generation, and its epoch if the recovery has one.
+// begin gives a range its first generation, and its epoch if the recovery has one. r.Damaged must be final.
 func (o *outset) begin(r *Rebuild) {
 	switch source := r.Source; {
 	case o.epoch == 0:
 		r.Desc.Generation = o.generation
+		return
 	case source == nil:
 		r.Desc.StartEpoch(o.epoch, nil, 0, 0)
 	case r.Forked:
@@ -101,6 +103,18 @@ func (o *outset) begin(r *Rebuild) {
 	default:
 		r.Desc.StartEpoch(o.epoch, ranges.FromProto(source.GetRange()), source.GetLast().GetTerm(), source.GetLast().GetIndex())
 	}
+	r.Desc.NoteDropped(r.dropped())
+}
+
+// dropped returns the users' keys that the range would start without.
+func (r *Rebuild) dropped() []keys.Span {
+	switch {
+	case r.Desc.System():
+		return nil
+	case r.Source == nil:
+		return []keys.Span{r.Desc.Span}
+	}
+	return r.Damaged
 }
 
 // countersLeap returns what a rebuilt system range adds to the cluster's counters and versions. It

@@ -28,29 +28,16 @@ func (p *Plan) planPatches(r *Rebuild) {
 		}
 		sound := []keys.Span{SpanOf(c.GetSpan())}
 		for _, damaged := range c.GetDamaged() {
-			_, sound = cutEach(sound, SpanOf(damaged))
+			_, sound = keys.CutEach(sound, SpanOf(damaged))
 		}
 		for _, span := range sound {
 			var given []keys.Span
-			given, r.Damaged = cutEach(r.Damaged, span)
+			given, r.Damaged = keys.CutEach(r.Damaged, span)
 			for _, part := range given {
 				r.Patches = append(r.Patches, Patch{part, c})
 			}
 		}
 	}
-}
-
-// cutEach divides spans into their parts inside other, and their parts outside it.
-func cutEach(spans []keys.Span, other keys.Span) (inside, outside []keys.Span) {
-	for _, span := range spans {
-		if !span.Overlaps(other) {
-			outside = append(outside, span)
-			continue
-		}
-		in, out := span.Cut(other)
-		inside, outside = append(inside, in), append(outside, out...)
-	}
-	return inside, outside
 }
 
 // patch comes before any range is rebuilt, since a rebuilt range replaces the other copies.

@@ -29,7 +29,7 @@ const (
 // The reasons for saving a copy, as the log gives them.
 const (
 	OfAnotherHistory = "a range has two histories: acknowledged writes may be in the file alone"
-	OfAnOlderEpoch   = "a copy has later writes than the one that its range was recovered from: acknowledged writes may be in the file alone"
+	OfAnOlderEpoch   = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
 )
 
 // keptCopies tracks the files in ConflictsName. Only an operator deletes them.
@@ -55,12 +55,26 @@ func (k *keptCopies) has(m *state.Remnant) bool {
 // written again, and a recovery takes the rest from the latest cache.
 func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	epoch := ranges.FromProto(held.GetRange()).RecoveryEpoch()
+	if current.System() || current.RecoveryEpoch() == epoch {
+		return false
+	}
+	if hasAnyOf(held, current.DroppedSince(epoch)) {
+		return true
+	}
 	lastWrite := held.GetHead()
 	if lastWrite.GetIndex() == 0 && held.GetRevision() > 1 && !held.GetImporting() {
 		lastWrite = held.GetLast() // Format 1 did not record its last write.
 	}
-	return !current.System() && current.RecoveryEpoch() != epoch && lastWrite.GetIndex() != 0 &&
-		!current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex())
+	return lastWrite.GetIndex() != 0 && !current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex())
+}
+
+// hasAnyOf reports whether some part of the spans is in the copy, and is not known to be damaged there.
+func hasAnyOf(held *api.RangeCopy, spans []keys.Span) bool {
+	sound := []keys.Span{{Start: held.GetSpan().GetStart(), End: held.GetSpan().GetEnd()}}
+	for _, d := range held.GetDamaged() {
+		_, sound = keys.CutEach(sound, keys.Span{Start: d.GetStart(), End: d.GetEnd()})
+	}
+	return slices.ContainsFunc(spans, func(span keys.Span) bool { return slices.ContainsFunc(sound, span.Overlaps) })
 }
 
 // keepLaterWrites starts to save each remnant of desc's keys that has writes which desc's history
