@@ -287,11 +287,16 @@ func (p *Plan) catchingUp(c *Copy) bool {
 	return c.live() && slices.ContainsFunc(p.healthy, func(d *ranges.Descriptor) bool { return uint64(d.ID) == c.GetApplied().GetId() })
 }
 
-// complete reports whether the voters with no live replica are too few to have committed
+// complete reports whether the voters with no surviving replica are too few to have committed
 // anything by themselves. Then some survivor, and so the newest, has every committed entry.
+//
+// A replica that is not proved current is no survivor. Its disk may have been restored from
+// before a write that it acknowledged together with the lost voters.
 func (p *Plan) complete(r *Rebuild, applied *ranges.Descriptor) bool {
 	survives := func(member ranges.Replica) bool {
-		return slices.ContainsFunc(r.Copies, func(c *Copy) bool { return c.live() && !c.Host.GetUnproved() && c.Host.Node() == member.Node })
+		return slices.ContainsFunc(r.Copies, func(c *Copy) bool {
+			return c.live() && c.GetProvedCurrent() && !c.Host.GetUnproved() && c.Host.Node() == member.Node
+		})
 	}
 	// The others may have been on either side of a joint configuration, where one half is enough.
 	return r.Source.live() && applied.Generation == p.latest[applied.ID].GetGeneration() && (!applied.Joint() || applied.Majority(survives)) &&

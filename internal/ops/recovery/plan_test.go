@@ -31,7 +31,7 @@ func (h held) proto() *api.RangeCopy {
 		}
 	}
 	at := &api.LogPosition{Term: h.term, Index: h.index}
-	c := &api.RangeCopy{Applied: desc, Range: desc, Span: &api.KeySpan{Start: desc.Start, End: desc.End}, Last: at, Head: at}
+	c := &api.RangeCopy{Applied: desc, Range: desc, Span: &api.KeySpan{Start: desc.Start, End: desc.End}, Last: at, Head: at, ProvedCurrent: true}
 	if h.edit != nil {
 		h.edit(c)
 	}
@@ -152,6 +152,30 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The range is stranded by damage. A write may have been committed by the silent voters and a disk that has since been restored.
+func TestAPlanPromisesEveryWriteOnlyIfAMajorityIsProvedCurrent(t *testing.T) {
+	for name, c := range map[string]struct {
+		answering, rebooted []uint32
+		complete            bool
+	}{
+		"three survivors":               {[]uint32{1, 2, 3}, nil, true},
+		"one of the three has rebooted": {[]uint32{1, 2, 3}, []uint32{3}, false},
+		"one of four has rebooted":      {[]uint32{1, 2, 3, 4}, []uint32{3}, true},
+		"two of the four have rebooted": {[]uint32{1, 2, 3, 4}, []uint32{3, 4}, false},
+		"two of all five have rebooted": {[]uint32{1, 2, 3, 4, 5}, []uint32{3, 4}, true},
+	} {
+		var copies []held
+		for _, node := range c.answering {
+			copies = append(copies, copyOn(node, 2, 5, func(held *api.RangeCopy) {
+				held.LostRequestIds, held.Stranded, held.ProvedCurrent = true, true, !slices.Contains(c.rebooted, node)
+			}))
+		}
+		if got := planAtNoon(t, true, c.answering, copies...).Ranges[0].Complete; got != c.complete {
+			t.Errorf("%s: complete is %t", name, got)
+		}
 	}
 }
 

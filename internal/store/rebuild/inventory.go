@@ -69,7 +69,7 @@ func (s *Service) Copies(r *replicas.Replica) (copies []*api.RangeCopy) {
 	for _, st := range append(o.Born, o.State) {
 		held := s.lifecycle.DescribeCopy(&st, st.Desc.Span)
 		held.Applied, held.UnappliedWrites, held.Serving = applied, o.Writes, r.Serving()
-		held.AppliedIndex = r.State.Applied.Index
+		held.AppliedIndex, held.ProvedCurrent = r.State.Applied.Index, r.ProvedCurrent()
 		if st.Desc.ID == r.State.Desc.ID {
 			held.Last, held.HeardUnixMilli = lifecycle.PositionProto(o.Final.Applied), lifecycle.HeardAt(&o.Final)
 			held.UnprovedVoters = r.UnprovedVoters()

@@ -103,6 +103,14 @@ func (r *Replica) proved(member ranges.Replica) bool {
 	return r.State.Roll.Weigh(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
 }
 
+// ProvedCurrent reports whether this replica is known to remember all that it has acknowledged.
+// A range from release 0.2 counts a voter that it has not named, but that proves nothing of its disk.
+func (r *Replica) ProvedCurrent() bool {
+	roll := r.State.Roll
+	roll.Strict = true
+	return roll.Weigh(r.Self, r.Claim(), nil) == proof.Proved
+}
+
 // enrolled reports whether a member is proved and waits for no name. Only then may the range
 // come to depend on it.
 func (r *Replica) enrolled(member ranges.Replica) bool {
