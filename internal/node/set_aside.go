@@ -42,7 +42,7 @@ func (m *member) examineSetAside(ctx context.Context) {
 		}
 		stores, err := m.dir.SetAside()
 		for _, s := range stores {
-			err = errors.Join(err, m.keepLaterWrites(ctx, s))
+			err = errors.Join(err, m.keepLaterWrites(ctx, s, lifecycle.Lacks))
 		}
 		if err == nil {
 			examined = digestOf(known)
@@ -51,8 +51,11 @@ func (m *member) examineSetAside(ctx context.Context) {
 	})
 }
 
+// A lackTest reports whether a copy must be kept, given a range that now has some of its keys.
+type lackTest func(current *ranges.Descriptor, held *api.RangeCopy) bool
+
 // keepLaterWrites saves among the node's conflicts each copy in s that has writes which a recovery went on without.
-func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store) error {
+func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store, lacks lackTest) error {
 	m.files.Lock()
 	defer m.files.Unlock()
 	if _, err := m.cfg.FS.Stat(s.State); errors.Is(err, fs.ErrNotExist) {
@@ -74,7 +77,7 @@ func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store) error {
 			if held.GetForked() || slices.Contains(kept, name) {
 				continue
 			}
-			if lacking, err := m.clusterLacks(ctx, held); err != nil {
+			if lacking, err := m.clusterLacks(ctx, held, lacks); err != nil {
 				return err
 			} else if !lacking {
 				continue
@@ -92,7 +95,7 @@ func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store) error {
 }
 
 // clusterLacks asks the directory whether any range that now has the copy's keys may lack its writes.
-func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, error) {
+func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy, lacks lackTest) (bool, error) {
 	if held.GetRange().GetSpace() == api.Space_SPACE_SYSTEM {
 		return false, nil
 	}
@@ -119,7 +122,7 @@ func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy) (bool, e
 		switch {
 		case known.Supersedes(current) || !current.Span.Contains(from):
 			return false, fmt.Errorf("the directory has yet to learn of the recovery of key %q", from)
-		case lifecycle.Lacks(current, held):
+		case lacks(current, held):
 			return true, nil
 		case len(current.Span.End) == 0 || !span.Contains(current.Span.End):
 			return false, nil
@@ -148,7 +151,7 @@ func (m *member) preserve(ctx context.Context, s datadir.Store) error {
 	case err != nil:
 		return err
 	case len(known) > 0:
-		return m.keepLaterWrites(ctx, s)
+		return m.keepLaterWrites(ctx, s, lifecycle.MayLack)
 	case was.Lost:
 		return fmt.Errorf("a recovery with no epoch gave node %d up, so %s may have the only copy of some writes: move or delete it yourself", s.Node, s.State)
 	}

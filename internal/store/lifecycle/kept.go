@@ -68,6 +68,23 @@ func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	return lastWrite.GetIndex() != 0 && !current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex())
 }
 
+// MayLack is Lacks, and is also true if the range has been rebuilt since the copy with no recovery
+// epoch, as happens until an upgrade from 0.2 is final. Nothing records what such a recovery went on without.
+func MayLack(current *ranges.Descriptor, held *api.RangeCopy) bool {
+	was := ranges.FromProto(held.GetRange())
+	switch {
+	case Lacks(current, held):
+		return true
+	case current.System() || was.RecoveryEpoch() != 0:
+		return false
+	case current.RecoveryEpoch() == 0:
+		return current.Overrides(was)
+	}
+	// A later epoch has replaced the generation. But a recovery raises the term by at least as much, which elections never do.
+	first := current.Recoveries[len(current.Recoveries)-1]
+	return first.Term >= held.GetLast().GetTerm()+ranges.GenerationLeap/2
+}
+
 // hasAnyOf reports whether some part of the spans is in the copy, and is not known to be damaged there.
 func hasAnyOf(held *api.RangeCopy, spans []keys.Span) bool {
 	sound := []keys.Span{{Start: held.GetSpan().GetStart(), End: held.GetSpan().GetEnd()}}
