@@ -592,6 +592,10 @@ type Request struct {
 	// Optional, for a read on a stream. Without one the holder checks the time with
 	// its nearest peer before it answers.
 	Stamp *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// Optional, for a write: the highest Response.timestamp that the caller has seen. The write gets
+	// a higher one, so a feed's mark or a restored backup that has it also has all that the caller
+	// had read or written. One that is over 10 s ahead is refused with CODE_UNAVAILABLE.
+	After int64 `protobuf:"fixed64,9,opt,name=after,proto3" json:"after,omitempty"`
 	// With forward: the caller knows no route. A node that has no replica for the key
 	// passes the request on as well, and Response.routes then tells the way.
 	Unrouted bool `protobuf:"varint,12,opt,name=unrouted,proto3" json:"unrouted,omitempty"`
@@ -697,6 +701,13 @@ func (x *Request) GetStamp() *Stamp {
 		return x.Stamp
 	}
 	return nil
+}
+
+func (x *Request) GetAfter() int64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
 }
 
 func (x *Request) GetUnrouted() bool {
@@ -810,6 +821,9 @@ type Response struct {
 	// The range's recovery epoch. It is 0 until an operator first has the range go on at the
 	// risk of losing writes, and is higher after each time.
 	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// At least the commit time of every write that the response shows or reports, for Request.after.
+	// It is 0 until the upgrade from release 0.2 is final.
+	Timestamp int64 `protobuf:"fixed64,9,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// Set if that is above the request's: keys that are in this epoch.
 	EpochSpan *EpochSpan `protobuf:"bytes,50,opt,name=epoch_span,json=epochSpan,proto3" json:"epoch_span,omitempty"`
 	// For an unrouted request that was passed on: its range, as in LocateResponse.routes.
@@ -902,6 +916,13 @@ func (x *Response) GetNodeId() uint32 {
 func (x *Response) GetRecoveryEpoch() uint64 {
 	if x != nil {
 		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *Response) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -1819,7 +1840,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x06R\amachine\"\x85\x04\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\"\x9b\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1830,7 +1851,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"background\x18\x06 \x01(\bR\n" +
 	"background\x12#\n" +
 	"\rwant_revision\x18\a \x01(\bR\fwantRevision\x12+\n" +
-	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x1a\n" +
+	"\x05stamp\x18\b \x01(\v2\x15.leasekeeper.v1.StampR\x05stamp\x12\x14\n" +
+	"\x05after\x18\t \x01(\x10R\x05after\x12\x1a\n" +
 	"\bunrouted\x18\f \x01(\bR\bunrouted\x12\x16\n" +
 	"\x06caller\x18\r \x01(\aR\x06caller\x12%\n" +
 	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\x12<\n" +
@@ -1840,7 +1862,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\x98\x03\n" +
+	"\x05nonce\x18\x02 \x01(\fR\x05nonce\"\xb6\x03\n" +
 	"\bResponse\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x123\n" +
 	"\x06result\x18\x02 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x06result\x12+\n" +
@@ -1849,7 +1871,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\brange_id\x18\x05 \x01(\x04R\arangeId\x12%\n" +
 	"\x0elease_sequence\x18\x06 \x01(\x04R\rleaseSequence\x12\x17\n" +
 	"\anode_id\x18\a \x01(\rR\x06nodeId\x12%\n" +
-	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\x128\n" +
+	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\x12\x1c\n" +
+	"\ttimestamp\x18\t \x01(\x10R\ttimestamp\x128\n" +
 	"\n" +
 	"epoch_span\x182 \x01(\v2\x19.leasekeeper.v1.EpochSpanR\tepochSpan\x12\x16\n" +
 	"\x06routes\x18\f \x01(\fR\x06routes\x12(\n" +

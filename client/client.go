@@ -109,6 +109,8 @@ type Result struct {
 	// acknowledged write to these keys has been undone. The exception is a recovery made before
 	// the upgrade from 0.2 was finalized, which shows only in LeaseSequence.
 	RecoveryEpoch uint64
+	// Timestamp is at least the commit time of every write that the result shows or reports.
+	Timestamp int64
 }
 
 // Dial connects to the cluster through any of addrs, each a host and port, and
@@ -263,7 +265,7 @@ func newResult(resp *api.Response, err error) (Result, error) {
 	return Result{
 		Succeeded: resp.Result.GetSucceeded(), FailedCondition: int(resp.Result.GetFailedCondition()), Ops: resp.Result.GetResults(),
 		Revision: resp.Revision, Node: resp.NodeId, Range: resp.RangeId, LeaseSequence: resp.LeaseSequence,
-		RecoveryEpoch: resp.RecoveryEpoch,
+		RecoveryEpoch: resp.RecoveryEpoch, Timestamp: resp.Timestamp,
 	}, nil
 }
 

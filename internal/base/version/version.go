@@ -57,6 +57,8 @@ const (
 	RelayedEntries
 	// Transactions logs a timestamp with each write, and lets a write span key groups.
 	Transactions
+	// Feeds logs a timestamp with each renewal and acquisition, and lets clients follow changes.
+	Feeds
 )
 
 var features = [...]struct {
@@ -73,6 +75,7 @@ var features = [...]struct {
 	Successions:           {"naming the heirs of leases", V3},
 	RelayedEntries:        {"relaying a failed leader's entries", V3},
 	Transactions:          {"transactions", V3},
+	Feeds:                 {"feeds of changes", V3},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -149,6 +149,8 @@ func decodeResult(data []byte) *api.Response {
 			a.resp.NodeId = uint32(f.number)
 		case 8:
 			a.resp.RecoveryEpoch = f.number
+		case fixed64 + 9:
+			a.resp.Timestamp = int64(f.number)
 		default:
 			return nil
 		}

@@ -93,6 +93,8 @@ func (a *arena) decodeRequest(data []byte) {
 		case -8:
 			r.Stamp = &a.stamp
 			a.decodeStamp(r.Stamp, f.bytes)
+		case fixed64 + 9:
+			r.After = int64(f.number)
 		case 50:
 			r.RecoveryEpoch = f.number
 		default:

@@ -21,6 +21,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	if r.superseded(a, awaited, resp, now) {
 		return
 	}
+	r.latest = max(r.latest, resp.Timestamp)
 	refusal := resp.Error
 	if refusal == nil {
 		r.earnForResult(a)

@@ -172,6 +172,9 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 		Forward: by != direct, Unrouted: by == unrouted, Background: c.req.Background, WantRevision: c.req.WantRevision,
 		Caller: c.req.Caller, Urgent: c.req.Urgent || batch.Resolves(c.req.Batch),
 	}
+	if c.shape.Writes {
+		a.req.After = max(c.req.After, r.latest)
+	}
 	r.addEpoch(c, &a.req)
 	a.call, a.dest, a.hint, a.at = c, dest, hint, now
 	c.current, c.wake, c.redirect, c.avoid, c.astray = a, now.Add(silence), 0, 0, false

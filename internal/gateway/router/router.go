@@ -53,6 +53,8 @@ type Router struct {
 	sweeper          sweeper
 	epochs           ranges.Epochs
 	seals            seals
+	// latest is the highest timestamp of any response. Every write is sent with it.
+	latest int64
 }
 
 // New returns a router, which the caller must Close.

@@ -61,6 +61,9 @@ type Driver struct {
 	// forgets has a step for each group with records to forget, and forgetting finds it.
 	forgets    []*api.Step
 	forgetting map[string]*api.Step
+	// resolvedBy is at least the timestamp of every resolution of those transactions. Records are
+	// forgotten above it, or a restore to some moment could have an open part and no sign of its commit.
+	resolvedBy int64
 	intake     intake
 	// epochs has the recovery epochs that the driver has heard of.
 	epochs   ranges.Epochs
@@ -96,7 +99,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	}
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups, d.expectedEpochs(groups))
-	r.caller, r.answer = &api.Request{Caller: req.Caller, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
+	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
 	r.began = now
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
@@ -169,13 +172,13 @@ func (d *Driver) forgetLater(group []byte, id txn.ID) {
 // write for each key group. If that fails, the leaseholders will have it done again.
 func (d *Driver) Flush() {
 	d.mu.Lock()
-	steps := d.forgets
+	steps, resolvedBy := d.forgets, d.resolvedBy
 	d.forgets = nil
 	clear(d.forgetting)
 	d.mu.Unlock()
 	for _, step := range steps {
 		req := txn.Request(txn.ID(step.Forget[0]), step)
-		req.Background = true
+		req.Background, req.After = true, resolvedBy
 		d.cfg.Send(req, func(*api.Response) {})
 	}
 }

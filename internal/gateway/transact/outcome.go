@@ -78,9 +78,17 @@ func (r *run) respond(result *api.TransactionResult) *api.Response {
 	first := r.parts[0].answer
 	return &api.Response{
 		Result:   &api.BatchResult{Succeeded: result.Committed, Results: []*api.OpResult{{Transaction: result}}},
-		Revision: first.GetVote().GetRevision(),
-		RangeId:  first.GetRangeId(), LeaseSequence: first.GetLeaseSequence(), NodeId: first.GetNodeId(), RecoveryEpoch: first.GetRecoveryEpoch(),
+		Revision: first.GetVote().GetRevision(), Timestamp: r.latest(),
+		RangeId: first.GetRangeId(), LeaseSequence: first.GetLeaseSequence(), NodeId: first.GetNodeId(), RecoveryEpoch: first.GetRecoveryEpoch(),
 	}
+}
+
+// latest returns the highest timestamp of the parts' answers.
+func (r *run) latest() (timestamp int64) {
+	for i := range r.parts {
+		timestamp = max(timestamp, r.parts[i].answer.GetTimestamp())
+	}
+	return timestamp
 }
 
 // refused prefers a part's own reason to that of one which only gave way.

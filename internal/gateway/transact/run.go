@@ -123,6 +123,9 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb
 	step.ExpectedEpochs, step.ExpectedEpoch = r.epochs, r.expectedEpoch(i)
 	req := txn.Request(r.id, step)
+	if step.Verb == api.Verb_VERB_PREPARE {
+		req.After = r.caller.After
+	}
 	if req.Caller = r.caller.GetCaller(); i == 0 && step.Verb == api.Verb_VERB_PREPARE {
 		req.RecoveryEpoch, req.ProvedEpoch = r.caller.RecoveryEpoch, r.caller.ProvedEpoch // They are about the first key.
 	}
@@ -149,6 +152,7 @@ func (r *run) end(verdict api.Verb) {
 	if torn != nil {
 		d.counters.Torn++
 	}
+	d.resolvedBy = max(d.resolvedBy, r.latest())
 	for i := range r.parts {
 		if r.poll.Needs(i, verdict) {
 			d.forgetLater(r.parts[i].group, r.id)

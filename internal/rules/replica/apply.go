@@ -61,10 +61,11 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Lease, out.Prolonged = s.Lease.Extend(c.Period), true
 	}
 	s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
-	if (c.Kind == Write || c.Kind == Split) && c.Over != s.Head {
+	if (c.Kind == Write || c.Kind == Split) && c.Over != s.Head || s.backdates(c) {
 		out.Refused = ErrOutOfOrder
 		return out
 	}
+	s.Time = max(s.Time, c.Time)
 
 	switch c.Kind {
 	case Release:
@@ -77,7 +78,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
 		s.Importing, s.Lost = s.Importing && c.Import, c.Loss.Apply(s.Lost)
 		if c.Time != 0 {
-			s.Time, s.Parts = c.Time, c.Parts
+			s.LastWrite, s.Parts, s.OldestOpen = c.Time, c.Parts, c.OldestOpen
 		}
 	case Resize:
 		out.Refused = s.resize(c.Data, c.Growth)
@@ -90,6 +91,10 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	}
 	return out
 }
+
+// backdates reports whether c is a write at a time that the range may have closed. No holder
+// proposes one on purpose. Refusing it here makes the log alone answer for a feed's marks.
+func (s *State) backdates(c *Command) bool { return c.Kind == Write && s.Time != 0 && c.Time <= s.Time }
 
 // startEpoch also starts the revision and the lease's sequence again from the epoch, since a
 // lost history may have used the next ones. The holder is left in place, so that its successor

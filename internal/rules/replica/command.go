@@ -56,6 +56,9 @@ type Command struct {
 	Succession lease.Succession
 	// Epoch is the latest that the proposer knew of.
 	Epoch Epoch
+	// Time is the entry's timestamp, or zero. Every Write has one, unless the cluster is at
+	// version 2. Any other command may have one, which only closes time.
+	Time clock.Timestamp
 	// Signature is the proposer's, or zero. Applying ignores it.
 	Signature Signature
 	// Format1 is set on an entry that was logged in that format. Only those have a Mark.
@@ -78,9 +81,9 @@ type Command struct {
 	Import           bool
 	// Write: the change to State.Lost, or nil.
 	Loss *LossChange
-	// Write: its timestamp, and State.Parts afterwards. Both are zero while the cluster is at version 2.
-	Time  clock.Timestamp
-	Parts int
+	// Write: State.Parts and State.OldestOpen afterwards.
+	Parts      int
+	OldestOpen clock.Timestamp
 	// Split: the right half's ID.
 	Right ranges.ID
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.

@@ -17,13 +17,16 @@ const (
 // successionPrefix is no kind. It comes before a command that has a Succession, with that.
 const successionPrefix Kind = 20
 
+// timePrefix is no kind either. It comes next, with the Time of any command but a Write.
+const timePrefix Kind = 24
+
 // format2 is set in the kind of every entry that this version logs.
 const format2 Kind = 0x40
 
 // logged returns the kind under which c is logged.
 func (c *Command) logged() Kind {
 	switch {
-	case c.Time != 0:
+	case c.Kind == Write && c.Time != 0:
 		return stampedWrite
 	case c.Loss != nil:
 		return lossWrite
@@ -34,7 +37,7 @@ func (c *Command) logged() Kind {
 // Least returns the lowest version of a cluster whose logs may hold c.
 // Kinds are numbered in the order of the releases that added them.
 func (c *Command) Least() version.Cluster {
-	if c.logged() > Outbid || c.Succession != (lease.Succession{}) {
+	if c.logged() > Outbid || c.Time != 0 || c.Succession != (lease.Succession{}) {
 		return version.V3
 	}
 	return version.V2
@@ -86,7 +89,9 @@ func (c *Command) writeLayout(logged Kind, x *codec) {
 	hasLoss := c.Loss != nil || logged == lossWrite
 	if logged == stampedWrite {
 		integer(x, &c.Time)
-		integer(x, &c.Parts)
+		if integer(x, &c.Parts); c.Parts != 0 {
+			integer(x, &c.OldestOpen)
+		}
 		x.flag(&hasLoss)
 		if c.Time <= 0 {
 			x.from.Fail()
@@ -111,6 +116,9 @@ func (c *Command) Encode() []byte {
 		x.to = wire.Append(x.to, successionPrefix|format2)
 		x.succession(&c.Succession)
 	}
+	if c.Time != 0 && c.Kind != Write {
+		x.to = wire.Append(wire.Append(x.to, timePrefix|format2), c.Time)
+	}
 	x.to = appendPeriod(wire.Append(wire.Append(x.to, logged|format2), c.Sequence), c.Period)
 	x.to = wire.Append(wire.Append(x.to, c.Epoch), c.Signature)
 	c.layout(logged, &x)
@@ -127,6 +135,13 @@ func DecodeCommand(data []byte) (c Command, err error) {
 	if wire.Read(r, &c.Kind); c.Kind == successionPrefix|format2 {
 		x.succession(&c.Succession)
 		wire.Read(r, &c.Kind)
+	}
+	if c.Kind == timePrefix|format2 {
+		wire.Read(r, &c.Time)
+		wire.Read(r, &c.Kind)
+		if kind := c.Kind &^ format2; c.Time <= 0 || kind == Write || kind == lossWrite || kind == stampedWrite {
+			r.Fail()
+		}
 	}
 	wire.Read(r, &c.Sequence)
 	c.Period = readPeriod(r)

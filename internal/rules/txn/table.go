@@ -3,6 +3,7 @@ package txn
 import (
 	"slices"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
@@ -14,6 +15,8 @@ type Table struct {
 	open map[string][]*Record
 	// crowds sums up the open parts of each group that has many.
 	crowds map[string]*crowd
+	// openSince has the time of each open part, in order.
+	openSince []clock.Timestamp
 }
 
 type recordKey struct {
@@ -26,6 +29,14 @@ func (t *Table) Len() int { return len(t.records) }
 
 // HasLocks reports whether any part is open.
 func (t *Table) HasLocks() bool { return len(t.open) > 0 }
+
+// OldestOpen returns when the oldest open part was prepared, or zero if no part is open.
+func (t *Table) OldestOpen() clock.Timestamp {
+	if len(t.openSince) == 0 {
+		return 0
+	}
+	return max(t.openSince[0], 1)
+}
 
 // Find returns the record that a transaction has in a group, or nil.
 func (t *Table) Find(group []byte, id ID) *Record { return t.records[recordKey{string(group), id}] }
@@ -59,6 +70,8 @@ func (t *Table) Put(r *Record) (old *Record) {
 	group := string(r.Group)
 	if t.records[recordKey{group, r.ID}] = r; r.Open() {
 		t.open[group] = append(t.open[group], r)
+		at, _ := slices.BinarySearch(t.openSince, r.Time)
+		t.openSince = slices.Insert(t.openSince, at, r.Time)
 		if c := crowdWith(t.crowds[group], t.open[group]); c != t.crowds[group] {
 			t.crowds[group] = c
 		}
@@ -69,6 +82,10 @@ func (t *Table) Put(r *Record) (old *Record) {
 func (t *Table) remove(r *Record) {
 	group := string(r.Group)
 	delete(t.records, recordKey{group, r.ID})
+	if r.Open() {
+		at, _ := slices.BinarySearch(t.openSince, r.Time)
+		t.openSince = slices.Delete(t.openSince, at, at+1)
+	}
 	switch open := t.open[group]; {
 	case !r.Open():
 	case len(open) == 1:

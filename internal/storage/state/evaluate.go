@@ -30,6 +30,8 @@ type Evaluator struct {
 	Pacer WritePacer
 	// Version, if set, says when writes may begin to carry timestamps.
 	Version *version.Gate
+	// Floor is a timestamp that the next write's must be above.
+	Floor clock.Timestamp
 	// Permit, if set, is shown what each batch would write, and the data from before it.
 	// Evaluate returns any error of its, and nothing has then changed.
 	Permit func(before batch.View, writes iter.Seq2[[]byte, batch.Record]) error
@@ -87,8 +89,8 @@ func (e *Evaluator) Stored(number uint64) { e.pending.forget(number) }
 func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall) (Evaluation, error) {
 	r, out := e.begin(e.Pacer)
 	defer e.release(r)
-	if e.Version != nil && e.Version.Allows(version.Transactions) {
-		out.Command.Time = e.time.Next(now)
+	if e.stampsWrites() {
+		out.Command.Time = e.nextTime(now)
 	}
 	var err error
 	if imported := batch.Imported(req.Batch); imported != nil {

@@ -85,7 +85,7 @@ func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.W
 	r, out := e.begin(pacer)
 	defer e.release(r)
 	// Whoever sent a step knew that every node can apply a timestamp.
-	out.Command.Time = max(e.time, clock.Timestamp(step.CommitTime)).Next(now)
+	out.Command.Time = max(e.nextTime(now), clock.Timestamp(step.CommitTime)+1)
 	r.id = idKey(r.id[:0], e.desc.Space, step.Group, req.Id)
 	data := stepData{pendingView: pendingView{&r.view, &e.pending}, evaluator: e, reader: r, id: req.Id, now: now, out: &out}
 	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Mark: e.mark}, &data)
@@ -110,7 +110,7 @@ func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.W
 func (e *Evaluator) ImportPart(record *txn.Record, now clock.Wall) (Evaluation, error) {
 	r, out := e.begin(nil)
 	defer e.release(r)
-	out.Command.Time, out.Command.Import = e.time.Next(now), true
+	out.Command.Time, out.Command.Import = e.nextTime(now), true
 	if record == nil {
 		out.Response.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: "the imported record of a transaction is malformed"}
 	} else if _, out.Response.Error = importable(nil, e.desc, e.importing, e.revision); out.Response.Error == nil {

@@ -272,7 +272,7 @@ func (a *Applier) commit(tasks []Task) error {
 		t.Proposed.Pipeline.MarkStored(t.Proposed.Number)
 		if resp := t.Proposed.Response; t.Respond != nil {
 			resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(t.State.Desc.ID), uint64(t.State.Lease.Sequence), uint32(a.loop.Node)
-			resp.RecoveryEpoch = uint64(t.State.Desc.RecoveryEpoch())
+			resp.RecoveryEpoch, resp.Timestamp = uint64(t.State.Desc.RecoveryEpoch()), int64(t.State.Time)
 			t.Respond(resp)
 		}
 	}

@@ -28,7 +28,7 @@ func (l *Locks) Evaluate(e *state.Evaluator, req *api.Request, shape batch.Shape
 	default:
 		out, err = e.Evaluate(req, shape, now)
 	}
-	out.Command.Parts = l.table.Len()
+	out.Command.Parts, out.Command.OldestOpen = l.table.Len(), l.table.OldestOpen()
 	return out, err
 }
 

@@ -50,6 +50,8 @@ type LeaderState struct {
 	ChangingRange            bool
 	// kept is the left half, from when a split is proposed until it applies.
 	kept *ranges.Descriptor
+	// closed is the highest timestamp that a renewal or an acquisition has been given.
+	closed clock.Timestamp
 	// opening means that the pipeline waits for the engine.
 	opening bool
 	// heirs are those that the next extension will name, and counted is the range's part in the node's load.
@@ -147,6 +149,7 @@ func (r *Replica) acquire() {
 	c := replica.Command{Kind: replica.Acquire, Seen: inherited.state.Lease, Holder: lease.Holder{Replica: r.Self, Process: r.Set.Loop.Process}}
 	c.Epoch = r.Set.Cuts.EpochToStamp(r)
 	r.stamp(&c)
+	r.closeTime(&c)
 	// Leases taken in one storm would otherwise be renewed in one, for ever.
 	renew := keeper.TimingOf(r.State.Desc).Renew
 	r.LeaderState.renewAt = r.LeaderState.renewAt.Add(-time.Duration(r.Set.Loop.Random.Int64N(int64(renew) * 4 / 5)))
@@ -162,6 +165,7 @@ func (r *Replica) acquire() {
 func (r *Replica) renew(priority consensus.Priority) {
 	c := replica.Command{Kind: replica.Renew}
 	r.stamp(&c)
+	r.closeTime(&c)
 	if names := r.missingNames(); len(names) > 0 {
 		r.proposeNames(&c, names, priority)
 	} else {

@@ -226,6 +226,7 @@ func (r *Replica) Apply(e consensus.Entry) {
 	}
 	before := r.State
 	outcome := r.State.Apply(e.Position, &command)
+	r.publishTime()
 	r.Set.Cuts.PinAtMark(r, before)
 	mine, proposed := r.takeProposal(e.Position)
 

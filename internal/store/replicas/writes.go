@@ -52,7 +52,7 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 	}
 	r.Shared.Requests.Add(1)
 	s.Loop.Counters.Writes++
-	e.Command.Over = p.Head
+	e.Command.Over, p.Proposed = p.Head, e.Number
 	p.Head = r.Propose(&e.Command, priority, r.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
 }
 
@@ -74,6 +74,7 @@ func (r *Replica) openPipeline() {
 		})
 	default:
 		inherited, plain := r.inherit()
+		inherited.state.Time = max(inherited.state.Time, t.closed)
 		evaluator := s.Loop.Engine.NewEvaluator(&inherited.state)
 		if !plain || !evaluator.Inherit(inherited.effects) {
 			return // They will have applied once the acquisition has.

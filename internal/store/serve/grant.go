@@ -27,6 +27,8 @@ type SharedState struct {
 	Pipeline atomic.Pointer[Pipeline]
 	// Locks are those of the lease's latest pipeline. Until it has one, a range with transactions has no grant.
 	Locks atomic.Pointer[participant.Locks]
+	// Time is the replica's State.Time.
+	Time atomic.Int64
 	// Throttled means that the loop must admit each write before it is evaluated.
 	Throttled atomic.Bool
 }
@@ -149,6 +151,6 @@ func (s *Server) answerRead(read *finishedRead) {
 	read.shared.Requests.Add(1)
 	s.noteRead(read.watch, desc.ID, read.Shape.Key)
 	resp.RangeId, resp.LeaseSequence, resp.NodeId = uint64(desc.ID), uint64(read.before.Sequence), uint32(s.loop.Node)
-	resp.RecoveryEpoch = uint64(desc.RecoveryEpoch())
+	resp.RecoveryEpoch, resp.Timestamp = uint64(desc.RecoveryEpoch()), read.shared.Time.Load()
 	read.Done(resp)
 }

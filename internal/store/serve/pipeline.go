@@ -26,8 +26,9 @@ type Pipeline struct {
 	shared *SharedState
 	locks  *participant.Locks
 	Desc   *ranges.Descriptor
-	// Head is the last write that was proposed. It belongs to the loop.
-	Head replica.Position
+	// Head is the last write that was proposed, and Proposed is the number of its evaluation. They belong to the loop.
+	Head     replica.Position
+	Proposed uint64
 	// stored is the number of the last evaluation that the engine has.
 	stored atomic.Uint64
 
@@ -162,7 +163,13 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 		return
 	}
 	p.onlyIfRepeat = q.OnlyIfRepeat
-	out, err := p.locks.Evaluate(p.evaluator, q.Request, q.Shape, s.Now())
+	now := s.Now()
+	if refusal := p.followCaller(&q, now); refusal != nil {
+		s.Counts.EvaluationsFinished.Add(1)
+		q.Done(refusal)
+		return
+	}
+	out, err := p.locks.Evaluate(p.evaluator, q.Request, q.Shape, now)
 	s.Counts.EvaluationsFinished.Add(1)
 	if s.interrupted(&q, err) {
 		return

@@ -33,6 +33,8 @@ type Server struct {
 	ClockPeers ClockPeers
 	// Locks has the transactions of the ranges that are led here. The node must tend it.
 	Locks participant.Set
+	// Timestamps is the node's logical clock. The loop tells it what has committed.
+	Timestamps clock.Logical
 	// SomeEpochs means that the node knows of some key that is in a recovery epoch.
 	SomeEpochs atomic.Bool
 }
