@@ -1652,6 +1652,274 @@ func (*VoidResponse) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
+type LedgerFeedRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only merchants whose keys start with this, such as "east/".
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The cursor of a mark. With none, the feed starts now, with a mark. A feed that resumes may
+	// repeat entries, which have the same merchant and seq as before.
+	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If shards is above 1, merchants are divided among that many feeds, and this is the one
+	// with the given number, from 0.
+	Shard  uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
+	// How far marks should trail the present, from 1,000 to the default of 6,500.
+	MaxLagMillis  uint32 `protobuf:"varint,5,opt,name=max_lag_millis,json=maxLagMillis,proto3" json:"max_lag_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerFeedRequest) Reset() {
+	*x = LedgerFeedRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerFeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerFeedRequest) ProtoMessage() {}
+
+func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerFeedRequest.ProtoReflect.Descriptor instead.
+func (*LedgerFeedRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *LedgerFeedRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *LedgerFeedRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *LedgerFeedRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LedgerFeedRequest) GetShards() uint32 {
+	if x != nil {
+		return x.Shards
+	}
+	return 0
+}
+
+func (x *LedgerFeedRequest) GetMaxLagMillis() uint32 {
+	if x != nil {
+		return x.MaxLagMillis
+	}
+	return 0
+}
+
+type LedgerFeedResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each merchant's entries come in order, with no gap.
+	Entries []*PostedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// If set, it follows the entries.
+	Mark *LedgerMark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
+	// Each tells of an entry's key that something other than a ledger has written.
+	Damage        []string `protobuf:"bytes,3,rep,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerFeedResponse) Reset() {
+	*x = LedgerFeedResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerFeedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerFeedResponse) ProtoMessage() {}
+
+func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerFeedResponse.ProtoReflect.Descriptor instead.
+func (*LedgerFeedResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LedgerFeedResponse) GetEntries() []*PostedEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LedgerFeedResponse) GetMark() *LedgerMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
+func (x *LedgerFeedResponse) GetDamage() []string {
+	if x != nil {
+		return x.Damage
+	}
+	return nil
+}
+
+type PostedEntry struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Entry    *LedgerEntry           `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The same in every leg of one transfer.
+	CommitTime    int64 `protobuf:"varint,3,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PostedEntry) Reset() {
+	*x = PostedEntry{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PostedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PostedEntry) ProtoMessage() {}
+
+func (x *PostedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PostedEntry.ProtoReflect.Descriptor instead.
+func (*PostedEntry) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *PostedEntry) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *PostedEntry) GetEntry() *LedgerEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *PostedEntry) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+// LedgerMark says that every entry whose commit_time is at most its time has been sent.
+type LedgerMark struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Cursor string                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Time   int64                  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	// About what the cluster's clocks read at that time.
+	UnixMilli     int64 `protobuf:"varint,3,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerMark) Reset() {
+	*x = LedgerMark{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerMark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerMark) ProtoMessage() {}
+
+func (x *LedgerMark) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerMark.ProtoReflect.Descriptor instead.
+func (*LedgerMark) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *LedgerMark) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
+func (x *LedgerMark) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *LedgerMark) GetUnixMilli() int64 {
+	if x != nil {
+		return x.UnixMilli
+	}
+	return 0
+}
+
 type ListAccountsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only merchants whose keys start with this, such as "east/".
@@ -1666,7 +1934,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1946,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1959,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -1726,7 +1994,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +2006,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +2019,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -1778,7 +2046,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1790,7 +2058,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1803,7 +2071,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -1939,7 +2207,28 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\vVoidRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\tR\x04hold\"\x0e\n" +
-	"\fVoidResponse\"Y\n" +
+	"\fVoidResponse\"\x97\x01\n" +
+	"\x11LedgerFeedRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x16\n" +
+	"\x06shards\x18\x04 \x01(\rR\x06shards\x12$\n" +
+	"\x0emax_lag_millis\x18\x05 \x01(\rR\fmaxLagMillis\"\x93\x01\n" +
+	"\x12LedgerFeedResponse\x125\n" +
+	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.PostedEntryR\aentries\x12.\n" +
+	"\x04mark\x18\x02 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x12\x16\n" +
+	"\x06damage\x18\x03 \x03(\tR\x06damage\"\x97\x01\n" +
+	"\vPostedEntry\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x121\n" +
+	"\x05entry\x18\x02 \x01(\v2\x1b.leasekeeper.v1.LedgerEntryR\x05entry\x12\x1f\n" +
+	"\vcommit_time\x18\x03 \x01(\x03R\n" +
+	"commitTime\"W\n" +
+	"\n" +
+	"LedgerMark\x12\x16\n" +
+	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1d\n" +
+	"\n" +
+	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\"Y\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
@@ -1949,7 +2238,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance2\x80\t\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance2\xd1\t\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
@@ -1966,7 +2255,8 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12Y\n" +
 	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
-	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12O\n" +
+	"\x04Feed\x12!.leasekeeper.v1.LedgerFeedRequest\x1a\".leasekeeper.v1.LedgerFeedResponse0\x01B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_ledger_proto_rawDescOnce sync.Once
@@ -1980,7 +2270,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -2008,9 +2298,13 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*CaptureRequest)(nil),         // 23: leasekeeper.v1.CaptureRequest
 	(*VoidRequest)(nil),            // 24: leasekeeper.v1.VoidRequest
 	(*VoidResponse)(nil),           // 25: leasekeeper.v1.VoidResponse
-	(*ListAccountsRequest)(nil),    // 26: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 27: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 28: leasekeeper.v1.ReconcileResponse
+	(*LedgerFeedRequest)(nil),      // 26: leasekeeper.v1.LedgerFeedRequest
+	(*LedgerFeedResponse)(nil),     // 27: leasekeeper.v1.LedgerFeedResponse
+	(*PostedEntry)(nil),            // 28: leasekeeper.v1.PostedEntry
+	(*LedgerMark)(nil),             // 29: leasekeeper.v1.LedgerMark
+	(*ListAccountsRequest)(nil),    // 30: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 31: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 32: leasekeeper.v1.ReconcileResponse
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -2034,42 +2328,48 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 18: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	15, // 19: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	0,  // 20: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 21: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	2,  // 22: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 23: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 24: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 25: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 26: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 27: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 28: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	21, // 29: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	23, // 30: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	24, // 31: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	18, // 32: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	19, // 33: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	19, // 34: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	26, // 35: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	19, // 36: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	3,  // 37: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 38: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 39: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 40: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 41: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 42: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 43: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	22, // 44: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	17, // 45: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	25, // 46: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	20, // 47: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	20, // 48: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	20, // 49: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	27, // 50: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	28, // 51: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	28, // 21: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	29, // 22: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	0,  // 23: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	14, // 24: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 25: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	2,  // 26: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 27: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 28: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 29: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 30: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 31: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 32: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	21, // 33: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	23, // 34: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	24, // 35: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	18, // 36: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	19, // 37: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	19, // 38: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	30, // 39: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	19, // 40: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	26, // 41: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 42: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 43: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 44: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 45: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 46: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 47: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 48: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	22, // 49: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	17, // 50: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	25, // 51: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	20, // 52: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	20, // 53: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	20, // 54: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	31, // 55: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	32, // 56: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	27, // 57: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	42, // [42:58] is the sub-list for method output_type
+	26, // [26:42] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -2092,7 +2392,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

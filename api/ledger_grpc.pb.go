@@ -34,6 +34,7 @@ const (
 	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
 	Ledger_ListAccounts_FullMethodName = "/leasekeeper.v1.Ledger/ListAccounts"
 	Ledger_Reconcile_FullMethodName    = "/leasekeeper.v1.Ledger/Reconcile"
+	Ledger_Feed_FullMethodName         = "/leasekeeper.v1.Ledger/Feed"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -58,7 +59,9 @@ const (
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
-//	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
+//	rewritten         OUT_OF_RANGE          entries before the bookmark or cursor may have been lost
+//	compacted         OUT_OF_RANGE          entries after the cursor are no longer kept for feeds
+//	other-cluster     FAILED_PRECONDITION   the cursor is from another cluster
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
@@ -98,6 +101,10 @@ type LedgerClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error)
+	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
+	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
+	// 10 s, call again at another node with the cursor of the last mark.
+	Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error)
 }
 
 type ledgerClient struct {
@@ -258,6 +265,25 @@ func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts .
 	return out, nil
 }
 
+func (c *ledgerClient) Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Feed_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[LedgerFeedRequest, LedgerFeedResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
+
 // LedgerServer is the server API for Ledger service.
 // All implementations must embed UnimplementedLedgerServer
 // for forward compatibility.
@@ -280,7 +306,9 @@ func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts .
 //	invalid           INVALID_ARGUMENT      do not repeat
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
-//	rewritten         OUT_OF_RANGE          entries before the bookmark have been lost
+//	rewritten         OUT_OF_RANGE          entries before the bookmark or cursor may have been lost
+//	compacted         OUT_OF_RANGE          entries after the cursor are no longer kept for feeds
+//	other-cluster     FAILED_PRECONDITION   the cursor is from another cluster
 //	unavailable       UNAVAILABLE           repeat, at any node
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
@@ -320,6 +348,10 @@ type LedgerServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error)
+	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
+	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
+	// 10 s, call again at another node with the cursor of the last mark.
+	Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error
 	mustEmbedUnimplementedLedgerServer()
 }
 
@@ -374,6 +406,9 @@ func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequ
 }
 func (UnimplementedLedgerServer) Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reconcile not implemented")
+}
+func (UnimplementedLedgerServer) Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error {
+	return status.Error(codes.Unimplemented, "method Feed not implemented")
 }
 func (UnimplementedLedgerServer) mustEmbedUnimplementedLedgerServer() {}
 func (UnimplementedLedgerServer) testEmbeddedByValue()                {}
@@ -666,6 +701,17 @@ func _Ledger_Reconcile_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(LedgerFeedRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(LedgerServer).Feed(m, &grpc.GenericServerStream[LedgerFeedRequest, LedgerFeedResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_FeedServer = grpc.ServerStreamingServer[LedgerFeedResponse]
+
 // Ledger_ServiceDesc is the grpc.ServiceDesc for Ledger service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -734,6 +780,12 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_Reconcile_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Feed",
+			Handler:       _Ledger_Feed_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "leasekeeper/v1/ledger.proto",
 }

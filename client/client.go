@@ -73,7 +73,8 @@ type Client struct {
 	loader  *loader
 	router  *router.Router
 	timeout time.Duration
-	// stop ends the reloading of Options.Certs, and the loading of routes.
+	// stop ends life, and with it the reloading of Options.Certs, the loading of routes and every feed.
+	life context.Context
 	stop context.CancelFunc
 	// through is set by Through in place of the connections and routes. Dial leaves it nil.
 	through DoFunc
@@ -136,7 +137,7 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 		stop()
 		return nil, err
 	}
-	c := &Client{conns: newConnector(security, opts), stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
+	c := &Client{conns: newConnector(security, opts), life: life, stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
 	c.locator = newLocator(c.conns.locate, addrs, opts.Cluster)
 	c.loader = &loader{ctx: life, client: c, lazy: opts.Lazy}
 	c.router = router.New(router.Config{Locate: c.refresh, Open: c.open, Missed: c.loader.missed, Region: opts.Region, Timeout: c.timeout})

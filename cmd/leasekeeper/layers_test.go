@@ -47,7 +47,7 @@ func TestNoPackageImportsAHigherLayer(t *testing.T) {
 // storeParts has the store's packages, from the lowest. Package store itself is above them all.
 var storeParts = []string{
 	"consensus", "heartbeat", "stats", "loop", "peer", "participant", "serve", "apply", "replicas",
-	"cuts", "lifecycle", "repair", "checkpoint", "rebuild", "monitor", "store",
+	"changes", "cuts", "lifecycle", "repair", "checkpoint", "rebuild", "monitor", "store",
 }
 
 func TestNoPartOfTheStoreImportsAHigherOne(t *testing.T) {

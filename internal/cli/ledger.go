@@ -26,6 +26,7 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerVoidCommand(),
 		newLedgerBalanceCommand(),
 		newLedgerStatementCommand(),
+		newLedgerFeedCommand(),
 		newLedgerImportCommand(),
 		newLedgerReconcileCommand(),
 		newLedgerCloseCommand(),

@@ -114,7 +114,7 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 }
 
 func (*ledgerConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.CallOption) (grpc.ClientStream, error) {
-	return nil, errors.New("the Ledger service has no streams")
+	return nil, errors.New("a stream cannot be repeated as a call is")
 }
 
 // choose returns the node to call. Even with an error, it names the cluster that the command has reached.

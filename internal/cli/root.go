@@ -66,6 +66,7 @@ func newRoot() *cobra.Command {
 		newDeleteCommand(),
 		newScanCommand(),
 		newTxnCommand(),
+		newFeedCommand(),
 		newLedgerCommand(),
 		newNodeCommand(),
 		newRangeCommand(),

@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/node"
 	"tallybrook.example/leasekeeper/internal/node/marker"
+	"tallybrook.example/leasekeeper/internal/store/changes"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/hooks"
 )
 
@@ -27,6 +28,7 @@ func newStartCommand() *cobra.Command {
 		memTable     byteSize
 		snapshotRate byteRate
 		logRetention byteSize
+		historySize  byteSize
 		rangeSize    = byteSize(allocator.DefaultRangeBytes)
 		inLab        bool
 	)
@@ -50,7 +52,7 @@ current, or after 'node confirm'.`,
 			cfg.Join, cfg.Log, cfg.MarkerDirs = join.list, cmd.ErrOrStderr(), marker.Dirs()
 			cfg.CacheBytes, cfg.MemTableBytes = int64(cache), int64(memTable)
 			cfg.SnapshotBytesPerSecond = int(snapshotRate.byteSize)
-			cfg.LogRetentionBytes = int64(logRetention)
+			cfg.LogRetentionBytes, cfg.History.Bytes = int64(logRetention), int64(historySize)
 			cfg.Limits.RangeBytes = int64(rangeSize)
 			pinned := disk.Pin(cfg.Dir)
 			cfg.FS = pinned
@@ -90,6 +92,8 @@ current, or after 'node confirm'.`,
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
 	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default 64MB/s)")
 	flags.Var(&logRetention, "log-retention", "the log that the node keeps for peers that are away (default 1GiB)")
+	flags.DurationVar(&cfg.History.Age, "history", changes.DefaultAge, "how long the node keeps changes for feeds that are behind")
+	flags.Var(&historySize, "history-size", "the most disk space that those changes may take (default a tenth of the disk)")
 	flags.Var(&rangeSize, "range-size", "the size at which a range splits")
 	flags.IntVar(&cfg.Limits.SplitLoad, "split-load", allocator.DefaultSplitLoad, "the requests a second at which a range splits, if they last")
 	flags.DurationVar(&cfg.Limits.DeadAfter, "dead-after", membership.DefaultDeadAfter, "how long a node is silent before its replicas are rebuilt")

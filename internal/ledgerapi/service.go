@@ -27,6 +27,9 @@ const (
 // Service implements api.LedgerServer.
 type Service struct {
 	api.UnimplementedLedgerServer
+	// Follow is the node's Feed service for users. It must be set before Feed is called.
+	Follow client.FollowFunc
+
 	cluster string
 	books   *ledger.Ledger
 }

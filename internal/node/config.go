@@ -23,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/store/changes"
 )
 
 // Config is all that a node is told. Dir, Addr and Region are required.
@@ -66,6 +67,8 @@ type Config struct {
 	SnapshotBytesPerSecond int
 	// LogRetentionBytes is the log that the node keeps for peers that are away. Zero is 1 GiB.
 	LogRetentionBytes int64
+	// History bounds the changes that the node keeps for feeds.
+	History changes.Retention
 
 	// Limits say when ranges split, and when a silent node counts as dead.
 	Limits allocator.Limits
@@ -87,7 +90,10 @@ type Config struct {
 	WrapLink transport.WrapLink
 }
 
-const defaultSnapshotRate = 64_000_000
+const (
+	defaultSnapshotRate = 64_000_000
+	minHistoryAge       = 10 * time.Second
+)
 
 // settle fills in the defaults, and checks all that can be checked before the
 // node touches a port or the disk.
@@ -107,6 +113,9 @@ func (c *Config) settle() error {
 	}
 	if c.SnapshotBytesPerSecond < 0 || c.CacheBytes < 0 || c.MemTableBytes < 0 {
 		return errors.New("sizes and rates cannot be negative")
+	}
+	if c.History.Age != 0 && c.History.Age < minHistoryAge {
+		return fmt.Errorf("--history is %v, and must be at least %v, since a feed's marks trail by several seconds", c.History.Age, minHistoryAge)
 	}
 	if err := c.sizeCache(memory.Limit()); err != nil {
 		return err

@@ -24,6 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/ops/security"
+	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -94,7 +95,8 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
 		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine, Driver: &m.driver,
-		Clock: p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, CPU: cpu.Read, Logger: p.log, Version: p.version,
+		History: history.Open(p.cfg.FS, p.dir.HistoryPath(), p.cfg.Clock.Now().Mono, p.log),
+		Clock:   p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, CPU: cpu.Read, Logger: p.log, Version: p.version,
 		Retention: loop.Retention{Extended: loop.LogSize{Bytes: p.cfg.LogRetentionBytes}}, RequestMemory: requestMemory(),
 	})
 	if err == nil {
@@ -147,7 +149,7 @@ func (m *member) run(stop context.Context) error {
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.heartbeat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions,
+		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions, m.trimHistory,
 	} {
 		work.Go(func() { duty(ctx) })
 	}
@@ -180,6 +182,7 @@ func (m *member) run(stop context.Context) error {
 	m.router.Close()
 	closeErr := m.transport.Close()
 	work.Wait()
+	defer m.store.Changes.Close()
 	m.transport.AwaitSnapshots() // Each keeps a view of the engine open.
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) {
 		return errors.Join(err, closeErr, m.engine.Close())

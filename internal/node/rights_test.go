@@ -196,7 +196,12 @@ func tableOfCalls() map[string][]attempt {
 	const v1, etcd = "leasekeeper.v1.", "etcdserverpb."
 	add(v1+"KV", "Do Stream", kvAttempts()...)
 	add(v1+"KV", "Locate", attempt{readers, empty})
-	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
+	feedOf := func(region string) *api.FeedRequest {
+		return &api.FeedRequest{Start: []byte("east/"), End: []byte(region + "0")}
+	}
+	add(v1+"Feed", "Follow", append(eastAndWest(readers, func(r string) proto.Message { return feedOf(r) }), attempt{operators, &api.FeedRequest{Parts: true}})...)
+	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
+	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile Feed", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
 		for method := range strings.FieldsSeq(methods) {
 			request := methodOf("/" + v1 + "Ledger/" + method).Input()
 			add(v1+"Ledger", method, eastAndWest(allowed, func(r string) proto.Message { return naming(newMessage(request), r) })...)
@@ -330,7 +335,7 @@ func TestEveryCallAgainstEveryKindOfCertificate(t *testing.T) {
 			for _, call := range slices.Sorted(maps.Keys(table)) {
 				for _, a := range table[call] {
 					judge(t, fmt.Sprint(call, " ", a.req), kind, a.allowed, invoke(t.Context(), conn, call, a.req))
-					if strings.HasPrefix(call, web.LedgerPath) {
+					if strings.HasPrefix(call, web.LedgerPath) && !methodOf(call).IsStreamingServer() {
 						judge(t, fmt.Sprint("in JSON, ", call, " ", a.req), kind, a.allowed, postJSON(security(), "https://"+n.cfg.HTTP+call, a.req))
 					}
 				}

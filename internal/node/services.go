@@ -80,7 +80,9 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
+	feeds := m.serveFeeds(s)
 	books := registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
+	books.Follow = feeds.Run
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
 		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, &m.driver)

@@ -122,6 +122,7 @@ func (s *Store) tick() {
 	s.Server.PollClockPeers()
 	s.Repairer.TendRepairs()
 	s.applier.DeferredQueues.Tick()
+	s.Changes.Tick()
 	s.checkpoints.StartIfDue()
 }
 

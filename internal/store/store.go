@@ -4,7 +4,9 @@ import (
 	"errors"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/changes"
 	"tallybrook.example/leasekeeper/internal/store/checkpoint"
 	"tallybrook.example/leasekeeper/internal/store/cuts"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
@@ -27,6 +29,7 @@ type Store struct {
 	Server      *serve.Server
 	applier     *apply.Applier
 	Replicas    *replicas.Set
+	Changes     *changes.Service
 	Cuts        *cuts.Service
 	Lifecycle   *lifecycle.Service
 	Repairer    *repair.Service
@@ -43,6 +46,9 @@ func New(cfg Config) (*Store, error) {
 	}
 	if cfg.Retention.Usual == (loop.LogSize{}) {
 		cfg.Retention = checkpoint.RetentionFor(cfg.Engine.MemTableBytes(), cfg.Retention.Extended.Bytes)
+	}
+	if cfg.History == nil {
+		cfg.History = history.InMemory()
 	}
 	log, found, err := lifecycle.OpenFiles(cfg)
 	if err != nil {
@@ -64,6 +70,7 @@ func assemble(l *loop.Loop) *Store {
 	s := &Store{loop: l, Peers: peer.New(l), applier: apply.New(l)}
 	s.Server = serve.New(l, s.Peers)
 	s.Replicas = replicas.New(l, s.Peers, s.Server, s.applier)
+	s.Changes = changes.New(l, s.Server, s.Replicas)
 	s.Cuts = cuts.New(l, s.Server, s.Replicas)
 	s.Lifecycle = lifecycle.New(l, s.Peers, s.Server, s.applier, s.Replicas)
 	s.Repairer = repair.New(l, s.Peers, s.applier, s.Replicas, s.Lifecycle)

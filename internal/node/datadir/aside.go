@@ -102,7 +102,7 @@ func (d *Dir) clearLeftovers() error {
 			return err
 		}
 	}
-	return errors.Join(d.fs.RemoveAll(d.LogPath()), d.fs.RemoveAll(d.StatePath()), disk.SyncDir(d.fs, d.path))
+	return errors.Join(d.fs.RemoveAll(d.LogPath()), d.fs.RemoveAll(d.StatePath()), d.fs.RemoveAll(d.HistoryPath()), disk.SyncDir(d.fs, d.path))
 }
 
 // holdsFiles reports true for a directory that cannot be listed, so that none is

@@ -30,6 +30,7 @@ import (
 const (
 	lockName     = "leasekeeper.lock"
 	logName      = "log"
+	historyName  = "history"
 	stateName    = "state"
 	setAsideName = "set-aside"
 
@@ -148,6 +149,9 @@ func (d *Dir) Identity() Identity { return *d.identity.Load() }
 
 // LogPath is where the Raft log belongs.
 func (d *Dir) LogPath() string { return d.join(logName) }
+
+// HistoryPath is where the history of changes belongs.
+func (d *Dir) HistoryPath() string { return d.join(historyName) }
 
 // StatePath is where the state engine belongs.
 func (d *Dir) StatePath() string { return d.join(stateName) }

@@ -74,12 +74,13 @@ func (g *Guard) Intercept(ctx context.Context, req any, info *grpc.UnaryServerIn
 	}
 }
 
-// InterceptStream records an operator's call. A stream of the ledger's would get no more than its
-// caller's rights to keys, since only Intercept checks accounts.
+// InterceptStream is Intercept for a stream.
 func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 	switch auth.ClassOf(info.FullMethod) {
-	case auth.Open, auth.UsesKeys, auth.ReadsLedger, auth.WritesLedger:
+	case auth.Open, auth.UsesKeys:
 		return next(srv, stream)
+	case auth.ReadsLedger, auth.WritesLedger:
+		return next(srv, &ledgerStream{stream, g, info.FullMethod, stream.Context()})
 	default:
 		return g.operate(stream.Context(), info.FullMethod, "", func() error { return next(srv, stream) })
 	}

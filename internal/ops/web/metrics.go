@@ -25,6 +25,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	collectDamage(out, &s, &scrubbed)
 	collectSizes(out, &s.Sizes)
 	c.collectTransactions(out)
+	c.collectFeeds(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}

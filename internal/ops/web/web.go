@@ -24,6 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/store/changes"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -45,6 +46,7 @@ type Server struct {
 
 	registry *prometheus.Registry
 
+	feeds        atomic.Pointer[func() changes.Status]
 	transactions atomic.Pointer[Transactions]
 }
 

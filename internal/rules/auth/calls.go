@@ -15,7 +15,7 @@ const (
 	Unlisted Class = iota
 	// Open calls reach no keys, so any client may make them.
 	Open
-	// UsesKeys calls need some right to keys, and each of their requests must pass MaySend.
+	// UsesKeys calls need some right to keys, and each of their requests must pass MaySend or MayFollow.
 	UsesKeys
 	// ReadsLedger and WritesLedger calls must pass MayUseAccounts.
 	ReadsLedger
@@ -32,9 +32,10 @@ const (
 
 // calls has every call that a node takes from anything but another node. A new one is refused until it is here.
 var calls = tabulate(map[string]map[Class][]string{
-	"leasekeeper.v1.KV": {UsesKeys: {"Do", "Stream", "Locate"}},
+	"leasekeeper.v1.KV":   {UsesKeys: {"Do", "Stream", "Locate"}},
+	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
-		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile"},
+		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed"},
 		WritesLedger: {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void"},
 	},
 	"leasekeeper.v1.Admin": {

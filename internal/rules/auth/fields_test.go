@@ -18,6 +18,7 @@ import (
 var (
 	keyFields = map[string]Right{
 		"Condition.key": Read, "Condition.end": Read, "Get.key": Read, "Scan.start": Read, "Scan.end": Read,
+		"FeedRequest.start": Read, "FeedRequest.end": Read,
 		"Put.key": Write, "Pair.key": Write, "Add.key": Write, "Delete.key": Write, "DeleteRange.start": Write, "DeleteRange.end": Write,
 	}
 	otherFields = []string{
@@ -28,7 +29,9 @@ var (
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
-		"Merchant.region", "ListAccountsRequest.prefix",
+		"Merchant.region", "ListAccountsRequest.prefix", "LedgerFeedRequest.prefix",
+		// A cursor is only a time, and a session refuses a subscription that is outside its feed's span.
+		"FeedRequest.cursor", "LedgerFeedRequest.cursor", "Subscription.start", "Subscription.end",
 		// These count only under a node's seal.
 		"EpochSpan.start", "EpochSpan.end", "EpochSpan.seal",
 		// These find routes, which every client with a right to some key may see.
@@ -120,6 +123,12 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				if single, ok := req.(*api.Request); ok {
 					_, err = who.MaySend(single.Batch)
 				}
+				if pull, ok := req.(*api.PullRequest); ok {
+					req = pull.Feed
+				}
+				if feed, ok := req.(*api.FeedRequest); ok {
+					err = who.MayFollow(feed)
+				}
 				if (err == nil) != allowed {
 					t.Errorf("%s%v = %q, with the rights %v, gave %v", request.Name(), path, text, who.Rights.Grants(), err)
 				}
@@ -130,7 +139,7 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
 				expect(clientWith(Grant{Read, "m/"}), "m/5", keyFields[name] == Read)
 				expect(clientWith(Grant{LedgerWrite, ""}), "m/5", false)
-			case name == "Merchant.region", name == "ListAccountsRequest.prefix":
+			case name == "Merchant.region", name == "ListAccountsRequest.prefix", name == "LedgerFeedRequest.prefix":
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z", false)
 				expect(clientWith(Grant{LedgerRead, "m/"}), "m/", class == ReadsLedger)

@@ -65,7 +65,10 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		out.Refused = ErrOutOfOrder
 		return out
 	}
-	s.Time = max(s.Time, c.Time)
+	s.Time, s.Closed = max(s.Time, c.Time), max(s.Closed, c.Closed)
+	if c.Kind == Acquire && s.Parts == 0 {
+		s.Closed = s.Time // The last holder has stopped, and this one serves nothing until it has stored every write.
+	}
 
 	switch c.Kind {
 	case Release:
@@ -78,7 +81,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
 		s.Importing, s.Lost = s.Importing && c.Import, c.Loss.Apply(s.Lost)
 		if c.Time != 0 {
-			s.LastWrite, s.Parts, s.OldestOpen = c.Time, c.Parts, c.OldestOpen
+			s.LastWrite, s.Parts = c.Time, c.Parts
 		}
 	case Resize:
 		out.Refused = s.resize(c.Data, c.Growth)

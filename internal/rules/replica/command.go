@@ -59,6 +59,8 @@ type Command struct {
 	// Time is the entry's timestamp, or zero. Every Write has one, unless the cluster is at
 	// version 2. Any other command may have one, which only closes time.
 	Time clock.Timestamp
+	// Closed is what State.Closed may rise to, and is at most Time.
+	Closed clock.Timestamp
 	// Signature is the proposer's, or zero. Applying ignores it.
 	Signature Signature
 	// Format1 is set on an entry that was logged in that format. Only those have a Mark.
@@ -81,9 +83,8 @@ type Command struct {
 	Import           bool
 	// Write: the change to State.Lost, or nil.
 	Loss *LossChange
-	// Write: State.Parts and State.OldestOpen afterwards.
-	Parts      int
-	OldestOpen clock.Timestamp
+	// Write: State.Parts afterwards.
+	Parts int
 	// Split: the right half's ID.
 	Right ranges.ID
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.

@@ -88,10 +88,8 @@ func (c *Command) writeLayout(logged Kind, x *codec) {
 	x.flag(&c.Import)
 	hasLoss := c.Loss != nil || logged == lossWrite
 	if logged == stampedWrite {
-		integer(x, &c.Time)
-		if integer(x, &c.Parts); c.Parts != 0 {
-			integer(x, &c.OldestOpen)
-		}
+		x.times(c)
+		integer(x, &c.Parts)
 		x.flag(&hasLoss)
 		if c.Time <= 0 {
 			x.from.Fail()
@@ -117,7 +115,8 @@ func (c *Command) Encode() []byte {
 		x.succession(&c.Succession)
 	}
 	if c.Time != 0 && c.Kind != Write {
-		x.to = wire.Append(wire.Append(x.to, timePrefix|format2), c.Time)
+		x.to = wire.Append(x.to, timePrefix|format2)
+		x.times(c)
 	}
 	x.to = appendPeriod(wire.Append(wire.Append(x.to, logged|format2), c.Sequence), c.Period)
 	x.to = wire.Append(wire.Append(x.to, c.Epoch), c.Signature)
@@ -137,7 +136,7 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		wire.Read(r, &c.Kind)
 	}
 	if c.Kind == timePrefix|format2 {
-		wire.Read(r, &c.Time)
+		x.times(&c)
 		wire.Read(r, &c.Kind)
 		if kind := c.Kind &^ format2; c.Time <= 0 || kind == Write || kind == lossWrite || kind == stampedWrite {
 			r.Fail()
@@ -199,6 +198,16 @@ func (x *codec) flag(v *bool) {
 func (x *codec) position(p *Position) {
 	integer(x, &p.Index)
 	integer(x, &p.Term)
+}
+
+// times logs the closed timestamp as its distance from the entry's, which is usually short.
+func (x *codec) times(c *Command) {
+	lag := c.Time - c.Closed
+	integer(x, &c.Time)
+	integer(x, &lag)
+	if x.reading {
+		c.Closed = c.Time - lag
+	}
 }
 
 func (x *codec) succession(s *lease.Succession) {

@@ -62,9 +62,10 @@ type State struct {
 	// Time is the highest timestamp of any entry so far, and LastWrite is that of the latest write.
 	// Both halves of a split inherit them, so timestamps rise along the history of each key.
 	Time, LastWrite clock.Timestamp
-	// OldestOpen is at most the time at which the oldest unresolved part of a transaction was
-	// prepared. It is zero only if there is none. It is inherited and made exact as Parts is.
-	OldestOpen clock.Timestamp
+	// Closed is the closed timestamp. Every change to the range's keys that commits by then has been
+	// applied, and any read that starts now sees it. It stays below the oldest open part of a
+	// transaction, which commits no earlier than it was prepared.
+	Closed clock.Timestamp
 	// Parts is at least the number of transactions' records that the range stores. While it is
 	// zero, a new holder need not look for any. Both halves of a split inherit it, and each
 	// write makes it exact.
@@ -83,15 +84,6 @@ type State struct {
 // from a backup, revision is the highest in it.
 func Initial(desc *ranges.Descriptor, revision int64) State {
 	return State{Desc: desc, Applied: Origin, Revision: max(revision, 1)}
-}
-
-// Closed returns the range's closed timestamp. Every change to its keys that commits at or
-// before that time has been applied. An open part commits no earlier than it was prepared.
-func (s *State) Closed() clock.Timestamp {
-	if s.OldestOpen != 0 {
-		return min(s.Time, s.OldestOpen-1)
-	}
-	return s.Time
 }
 
 // progressFormat2 opens the progress. In format 1 it opened with an index, which is never zero.
@@ -116,7 +108,7 @@ func (s *State) AppendProgress(buf []byte) []byte {
 	if s.Time != 0 {
 		var room [4 * binary.MaxVarintLen64]byte
 		times := wire.Append(wire.Append(room[:0], s.Time), s.Parts)
-		times = wire.Append(wire.Append(times, s.Time-s.LastWrite), s.OldestOpen)
+		times = wire.Append(wire.Append(times, s.Time-s.LastWrite), s.Time-s.Closed)
 		buf = wire.AppendBytes(wire.Append(buf, timePart), times)
 	}
 	if len(buf) == plain+1 && !s.Unmeasured {
@@ -147,10 +139,10 @@ func (s *State) decodePart(tag part, data []byte) (err error) {
 		r := wire.NewReader(data)
 		wire.Read(&r, &s.Time)
 		wire.Read(&r, &s.Parts)
-		var idle clock.Timestamp
+		var idle, lag clock.Timestamp
 		wire.Read(&r, &idle)
-		wire.Read(&r, &s.OldestOpen)
-		s.LastWrite = s.Time - idle
+		wire.Read(&r, &lag)
+		s.LastWrite, s.Closed = s.Time-idle, s.Time-lag
 		err = r.Err()
 	default:
 		err = wire.ErrMalformed

@@ -74,6 +74,7 @@ type Engine struct {
 	inherited inherited
 	tidiness  tidiness
 
+	barrier      barrier
 	writeFailure writeFailure
 	counts       counts
 
@@ -105,6 +106,7 @@ func Open(opts Options) (*Engine, error) {
 		fs: opts.FS, dir: opts.Dir, spare: opts.SpareBytes, log: opts.Logger, rows: rowCache{table: table}, horizon: horizon{slots: slots},
 		stagingDir: opts.FS.PathJoin(opts.Dir, "staging"), flushed: make(chan uint64, 1),
 	}
+	opts.FS = barrierFS{opts.FS, &e.barrier}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)
 	e.rows.commits, e.tails = &e.commits, tails{table: tailTable, rows: &e.rows}
 	e.flushed <- 0

@@ -82,6 +82,7 @@ func (s *Snapshot) Intact() error {
 
 // WriteTo writes what Receive reads. It writes nothing that may be damaged.
 func (s *Snapshot) WriteTo(to io.Writer) (written int64, err error) {
+	s.engine.barrier.pass()
 	desc, forgotten := s.State.Desc, s.engine.forgotten.Load()
 	var extents []extent
 	err = withCursor(s.view, func(c *cursor) (err error) {

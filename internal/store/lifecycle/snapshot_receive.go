@@ -298,6 +298,7 @@ func (in *Incoming) adopt() {
 		return
 	}
 	r.Durable = r.Cursor.Saved
+	r.NoteCopied(r.State.LastWrite)
 	s.collectGarbage(in.State.Desc)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {

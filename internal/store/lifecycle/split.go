@@ -43,6 +43,7 @@ func (s *Service) ApplySplit(r *replicas.Replica, right *replica.State) {
 	}
 	// It must not serve before its parent's writes have reached the engine.
 	born.Cursor.Ticket = r.Cursor.Ticket
+	born.NoteCopied(r.Progress().Copied)
 	born.Cause = replicas.CauseSplit
 	s.passLeaving(r, born)
 	if r.Damaged() {

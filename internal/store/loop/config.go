@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -50,8 +51,10 @@ type Config struct {
 
 	FS     vfs.FS
 	LogDir string
-	Engine *state.Engine
-	Clock  clock.Clock
+	// History takes the writes that apply. If it is nil, only the latest are kept, in memory.
+	History *history.Log
+	Engine  *state.Engine
+	Clock   clock.Clock
 	// Machine is the one whose clocks Clock reads. Zero means the one that the process runs on.
 	Machine clock.Machine
 	Network Network

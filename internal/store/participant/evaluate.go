@@ -28,8 +28,19 @@ func (l *Locks) Evaluate(e *state.Evaluator, req *api.Request, shape batch.Shape
 	default:
 		out, err = e.Evaluate(req, shape, now)
 	}
-	out.Command.Parts, out.Command.OldestOpen = l.table.Len(), l.table.OldestOpen()
+	out.Command.Parts = l.table.Len()
 	return out, err
+}
+
+// Closable returns the latest time up to t by which no open part can commit. It must not run beside Evaluate.
+func (l *Locks) Closable(t clock.Timestamp) clock.Timestamp {
+	if !l.loaded {
+		return 0
+	}
+	if oldest := l.table.OldestOpen(); oldest != 0 {
+		return min(t, oldest-1)
+	}
+	return t
 }
 
 // load takes over the records that earlier holders left. Their drivers may well have failed

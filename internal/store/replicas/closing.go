@@ -2,7 +2,9 @@ package replicas
 
 import (
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // closeTime gives a timestamp to a renewal or an acquisition that is about to be proposed. Once
@@ -14,15 +16,24 @@ func (r *Replica) closeTime(c *replica.Command) {
 	}
 	s.server.Timestamps.Observe(r.State.Time, s.Loop.Now.Mono)
 	now := s.server.Timestamps.Read(s.server.Now())
-	// A write that is on its way to the log already has its timestamp, and will close time itself.
-	if p := r.Shared.Pipeline.Load(); p == nil || p.CloseTime(now) {
-		c.Time, r.LeaderState.closed = now, max(r.LeaderState.closed, now)
+	if p := r.Shared.Pipeline.Load(); p != nil {
+		var idle bool
+		if c.Closed, idle = p.CloseTime(now); !idle {
+			return // A write that is on its way to the log already has its timestamp, and will close time itself.
+		}
 	}
+	c.Time, r.LeaderState.closed = now, max(r.LeaderState.closed, now)
 }
 
-// publishTime follows every change of State. It comes before the engine is given a write, so a
-// read that sees the write also sees its timestamp.
-func (r *Replica) publishTime() {
-	r.Shared.Time.Store(int64(r.State.Time))
-	r.Set.server.Timestamps.Observe(r.State.Time, r.Set.Loop.Now.Mono)
+// CloseTimeNow has a holder log an extra renewal, unless some entry is already on its way to
+// close a recent time. It reports whether it has.
+func (r *Replica) CloseTimeNow() bool {
+	if r.Closed || !r.Holding() || len(r.proposals) > 0 || r.Set.Peers.Self.Condition == health.Silent || !r.HearsQuorum() {
+		return false
+	}
+	// The regular renewals stay spread out as they were.
+	due := r.LeaderState.renewAt
+	r.renew(consensus.Soon)
+	r.LeaderState.renewAt = due
+	return true
 }

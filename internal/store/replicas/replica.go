@@ -60,6 +60,7 @@ type Replica struct {
 	// waiting means that it is in parking.waiting.
 	waiting bool
 
+	progress  sharedProgress
 	departure departure
 	Takeover  Takeover
 	proving   proving
@@ -226,7 +227,7 @@ func (r *Replica) Apply(e consensus.Entry) {
 	}
 	before := r.State
 	outcome := r.State.Apply(e.Position, &command)
-	r.publishTime()
+	r.publishProgress(&command)
 	r.Set.Cuts.PinAtMark(r, before)
 	mine, proposed := r.takeProposal(e.Position)
 

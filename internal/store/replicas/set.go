@@ -104,7 +104,7 @@ func (s *Set) Open(st replica.State) (*Replica, error) {
 	member, _ := st.Desc.On(s.Loop.Node)
 	r := &Replica{Set: s, Self: member.ID, State: st, Cursor: s.applier.NewCursor(st.Applied.Index), leaseSeen: s.Loop.Now.Mono, Since: s.Loop.Now.Mono}
 	r.Upkeep = s.NewUpkeep(r)
-	r.publishTime()
+	r.publishProgress(nil)
 	var err error
 	if r.Group, err = s.Loop.Host.Open(&r.State, r.Self, r); err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -37,9 +38,10 @@ type Pipeline struct {
 	// long has the costly writes, which are evaluated one at a time after all that are in queue.
 	// In a single queue, a post would wait for every costly write that the node had admitted.
 	queue, long []Request
-	// Busy means that some goroutine is emptying the queue. It owns the evaluator meanwhile.
+	// Busy means that some goroutine is emptying the queue. It owns evaluator and unstored meanwhile.
 	Busy      bool
 	evaluator *state.Evaluator
+	unstored  unstoredWrites
 	// running is the ticket of the write that is being evaluated, and behind is how many
 	// were taken from the queue after it. They too belong to that goroutine.
 	running *admission.Ticket
@@ -169,6 +171,7 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 		q.Done(refusal)
 		return
 	}
+	closable := p.locks.Closable(math.MaxInt64)
 	out, err := p.locks.Evaluate(p.evaluator, q.Request, q.Shape, now)
 	s.Counts.EvaluationsFinished.Add(1)
 	if s.interrupted(&q, err) {
@@ -179,6 +182,7 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 		q.Done(Refusal(api.Code_CODE_UNAVAILABLE, p.Desc, err.Error()))
 		return
 	}
+	p.closeBefore(&out, closable)
 	q.ran(out.Response, len(out.Command.Data))
 	e := &Evaluated{q, out, p}
 	s.Counts.ProposedBytes.Add(e.Size())

@@ -47,6 +47,7 @@ func (w *world) rage(length time.Duration) {
 	if w.layout.version == version.V2 {
 		w.upgrade(length)
 	}
+	w.followThrough(length)
 	w.clients.begin(pick(w, 5, 30, 60))
 	if w.chance(0.5) {
 		w.bank.stragglers = true

@@ -24,6 +24,8 @@ type clients struct {
 	caches [len(regions)][allGroups]ranges.NodeID
 	// values has each group's as last seen, for swaps to expect.
 	values [allGroups]int64
+	// seen is the highest timestamp that any answer has had.
+	seen int64
 	// generation rises to stop the traffic.
 	generation int
 }
@@ -37,6 +39,8 @@ type call struct {
 	patience int
 	// unstamped makes it like a call through the etcd API, or on a new connection.
 	unstamped bool
+	// cause is the highest timestamp that had been seen when it began.
+	cause int64
 	// last is the latest answer, and over means that no more is being waited for.
 	last *api.Response
 	over bool
@@ -80,7 +84,7 @@ func (c *clients) sendRandom(g group) {
 func (c *clients) newCall(g group, v verb, argument int64) *call {
 	op := &operation{id: len(c.history), group: g, verb: v, argument: argument, expected: c.values[g], began: c.now}
 	c.history = append(c.history, op)
-	return &call{clients: c, op: op, region: c.random.IntN(len(regions)), patience: maxAttempts}
+	return &call{clients: c, op: op, cause: c.seen, region: c.random.IntN(len(regions)), patience: maxAttempts}
 }
 
 // try makes an attempt at node, or with zero at any replica.
@@ -117,7 +121,7 @@ func (c *call) submit(p *process, attempt, content int, stamp *api.Stamp) {
 	answered := false
 	p.do(func() {
 		req := c.op.request(content)
-		req.Stamp = stamp
+		req.Stamp, req.After = stamp, c.cause
 		p.admit(c.region, req, func(resp *api.Response) {
 			if answered {
 				violated(0, "%v answered twice: %v", p, c.op)
@@ -174,6 +178,9 @@ func (c *call) suspectOthers(refusal *api.Error) {
 
 func (c *call) succeed(resp *api.Response) {
 	op := c.op
+	if c.seen = max(c.seen, resp.Timestamp); op.verb.writes() && op.group < userGroups && resp.Timestamp != 0 && resp.Timestamp <= c.cause {
+		violated(ranges.ID(resp.RangeId), "a write has the timestamp %d, and its client had seen %d: %v", resp.Timestamp, c.cause, op)
+	}
 	if op.ended != 0 {
 		again := *op
 		again.succeed(c.now, resp)

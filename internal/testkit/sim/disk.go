@@ -15,6 +15,8 @@ import (
 const (
 	logDir    = "log"
 	engineDir = "state"
+	// The history shares the engine's file system, since Pebble's flushes sync it.
+	historyDir = "history"
 	// sectorBytes is the least that a disk writes whole, on which the log relies.
 	sectorBytes = 512
 	// memTableBytes is far more than is written between checkpoints. So Pebble never

@@ -227,7 +227,7 @@ func (w *world) allBut(machines []*machine) []*machine {
 func (m *machine) restore(backup drive, copied bool) {
 	m.note(0, "FAULT restore an old disk, marked as a copy %t, on %v", copied, m)
 	m.kill()
-	m.disk = backup.synced()
+	m.disk, m.lostHistory = backup.synced(), true
 	m.disk.old, m.disk.copied = true, copied
 	m.newMarker(false)
 	m.start()

@@ -58,6 +58,7 @@ func (m *machine) format() {
 func (m *machine) replace() {
 	m.kill()
 	was := m.node
+	m.lostHistory = true
 	m.format()
 	m.note(0, "n%d has an empty disk, and is now %v", was, m)
 	m.start()

@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -73,7 +74,8 @@ func (m *machine) start() {
 	var err error
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
-		Clock: p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
+		History: history.Open(m.disk.engine, historyDir, p.Now().Mono, slog.New(slog.DiscardHandler)),
+		Clock:   p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
 		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks, CPU: p.readCPU,
 	})
 	if err != nil {
@@ -108,6 +110,7 @@ func (p *process) stop() {
 		t.abort(p)
 	}
 	must(p.engine.Close())
+	p.store.Changes.Close()
 	p.leases.observe(p)
 }
 

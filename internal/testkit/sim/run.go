@@ -26,6 +26,7 @@ type Tally struct {
 	Turns, Faults, OldDisks, Confirmations  uint64
 	Operations, UnknownOutcomes             uint64
 	Transactions, Aborts, Adoptions         uint64
+	FeedChanges, FeedsJudged, FeedGaps      uint64
 	Acquisitions, Moves, Splits             uint64
 	MembershipSteps, Snapshots, Checkpoints uint64
 
@@ -52,6 +53,9 @@ func (t *Tally) Add(other Tally) {
 	t.Transactions += other.Transactions
 	t.Aborts += other.Aborts
 	t.Adoptions += other.Adoptions
+	t.FeedChanges += other.FeedChanges
+	t.FeedsJudged += other.FeedsJudged
+	t.FeedGaps += other.FeedGaps
 	t.Moves += other.Moves
 	t.Splits += other.Splits
 	t.MembershipSteps += other.MembershipSteps

@@ -134,4 +134,7 @@ func (w *world) settle() {
 			violated(desc.ID, "%v", err)
 		}
 	}
+	for _, c := range w.consumers {
+		c.check()
+	}
 }

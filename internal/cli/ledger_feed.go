@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/internal/ledgerapi/sheet"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	// leaveSilentNode is how long a feed waits for a response before it chooses a node again. Its node may be cut off.
+	leaveSilentNode = 8 * time.Second
+	feedRetryPause  = 200 * time.Millisecond
+)
+
+func newLedgerFeedCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "feed",
+		Short: "Print every entry as it is posted",
+		Long: `Print every entry as it is posted, in order for each account. The entries that have
+committed by a mark have all the legs of a transfer or none.` + feedHelp,
+		Example: `  leasekeeper ledger feed --json
+  leasekeeper ledger feed --json --prefix east/ --shard 1/4 --cursor "$(cat cursor)"`,
+		Args: arguments(0, 0),
+	}
+	options := addFeedFlags(cmd)
+	prefix := cmd.Flags().String("prefix", "", "only the accounts of a region, such as east/, or one account, such as east/42")
+	cluster := addLedgerFlags(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		opts, err := options()
+		if err != nil {
+			return err
+		}
+		if m, err := ledger.ParseMerchant(*prefix); err == nil {
+			*prefix = m.String()
+		}
+		security, err := certs.CallerDialing(cluster.certs, certs.Client)
+		if err != nil {
+			return err
+		}
+		f := ledgerFeed{
+			conn: &ledgerConn{cluster: cluster, pool: rpc.NewPool(security)}, out: newFeedPrinter(cmd), printed: map[string]printedEntry{},
+			request: &api.LedgerFeedRequest{
+				Prefix: *prefix, Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
+			},
+		}
+		defer f.conn.pool.Close()
+		defer f.out.stalled.Stop()
+		return f.run(cmd.Context())
+	}
+	return cmd
+}
+
+// ledgerFeed follows the Ledger service's feed at one node after another.
+type ledgerFeed struct {
+	conn *ledgerConn
+	out  feedPrinter
+	// request has the cursor of the last mark.
+	request *api.LedgerFeedRequest
+	// printed has the last entry of each account that has had one lately, since the next node repeats some.
+	printed map[string]printedEntry
+}
+
+type printedEntry struct{ seq, commitTime int64 }
+
+// run returns nil once ctx has ended.
+func (f *ledgerFeed) run(ctx context.Context) error {
+	for running := true; running; running = system.Pause(ctx, feedRetryPause) {
+		node, err := f.conn.choose(ctx, true)
+		if err != nil && node.cluster == "" && ctx.Err() == nil {
+			return err // No node has ever answered, so the address is probably wrong.
+		} else if err != nil {
+			continue
+		}
+		if err := f.followAt(ctx, node); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followAt returns nil if the feed should go on at some node.
+func (f *ledgerFeed) followAt(ctx context.Context, node probed) error {
+	ctx, cancel := context.WithCancel(rpc.ForCluster(ctx, node.cluster))
+	defer cancel()
+	silent := time.AfterFunc(leaveSilentNode, cancel)
+	defer silent.Stop()
+	stream, err := api.NewLedgerClient(node.conn).Feed(ctx, f.request)
+	if err != nil {
+		return finalFeedError(node, "", err)
+	}
+	for {
+		resp, err := stream.Recv()
+		if err != nil {
+			return finalFeedError(node, strings.Join(stream.Trailer().Get(ledgerapi.ErrorTrailer), ""), err)
+		}
+		silent.Stop()
+		if err := f.print(resp); err != nil {
+			return err
+		}
+		silent.Reset(leaveSilentNode)
+	}
+}
+
+// finalFeedError returns nil unless every node would end the call in the same way.
+func finalFeedError(node probed, name string, err error) error {
+	message := strings.TrimPrefix(status.Convert(err).Message(), name+": ")
+	switch code := status.Code(err); {
+	case code == codes.Unimplemented:
+		return fmt.Errorf("%s runs an earlier release, which has no feeds: finish the upgrade first", node.addr)
+	case code == codes.PermissionDenied, name != "" && code != codes.Unavailable && code != codes.ResourceExhausted:
+		return errors.New(message)
+	}
+	return nil
+}
+
+func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
+	for _, problem := range resp.Damage {
+		f.out.cmd.PrintErrln(safeLines(problem))
+	}
+	for _, posted := range resp.Entries {
+		e, account := posted.GetEntry(), ledger.Merchant{Region: posted.Merchant.GetRegion(), Number: posted.Merchant.GetNumber()}.Name()
+		if e.GetSeq() <= f.printed[account].seq && posted.CommitTime <= f.printed[account].commitTime {
+			continue
+		}
+		f.printed[account] = printedEntry{e.GetSeq(), max(posted.CommitTime, f.printed[account].commitTime)}
+		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.Transfer, e.Data, posted.CommitTime}
+		if err := f.out.print(line); err != nil {
+			return err
+		}
+	}
+	mark := resp.Mark
+	if mark == nil {
+		return nil
+	}
+	f.request.Cursor = mark.Cursor
+	// A transfer's leg can be repeated for as long after its commit as it took to resolve.
+	const longestUsualResolution = 5 * time.Second
+	for account, last := range f.printed {
+		if last.commitTime < mark.Time-longestUsualResolution.Microseconds() {
+			delete(f.printed, account)
+		}
+	}
+	return f.out.mark(mark.Cursor, mark.Time, mark.UnixMilli)
+}
+
+type entryLine struct {
+	Account    blob   `json:"account"`
+	Seq        int64  `json:"seq,string"`
+	ID         blob   `json:"id"`
+	Amount     int64  `json:"amount,string"`
+	Balance    int64  `json:"balance,string"`
+	Time       string `json:"time,omitempty"`
+	Transfer   string `json:"transfer,omitempty"`
+	Data       blob   `json:"data,omitempty"`
+	CommitTime int64  `json:"commit_time,string"`
+}
+
+func (l entryLine) String() string {
+	return fmt.Sprintf("entry\t%v\t%d\t%v\t%d\t%d", l.Account, l.Seq, l.ID, l.Amount, l.Balance)
+}

@@ -1,0 +1,120 @@
+package follow
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+const (
+	// A call is given up after silence with no response, which is five missed surveys.
+	// The first response must also wait for a connection.
+	silence, firstSilence = time.Second, 2 * time.Second
+	// slowestLink, in bytes a second, sets the time that is allowed for a large response.
+	slowestLink = 64 << 10
+	// A call's window is between these. The upper one is gRPC's own.
+	minWindow, maxWindow = 128 << 10, 4 << 20
+)
+
+// event is a call's next response, or the error that has ended it.
+type event struct {
+	node     ranges.NodeID
+	response *api.PullResponse
+	err      error
+}
+
+// call is one Pull call. Requests queue here, so that the feed never waits for a node.
+type call struct {
+	node ranges.NodeID
+	addr string
+	// window is how many bytes the node may send ahead of what has been delivered.
+	window int
+
+	mu     sync.Mutex
+	queue  []*api.PullRequest
+	queued chan struct{}
+}
+
+// startCall returns a call whose last event is an error, unless ctx ends first.
+func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
+	c := &call{node: node, addr: f.addrs[node], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), queued: make(chan struct{}, 1)}
+	report := func(e event) {
+		select {
+		case f.events <- e:
+		case <-ctx.Done():
+		}
+	}
+	f.work.Go(func() { report(event{node: node, err: c.run(ctx, f.Cluster, report)}) })
+	return c
+}
+
+func (c *call) send(req *api.PullRequest) {
+	if req.Feed != nil {
+		req.Credit = uint32(c.window)
+	}
+	c.mu.Lock()
+	c.queue = append(c.queue, req)
+	c.mu.Unlock()
+	select {
+	case c.queued <- struct{}{}:
+	default:
+	}
+}
+
+func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) error {
+	if c.addr == "" {
+		return fmt.Errorf("the address of node %d is not known yet", c.node)
+	}
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(firstSilence, cancel)
+	defer watchdog.Stop()
+	stream, err := cluster.Pull(ctx, c.node, c.addr)
+	if err != nil {
+		return err
+	}
+	sending.Go(func() { c.keepSending(ctx, stream) })
+
+	for consumed := 0; ; {
+		resp, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		watchdog.Stop() // A slow consumer is not the node's fault.
+		if resp.NextBytes == 0 {
+			consumed += resp.SizeVT()
+			report(event{node: c.node, response: resp})
+		}
+		if consumed >= c.window/4 {
+			c.send(&api.PullRequest{Credit: uint32(consumed)})
+			consumed = 0
+		}
+		watchdog.Reset(silence + time.Duration(resp.NextBytes)*time.Second/slowestLink)
+	}
+}
+
+// keepSending leaves a broken stream's error for Recv to report.
+func (c *call) keepSending(ctx context.Context, stream api.Feed_PullClient) {
+	for {
+		select {
+		case <-c.queued:
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		queue := c.queue
+		c.queue = nil
+		c.mu.Unlock()
+		for _, req := range queue {
+			if stream.Send(req) != nil {
+				return
+			}
+		}
+	}
+}

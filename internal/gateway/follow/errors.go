@@ -1,0 +1,30 @@
+package follow
+
+import (
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/internal/rules/feed"
+)
+
+var kinds = map[codes.Code]error{
+	codes.InvalidArgument:    feed.ErrInvalid,
+	codes.OutOfRange:         feed.ErrCompacted,
+	codes.DataLoss:           feed.ErrRewritten,
+	codes.FailedPrecondition: feed.ErrOtherCluster,
+}
+
+// Status returns the gRPC status for an error of package feed. Any other becomes Unavailable.
+func Status(err error) error {
+	for code, kind := range kinds {
+		if errors.Is(err, kind) {
+			return status.Error(code, err.Error())
+		}
+	}
+	return status.Error(codes.Unavailable, err.Error())
+}
+
+// Kind returns the error of package feed that a status stands for, or nil.
+func Kind(code codes.Code) error { return kinds[code] }

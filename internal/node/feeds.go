@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/feedserver"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
+	"tallybrook.example/leasekeeper/internal/net/transport"
+)
+
+// serveFeeds registers the Feed service, and returns the instance that checks its callers' rights.
+func (m *member) serveFeeds(s *transport.Servers) *feedserver.Server {
+	cfg := feedserver.Config{
+		Cluster: follow.Cluster{ID: m.id.Cluster, Locate: m.directory.Known, Pull: m.pull, BufferBytes: feedserver.BufferBytes},
+		Changes: m.store.Changes, Admission: m.store.Server.Admission(), Version: m.version, Closed: m.closed,
+	}
+	api.RegisterFeedServer(s.Nodes, feedserver.New(cfg))
+	cfg.Check = m.guard.CheckFeed
+	forUsers := feedserver.New(cfg)
+	api.RegisterFeedServer(s.Clients, forUsers)
+	m.web.ShowFeeds(m.store.Changes.Status)
+	return forUsers
+}
+
+func (m *member) pull(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+	conn, err := m.transport.Conn(node)
+	if err != nil {
+		return nil, err
+	}
+	return api.NewFeedClient(conn).Pull(ctx)
+}
+
+// trimHistory keeps the history within its bounds. It leaves twice the disk's reserve free, so
+// history is never why a node refuses writes.
+func (m *member) trimHistory(ctx context.Context) {
+	system.Repeat(ctx, m.log, "trimming the history of changes", tendEvery, func(context.Context) error {
+		usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir)
+		if err == nil {
+			m.store.Changes.Trim(m.cfg.History, int64(usage.TotalBytes), int64(usage.AvailBytes)-2*int64(diskReserve(usage.TotalBytes)))
+		}
+		return err
+	})
+}

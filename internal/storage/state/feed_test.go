@@ -1,0 +1,102 @@
+package state
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/feed"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+var committedPart = &txn.Record{
+	Age: txn.Age{ID: txn.ID{7: 1, 8: 2}}, Standing: txn.Committed, Group: []byte("b\x00\xff}"), Groups: [][]byte{[]byte("b\x00\xff}")}, Time: 55,
+}
+
+func effectsOfEveryKind() Effects {
+	var r reader
+	r.addWrite(api.Space_SPACE_USER, []byte("a"), batch.Record{Value: []byte("v"), Version: 2, CreateRevision: 3, ModRevision: 4})
+	r.addWrite(api.Space_SPACE_USER, []byte("b"), batch.Record{})
+	cleared := dataExtent(extent{}, api.Space_SPACE_USER, keys.Span{Start: []byte("c"), End: []byte("f")})
+	r.effects = r.effects.add(clearEffect, cleared.lo, cleared.hi)
+	r.savePart(api.Space_SPACE_USER, committedPart)
+	return r.effects
+}
+
+func TestAChangeHasOnlyWhatItsFilterLetsThrough(t *testing.T) {
+	id, between := committedPart.ID[:], func(start, end string) keys.Span { return keys.Span{Start: []byte(start), End: []byte(end)} }
+	for _, c := range []struct {
+		filter feed.Filter
+		want   *api.Change
+	}{
+		{feed.Filter{Span: between("x", "")}, nil},
+		{feed.Filter{Span: between("", "b")}, &api.Change{
+			CommitTime: 55, TransactionId: id, Puts: []*api.KeyValue{{Key: []byte("a"), Value: []byte("v"), Version: 2, CreateRevision: 3, ModRevision: 4}},
+		}},
+		{feed.Filter{Span: between("b", "d"), Parts: true}, &api.Change{
+			CommitTime: 55, TransactionId: id, Deletes: [][]byte{[]byte("b")}, DeletedSpans: []*api.KeySpan{{Start: []byte("c"), End: []byte("d")}},
+			Parts: []*api.PartChange{{Group: committedPart.Group, Id: id, Record: committedPart.Encode()}},
+		}},
+	} {
+		if got, err := effectsOfEveryKind().Change(c.filter); err != nil || !proto.Equal(got, c.want) {
+			t.Errorf("%v gave %v, %v", c.filter, got, err)
+		}
+	}
+}
+
+func TestOnlyTheRecordOfARequestIDIsLeftOutOfHistory(t *testing.T) {
+	want := effectsOfEveryKind()
+	withID := effectsOfEveryKind().add(setEffect, idKey(nil, api.Space_SPACE_USER, []byte("a"), committedPart.ID.Proto()), []byte("the response"))
+	if !bytes.Equal(want.WithoutRequestID(), want) || !bytes.Equal(withID.WithoutRequestID(), want) {
+		t.Error("the effects were cut at the wrong place")
+	}
+}
+
+func FuzzChange(f *testing.F) {
+	f.Add([]byte(effectsOfEveryKind()))
+	filter := feed.Filter{Span: keys.Prefix([]byte("a")), Parts: true}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		change, _ := Effects(data).WithoutRequestID().Change(filter)
+		for _, key := range change.GetDeletes() {
+			if !filter.Has(key) {
+				t.Errorf("%q has passed the filter", key)
+			}
+		}
+	})
+}
+
+func TestTheBarrierComesBeforePebblesOwnFlushesAndBeforeSnapshots(t *testing.T) {
+	e, err := Open(Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	var passed atomic.Int64
+	e.SetBarrier(func() { passed.Add(1) })
+	snap := e.Snapshot(replica.Initial(&ranges.Descriptor{ID: 1}, 1), 2)
+	_, err = snap.WriteTo(io.Discard)
+	if snap.Close(); err != nil || passed.Swap(0) == 0 {
+		t.Errorf("a snapshot gave %v, or did not wait", err)
+	}
+	for w, i := e.NewWriter(), 0; e.db.Metrics().Flush.Count == 0; i++ {
+		w.Put(api.Space_SPACE_USER, fmt.Append(nil, i), make([]byte, 64<<10), 1)
+		if err := w.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(time.Millisecond) // Pebble flushes on a goroutine of its own.
+	}
+	if passed.Load() == 0 {
+		t.Error("a flush did not wait")
+	}
+}

@@ -1,0 +1,112 @@
+// Package changes is a store's side of the change feed. It has the node's history written and
+// trimmed, and reads it for consumers. Package feed has the consumers' side.
+//
+// A consumer's session runs on its own goroutine. The loop never waits for one, and none keeps
+// any history from being deleted.
+package changes
+
+import (
+	"cmp"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/serve"
+)
+
+const (
+	// DefaultAge is how long history is kept, unless it needs over one part in diskShare of the disk.
+	DefaultAge = time.Hour
+	diskShare  = 10
+
+	// closesPerTick bounds the extra renewals of all feeds together. The 1,333 leases of a node in a
+	// full-size cluster then take 0.7 s.
+	closesPerTick = 200
+	// maxMemory bounds what all sessions keep. One for each of 120,000 ranges on a single node takes 24 MB.
+	maxMemory = 256 << 20
+)
+
+// ErrTooManyFeeds means that the node has no memory for more subscriptions. Some may end, so try again.
+var ErrTooManyFeeds = errors.New("the node is serving as many feeds as it has memory for")
+
+// Service is safe from any goroutine, apart from Tick.
+type Service struct {
+	loop     *loop.Loop
+	server   *serve.Server
+	replicas *replicas.Set
+
+	// These belong to the loop.
+	writing    bool
+	closesLeft int
+
+	sessions, memory atomic.Int64
+	sent             atomic.Uint64
+}
+
+// New takes the parts of the store that it is built on.
+func New(l *loop.Loop, server *serve.Server, set *replicas.Set) *Service {
+	// A restart applies the Raft log again only from the engine's last flush, and the receiver of a
+	// snapshot never applies what is in it. So the history of those writes has to be durable by then.
+	l.Engine.SetBarrier(l.History.Sync)
+	return &Service{loop: l, server: server, replicas: set}
+}
+
+// Tick runs on the loop.
+func (s *Service) Tick() {
+	s.closesLeft = closesPerTick
+	if s.sessions.Load() > 0 {
+		s.closesLeft = s.loop.Admission.Share(closesPerTick)
+	}
+	if s.writing || !s.loop.History.Backlog() {
+		return
+	}
+	s.writing = true
+	write := func() error {
+		s.loop.History.Write()
+		return nil
+	}
+	s.loop.Work(loop.ChoreLane, write, func() { s.writing = false })
+}
+
+// closeTime has leaders log an entry ahead of their next renewals. Those that the budget does not
+// cover are left out, and their sessions ask again.
+func (s *Service) closeTime(leaders []*replicas.Replica) {
+	s.loop.Post(func() {
+		for _, r := range leaders {
+			if s.closesLeft > 0 && r.CloseTimeNow() {
+				s.closesLeft--
+			}
+		}
+	}, nil)
+}
+
+// Retention bounds a node's history. A zero field means the default.
+type Retention struct {
+	Age   time.Duration
+	Bytes int64
+}
+
+// Trim deletes old history, and should be called about once a second. It waits on the disk.
+// spare is how much more of the disk history may take, and is negative if it must give some back.
+func (s *Service) Trim(keep Retention, diskBytes, spare int64) {
+	size, _ := s.loop.History.Usage()
+	s.loop.History.Trim(s.loop.Clock.Now().Mono, cmp.Or(keep.Age, DefaultAge), min(cmp.Or(keep.Bytes, diskBytes/diskShare), size+spare))
+}
+
+// Close releases the history's files. It follows the closing of the engine, whose last flush syncs them.
+func (s *Service) Close() { s.loop.History.Close() }
+
+// Status is for metrics.
+type Status struct {
+	Sessions, HistoryBytes int64
+	// Sent counts changes, and DroppedBytes the history that could not be saved.
+	Sent, DroppedBytes uint64
+}
+
+// Status never waits.
+func (s *Service) Status() Status {
+	size, dropped := s.loop.History.Usage()
+	return Status{Sessions: s.sessions.Load(), HistoryBytes: size, Sent: s.sent.Load(), DroppedBytes: dropped}
+}

@@ -1,0 +1,240 @@
+package changes
+
+import (
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/feed"
+	"tallybrook.example/leasekeeper/internal/storage/history"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+)
+
+const (
+	// One step sends and reads about this much at most, which takes a millisecond or two.
+	stepSendBytes, stepReadBytes = 128 << 10, 2 << 20
+	// recordBytes is about what a record or a change takes beside its effects.
+	recordBytes = 96
+	// sessionBytes is about the memory of a session, and pieceBytes that of a subscription without its keys.
+	sessionBytes, pieceBytes = 256 << 10, 160
+)
+
+// Session answers one Pull call. One goroutine uses it.
+//
+// A single reader goes through the node's history for all the subscriptions, and is moved back
+// when a new one needs that. The history has only writes, so closed timestamps of idle ranges
+// come from a regular survey of the replicas.
+type Session struct {
+	service *Service
+	filter  feed.Filter
+	maxLag  time.Duration
+	reader  *history.Reader
+	// passes counts the times that the reader has come to the end of the history.
+	passes        uint64
+	subscriptions feed.SpanMap[subscription]
+
+	// request, maxEpoch and closeThrough are from the last request.
+	request      uint64
+	maxEpoch     ranges.RecoveryEpoch
+	closeThrough clock.Timestamp
+
+	// epoch and latest are the highest recovery epoch and timestamp of any replica so far.
+	epoch    ranges.RecoveryEpoch
+	latest   clock.Timestamp
+	surveyAt clock.Mono
+	// memory is the session's part of Service.memory.
+	memory int64
+	// response is the one that the present step is building.
+	response *api.PullResponse
+}
+
+type piece = feed.Piece[subscription]
+
+// subscription is what a session knows of some keys.
+type subscription struct {
+	// after, closed, generation and search are as in the API.
+	after, closed clock.Timestamp
+	generation    uint64
+	search        bool
+	// reading means that the reader has not passed any record that the keys still need.
+	reading bool
+	// expected is a write that the replica had applied when Session.passes was pass. So after
+	// one more pass, the keys have had it unless the history lacks something.
+	expected clock.Timestamp
+	pass     uint64
+	// stuck means that the reader has found a gap, and ended that the consumer has been told.
+	stuck, ended bool
+}
+
+// NewSession returns a session with no subscriptions, which the caller must close. The error
+// wraps feed.ErrInvalid or is ErrTooManyFeeds.
+func (s *Service) NewSession(req *api.FeedRequest) (*Session, error) {
+	filter, maxLag, err := feed.Check(req)
+	if err != nil {
+		return nil, err
+	}
+	session := &Session{service: s, filter: filter, maxLag: maxLag, reader: s.loop.History.NewReader()}
+	s.sessions.Add(1)
+	if err := session.setMemory(sessionBytes); err != nil {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+// Close must be called once.
+func (s *Session) Close() {
+	s.service.sessions.Add(-1)
+	s.service.memory.Add(-s.memory)
+}
+
+// setMemory fails only a session that is growing.
+func (s *Session) setMemory(bytes int64) error {
+	growth := bytes - s.memory
+	if s.memory = bytes; s.service.memory.Add(growth) > maxMemory && growth > 0 {
+		return ErrTooManyFeeds
+	}
+	return nil
+}
+
+func memoryOf(span keys.Span) int64 { return int64(len(span.Start) + len(span.End) + pieceBytes) }
+
+// Subscribe takes a request's subscriptions. An error is as for NewSession, and ends the session.
+func (s *Session) Subscribe(req *api.PullRequest) error {
+	for _, sub := range req.Subscriptions {
+		span := keys.Span{Start: sub.GetStart(), End: sub.GetEnd()}
+		if err := feed.CheckSpan(span); err != nil {
+			return err
+		}
+		// The caller's rights have been checked only for the feed's span.
+		if !s.filter.Span.Covers(span) {
+			return fmt.Errorf("%w: the subscription to %v reaches outside the feed's span", feed.ErrInvalid, span)
+		}
+		if err := s.setMemory(s.memory + memoryOf(span)); err != nil {
+			return err
+		}
+		s.subscriptions.Set(span, subscription{after: clock.Timestamp(sub.GetAfter()), generation: sub.GetGeneration(), search: sub.GetSearch()})
+		s.request, s.maxEpoch, s.closeThrough = req.Number, ranges.RecoveryEpoch(req.RecoveryEpoch), clock.Timestamp(req.CloseThrough)
+		s.surveyAt = 0
+	}
+	return nil
+}
+
+// Appended returns a channel that is closed once the history has more for Step to read.
+func (s *Session) Appended() <-chan struct{} { return s.reader.Appended() }
+
+// Idle returns how long it is until Step is due, if nothing is appended.
+func (s *Session) Idle() time.Duration {
+	return max(s.surveyAt.Sub(s.service.loop.Clock.Now().Mono), 0)
+}
+
+// Step does a bounded amount of work, and may wait on the disk. It returns a response to send, or
+// nil, and whether it has come to the end of the history.
+// An error wraps feed.ErrRewritten or is ErrTooManyFeeds, and ends the session.
+func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
+	resp, now := &api.PullResponse{Request: s.request}, s.service.loop.Clock.Now().Mono
+	s.response = resp
+	defer func() { s.response = nil }()
+	surveying := now >= s.surveyAt
+	if surveying {
+		if err := s.survey(now); err != nil {
+			return nil, false, err
+		}
+	}
+	if caughtUp, err = s.read(); err != nil || !surveying && len(resp.Changes) == 0 {
+		return nil, caughtUp, err
+	}
+	s.service.sent.Add(uint64(len(resp.Changes)))
+	wall := s.service.server.Now()
+	reading := s.service.server.Timestamps.Read(wall)
+	resp.RecoveryEpoch, resp.Clock, resp.ClockLead = uint64(s.epoch), int64(max(reading, s.latest)), int64(reading-clock.TimestampOf(wall))
+	return resp, caughtUp, nil
+}
+
+// read adds changes to the response, and reports whether it has come to the end of the history.
+func (s *Session) read() (caughtUp bool, _ error) {
+	for read, sent := 0, 0; read < stepReadBytes && sent < stepSendBytes; {
+		record := s.reader.Next()
+		if record == nil {
+			s.passes++
+			return true, nil
+		}
+		changes := len(s.response.Changes)
+		if err := s.deliver(record); err != nil {
+			return false, err
+		}
+		read += len(record.Effects) + recordBytes
+		sent += (len(s.response.Changes) - changes) * (len(record.Effects) + recordBytes)
+	}
+	return false, nil
+}
+
+// deliver gives a record to the keys that need it next. Neighbours share one change, so that a
+// batch stays whole although its range has split since.
+func (s *Session) deliver(record *history.Record) error {
+	var run keys.Span
+	running := false
+	for _, p := range s.subscriptions.Within(record.Span) {
+		sub := &p.State
+		switch {
+		case !sub.reading || sub.stuck || record.Time <= sub.after || superseded(record.Generation, sub):
+			continue
+		case record.Epoch > s.maxEpoch:
+			return rewritten(p.Span, record.Epoch)
+		case record.Previous > sub.after:
+			sub.stuck = true
+			continue
+		}
+		if running && string(run.End) != string(p.Span.Start) {
+			s.send(record, run)
+			running = false
+		}
+		if !running {
+			run.Start, running = p.Span.Start, true
+		}
+		run.End = p.Span.End
+	}
+	if running {
+		s.send(record, run)
+	}
+	return nil
+}
+
+// send moves whole subscriptions, which together cover span, past a record.
+func (s *Session) send(record *history.Record, span keys.Span) {
+	filter := s.filter
+	filter.Span = span
+	change, err := state.Effects(record.Effects).Change(filter)
+	for _, p := range s.subscriptions.Within(span) {
+		if p.State.stuck = err != nil; err == nil {
+			p.State.after, p.State.closed = record.Time, max(p.State.closed, record.Closed)
+		}
+	}
+	switch {
+	case err != nil:
+		s.service.loop.Logger.Warn("a write in the history of changes is damaged, so feeds must find it on another node", "error", err)
+		return
+	case change == nil && !record.ChangesLoss:
+		return
+	case change == nil:
+		change = new(api.Change)
+	}
+	change.Timestamp, change.Revision, change.LostKeysChanged = int64(record.Time), record.Revision, record.ChangesLoss
+	if change.TransactionId == nil {
+		change.CommitTime = change.Timestamp
+	}
+	s.response.Changes = append(s.response.Changes, &api.PulledChange{Change: change, Start: span.Start, End: span.End})
+}
+
+// superseded reports whether the consumer knows of a recovery that a range of the given generation has missed.
+func superseded(generation uint64, sub *subscription) bool {
+	return sub.generation >= generation+ranges.GenerationLeap/2
+}
+
+func rewritten(span keys.Span, epoch ranges.RecoveryEpoch) error {
+	return fmt.Errorf("%w: the keys in %v went on in a new recovery epoch at about %s: start with no cursor, and read the keys afresh",
+		feed.ErrRewritten, span, time.UnixMicro(int64(epoch)).UTC().Format(time.RFC3339))
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"strconv"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// FeedEntry is an entry that has just been posted.
+type FeedEntry struct {
+	Merchant Merchant
+	Entry
+	// CommitTime is to be compared with the Time of marks. All the legs of a transfer have the same.
+	CommitTime int64
+}
+
+// FeedEvent has exactly one of its fields set.
+type FeedEvent struct {
+	Entry *FeedEntry
+	Mark  *client.Mark
+	// Damage reports that something other than a ledger has written an entry's key. The feed goes
+	// on, since every consumer would otherwise be stuck there for good.
+	Damage *DamageError
+}
+
+// Feed yields every entry that is posted to the merchants whose keys start with prefix, such as
+// "east/", and about two marks a second. Each merchant's entries come in order, with no gap, and
+// archiving does not show. The entries that have committed by a mark have all the legs of a transfer or none.
+//
+// It needs New to have been given a client.Feeder. Client.Feed explains cursors, shards and the errors.
+// Transfers can commit in another order than their entries' numbers, so at a mark add up
+// the amounts, and do not take the last entry's balance.
+func (l *Ledger) Feed(ctx context.Context, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
+	feeder, _ := l.kv.(client.Feeder)
+	return FeedFrom(ctx, feeder, prefix, opts)
+}
+
+// FeedFrom is Ledger.Feed for a caller that has only a source of changes.
+func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
+	return func(yield func(FeedEvent, error) bool) {
+		if feeder == nil {
+			yield(FeedEvent{}, fmt.Errorf("%w: the ledger's client has no feeds", ErrInvalid))
+			return
+		}
+		for event, err := range feeder.Feed(ctx, client.Prefix(prefix), opts) {
+			if event.Change == nil && !yield(FeedEvent{Mark: event.Mark}, err) {
+				return
+			}
+			if event.Change.GetLostKeysChanged() {
+				continue // An operator has put back entries that were posted long ago.
+			}
+			for _, kv := range event.Change.GetPuts() {
+				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && !yield(m.posted(kv, event.Change.CommitTime), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (m Merchant) posted(kv *client.KeyValue, commitTime int64) FeedEvent {
+	stored, err := m.parseEntry(kv)
+	if err == nil && kv.Version != 1 {
+		err = m.damaged("entry %d has been written over", stored.Seq)
+	}
+	if damage, damaged := errors.AsType[*DamageError](err); damaged {
+		return FeedEvent{Damage: damage}
+	}
+	return FeedEvent{Entry: &FeedEntry{Merchant: m, Entry: stored.Entry, CommitTime: commitTime}}
+}
+
+// ownerOfLiveEntry reports whether key is that of an entry in a merchant's key group.
+func ownerOfLiveEntry(key []byte) (Merchant, bool) {
+	const opening = "/{"
+	brace := bytes.IndexByte(key, '}')
+	region := brace - merchantDigits - len(opening)
+	if region < 1 || !bytes.HasPrefix(key[region:], []byte(opening)) || !bytes.HasPrefix(key[brace:], []byte(liveEntries)) ||
+		len(key) != brace+len(liveEntries)+seqDigits {
+		return Merchant{}, false
+	}
+	if bytes.IndexByte(key[:region], '~') >= 0 {
+		m, isAccount, _ := merchantAt(string(key)) // It may be an archived ID that looks like an entry's key.
+		return m, isAccount
+	}
+	number, err := strconv.ParseUint(string(key[brace-merchantDigits:brace]), 10, 32)
+	return Merchant{Region: string(key[:region]), Number: uint32(number)}, err == nil
+}
