@@ -13,6 +13,7 @@ import (
 	"io"
 	"io/fs"
 	mathrand "math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -73,7 +74,10 @@ func Open(opts Options) (*Dir, error) {
 		return nil, fmt.Errorf("data directory %s: %w", d.path, err)
 	}
 	var err error
-	if d.lock, err = d.fs.Lock(d.join(lockName)); err != nil {
+	if d.lock, err = d.fs.Lock(d.join(lockName)); errors.As(err, new(*os.PathError)) {
+		// The file could not be opened. A lock that is held gives a bare error number, which can also be EACCES.
+		return nil, fmt.Errorf("cannot write in data directory %s: %w. User %d, who runs this node, must own it, and its disk must be writable", d.path, err, os.Geteuid())
+	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s (is another node running on it?): %w", d.path, err)
 	}
 	if err := d.start(opts); err != nil {
