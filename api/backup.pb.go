@@ -1155,6 +1155,113 @@ func (x *LastLoadedResponse) GetKey() []byte {
 	return nil
 }
 
+type FinishShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Counted from 0.
+	Index uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Count uint32 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// As in FinishRestoreRequest. The shard that opens the cluster may not know of these.
+	Revoked       []*RevokedKey `protobuf:"bytes,3,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishShardRequest) Reset() {
+	*x = FinishShardRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishShardRequest) ProtoMessage() {}
+
+func (x *FinishShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishShardRequest.ProtoReflect.Descriptor instead.
+func (*FinishShardRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *FinishShardRequest) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *FinishShardRequest) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *FinishShardRequest) GetRevoked() []*RevokedKey {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
+}
+
+type FinishShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards that have not called yet. Once there are none, the caller opens the cluster.
+	Unfinished    []uint32 `protobuf:"varint,1,rep,packed,name=unfinished,proto3" json:"unfinished,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishShardResponse) Reset() {
+	*x = FinishShardResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishShardResponse) ProtoMessage() {}
+
+func (x *FinishShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishShardResponse.ProtoReflect.Descriptor instead.
+func (*FinishShardResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *FinishShardResponse) GetUnfinished() []uint32 {
+	if x != nil {
+		return x.Unfinished
+	}
+	return nil
+}
+
 type FinishRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in DescribeResponse. They are revoked before any client is let in.
@@ -1168,7 +1275,7 @@ type FinishRestoreRequest struct {
 
 func (x *FinishRestoreRequest) Reset() {
 	*x = FinishRestoreRequest{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1287,7 @@ func (x *FinishRestoreRequest) String() string {
 func (*FinishRestoreRequest) ProtoMessage() {}
 
 func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1300,7 @@ func (x *FinishRestoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreRequest.ProtoReflect.Descriptor instead.
 func (*FinishRestoreRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *FinishRestoreRequest) GetRevoked() []*RevokedKey {
@@ -1218,7 +1325,7 @@ type FinishRestoreResponse struct {
 
 func (x *FinishRestoreResponse) Reset() {
 	*x = FinishRestoreResponse{}
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1337,7 @@ func (x *FinishRestoreResponse) String() string {
 func (*FinishRestoreResponse) ProtoMessage() {}
 
 func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_backup_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1350,7 @@ func (x *FinishRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishRestoreResponse.ProtoReflect.Descriptor instead.
 func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{25}
 }
 
 var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
@@ -1319,12 +1426,20 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"&\n" +
 	"\x12LastLoadedResponse\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"m\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"v\n" +
+	"\x12FinishShardRequest\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\x124\n" +
+	"\arevoked\x18\x03 \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\"5\n" +
+	"\x13FinishShardResponse\x12\x1e\n" +
+	"\n" +
+	"unfinished\x18\x01 \x03(\rR\n" +
+	"unfinished\"m\n" +
 	"\x14FinishRestoreRequest\x124\n" +
 	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x12\x1f\n" +
 	"\vgaps_marked\x18\x01 \x01(\bR\n" +
 	"gapsMarked\"\x17\n" +
-	"\x15FinishRestoreResponse2\xfd\a\n" +
+	"\x15FinishRestoreResponse2\xd5\b\n" +
 	"\x06Backup\x12M\n" +
 	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12M\n" +
 	"\bIdentify\x12\x1f.leasekeeper.v1.IdentifyRequest\x1a .leasekeeper.v1.IdentifyResponse\x12A\n" +
@@ -1339,7 +1454,8 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"LastLoaded\x12!.leasekeeper.v1.LastLoadedRequest\x1a\".leasekeeper.v1.LastLoadedResponse\x12H\n" +
 	"\n" +
-	"ChangeLoss\x12\x16.leasekeeper.v1.Import\x1a\".leasekeeper.v1.ChangeLossResponse\x12\\\n" +
+	"ChangeLoss\x12\x16.leasekeeper.v1.Import\x1a\".leasekeeper.v1.ChangeLossResponse\x12V\n" +
+	"\vFinishShard\x12\".leasekeeper.v1.FinishShardRequest\x1a#.leasekeeper.v1.FinishShardResponse\x12\\\n" +
 	"\rFinishRestore\x12$.leasekeeper.v1.FinishRestoreRequest\x1a%.leasekeeper.v1.FinishRestoreResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -1354,7 +1470,7 @@ func file_leasekeeper_v1_backup_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_backup_proto_rawDescData
 }
 
-var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*DescribeRequest)(nil),       // 0: leasekeeper.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 1: leasekeeper.v1.DescribeResponse
@@ -1378,54 +1494,59 @@ var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*ChangeLossResponse)(nil),    // 19: leasekeeper.v1.ChangeLossResponse
 	(*LastLoadedRequest)(nil),     // 20: leasekeeper.v1.LastLoadedRequest
 	(*LastLoadedResponse)(nil),    // 21: leasekeeper.v1.LastLoadedResponse
-	(*FinishRestoreRequest)(nil),  // 22: leasekeeper.v1.FinishRestoreRequest
-	(*FinishRestoreResponse)(nil), // 23: leasekeeper.v1.FinishRestoreResponse
-	nil,                           // 24: leasekeeper.v1.DescribeResponse.MembersEntry
-	nil,                           // 25: leasekeeper.v1.IdentifyResponse.MembersEntry
-	(*InitRequest)(nil),           // 26: leasekeeper.v1.InitRequest
-	(*RevokedKey)(nil),            // 27: leasekeeper.v1.RevokedKey
-	(*Range)(nil),                 // 28: leasekeeper.v1.Range
-	(*Import)(nil),                // 29: leasekeeper.v1.Import
+	(*FinishShardRequest)(nil),    // 22: leasekeeper.v1.FinishShardRequest
+	(*FinishShardResponse)(nil),   // 23: leasekeeper.v1.FinishShardResponse
+	(*FinishRestoreRequest)(nil),  // 24: leasekeeper.v1.FinishRestoreRequest
+	(*FinishRestoreResponse)(nil), // 25: leasekeeper.v1.FinishRestoreResponse
+	nil,                           // 26: leasekeeper.v1.DescribeResponse.MembersEntry
+	nil,                           // 27: leasekeeper.v1.IdentifyResponse.MembersEntry
+	(*InitRequest)(nil),           // 28: leasekeeper.v1.InitRequest
+	(*RevokedKey)(nil),            // 29: leasekeeper.v1.RevokedKey
+	(*Range)(nil),                 // 30: leasekeeper.v1.Range
+	(*Import)(nil),                // 31: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
-	26, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
-	24, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
-	27, // 2: leasekeeper.v1.DescribeResponse.revoked:type_name -> leasekeeper.v1.RevokedKey
-	25, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
+	28, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
+	26, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
+	29, // 2: leasekeeper.v1.DescribeResponse.revoked:type_name -> leasekeeper.v1.RevokedKey
+	27, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
 	10, // 4: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
-	28, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
-	27, // 6: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
-	0,  // 7: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
-	2,  // 8: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
-	4,  // 9: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
-	6,  // 10: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
-	8,  // 11: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
-	11, // 12: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
-	13, // 13: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
-	15, // 14: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
-	15, // 15: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
-	29, // 16: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
-	20, // 17: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	29, // 18: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
-	22, // 19: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	1,  // 20: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 21: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
-	5,  // 22: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
-	7,  // 23: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
-	9,  // 24: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
-	12, // 25: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
-	14, // 26: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
-	16, // 27: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	17, // 28: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
-	18, // 29: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	21, // 30: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	19, // 31: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
-	23, // 32: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	20, // [20:33] is the sub-list for method output_type
-	7,  // [7:20] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	30, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
+	29, // 6: leasekeeper.v1.FinishShardRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	29, // 7: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	0,  // 8: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
+	2,  // 9: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
+	4,  // 10: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
+	6,  // 11: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
+	8,  // 12: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
+	11, // 13: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
+	13, // 14: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
+	15, // 15: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
+	15, // 16: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
+	31, // 17: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	20, // 18: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
+	31, // 19: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
+	22, // 20: leasekeeper.v1.Backup.FinishShard:input_type -> leasekeeper.v1.FinishShardRequest
+	24, // 21: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
+	1,  // 22: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 23: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 24: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 25: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 26: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 27: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 28: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 29: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 30: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 31: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	21, // 32: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	19, // 33: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
+	23, // 34: leasekeeper.v1.Backup.FinishShard:output_type -> leasekeeper.v1.FinishShardResponse
+	25, // 35: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	22, // [22:36] is the sub-list for method output_type
+	8,  // [8:22] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_backup_proto_init() }
@@ -1443,7 +1564,7 @@ func file_leasekeeper_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_backup_proto_rawDesc), len(file_leasekeeper_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

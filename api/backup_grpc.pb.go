@@ -31,6 +31,7 @@ const (
 	Backup_Load_FullMethodName          = "/leasekeeper.v1.Backup/Load"
 	Backup_LastLoaded_FullMethodName    = "/leasekeeper.v1.Backup/LastLoaded"
 	Backup_ChangeLoss_FullMethodName    = "/leasekeeper.v1.Backup/ChangeLoss"
+	Backup_FinishShard_FullMethodName   = "/leasekeeper.v1.Backup/FinishShard"
 	Backup_FinishRestore_FullMethodName = "/leasekeeper.v1.Backup/FinishRestore"
 )
 
@@ -67,6 +68,8 @@ type BackupClient interface {
 	LastLoaded(ctx context.Context, in *LastLoadedRequest, opts ...grpc.CallOption) (*LastLoadedResponse, error)
 	// ChangeLoss marks keys as lost during a restore. Afterwards it puts lost keys back, or releases them.
 	ChangeLoss(ctx context.Context, in *Import, opts ...grpc.CallOption) (*ChangeLossResponse, error)
+	// FinishShard records that one of the commands which share a restore has loaded its share.
+	FinishShard(ctx context.Context, in *FinishShardRequest, opts ...grpc.CallOption) (*FinishShardResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
 }
@@ -217,6 +220,16 @@ func (c *backupClient) ChangeLoss(ctx context.Context, in *Import, opts ...grpc.
 	return out, nil
 }
 
+func (c *backupClient) FinishShard(ctx context.Context, in *FinishShardRequest, opts ...grpc.CallOption) (*FinishShardResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishShardResponse)
+	err := c.cc.Invoke(ctx, Backup_FinishShard_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(FinishRestoreResponse)
@@ -260,6 +273,8 @@ type BackupServer interface {
 	LastLoaded(context.Context, *LastLoadedRequest) (*LastLoadedResponse, error)
 	// ChangeLoss marks keys as lost during a restore. Afterwards it puts lost keys back, or releases them.
 	ChangeLoss(context.Context, *Import) (*ChangeLossResponse, error)
+	// FinishShard records that one of the commands which share a restore has loaded its share.
+	FinishShard(context.Context, *FinishShardRequest) (*FinishShardResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
 	mustEmbedUnimplementedBackupServer()
@@ -307,6 +322,9 @@ func (UnimplementedBackupServer) LastLoaded(context.Context, *LastLoadedRequest)
 }
 func (UnimplementedBackupServer) ChangeLoss(context.Context, *Import) (*ChangeLossResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeLoss not implemented")
+}
+func (UnimplementedBackupServer) FinishShard(context.Context, *FinishShardRequest) (*FinishShardResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishShard not implemented")
 }
 func (UnimplementedBackupServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
@@ -534,6 +552,24 @@ func _Backup_ChangeLoss_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_FinishShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishShardRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).FinishShard(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_FinishShard_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).FinishShard(ctx, req.(*FinishShardRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_FinishRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(FinishRestoreRequest)
 	if err := dec(in); err != nil {
@@ -598,6 +634,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeLoss",
 			Handler:    _Backup_ChangeLoss_Handler,
+		},
+		{
+			MethodName: "FinishShard",
+			Handler:    _Backup_FinishShard_Handler,
 		},
 		{
 			MethodName: "FinishRestore",

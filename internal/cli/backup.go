@@ -19,22 +19,36 @@ import (
 // leastNodeRate keeps each of a node's exports from falling silent for a whole --timeout.
 const leastNodeRate = 1 << 20
 
+const locationHelp = `URL is a directory, or s3://BUCKET/PATH. A bucket is reached through AWS's usual
+variables: AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY or AWS_PROFILE, AWS_REGION,
+and AWS_ENDPOINT_URL for storage other than Amazon's.`
+
+const parallelByNodes = "how many ranges to copy at once (default two for each node, divided among the shards, and at least 16)"
+
 func newBackupCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "backup DIR",
-		Short: "Copy a running cluster, as it is at one instant, into a new directory",
-		Long: `Copy a running cluster's keys, range boundaries and placement into DIR, which must
+		Use:   "backup URL",
+		Short: "Copy a running cluster, as it is at one instant, into a directory or a bucket",
+		Long: `Copy a running cluster's keys, range boundaries and placement into URL, which must
 be new or empty. The backup is the whole cluster at one instant after the command
 began. It carries on through splits, moves and failovers.
 
 If ranges are still down after --max-wait, it names them and fails. With --partial
-it saves the others instead, and records what is missing.`,
+it saves the others instead, and records what is missing.
+
+To share the work among N machines, run the command on all of them at once, with
+the same URL and each with its own --shard. The result is one backup.
+
+` + locationHelp,
 		Example: `  leasekeeper backup --addr 127.0.0.1:7001 /backups/monday
+  leasekeeper backup s3://books/monday
+  leasekeeper backup s3://books/monday --shard 0/8
   leasekeeper backup --node-rate 10MB /backups/monday
   leasekeeper backup --partial --max-wait 15s /backups/during-the-outage`,
 		Args: arguments(1, 1),
 	}
-	flags := addCopyFlags(cmd, 0, "how many ranges to copy at once (default two for each node, and at least 16)")
+	flags := addCopyFlags(cmd, 0, parallelByNodes)
+	flags.addShard(cmd)
 	nodeRate := byteRate{32 << 20}
 	cmd.Flags().Var(&nodeRate, "node-rate", "the most to read from each node in a second")
 	partial := cmd.Flags().Bool("partial", false, "leave out the ranges that are still down after --max-wait")
@@ -112,14 +126,20 @@ type copyFlags struct {
 	parallel int
 	rate     byteRate
 	maxWait  time.Duration
+	shard    shardFlag
 }
 
 func addCopyFlags(cmd *cobra.Command, parallel int, parallelUsage string) *copyFlags {
 	f := &copyFlags{cluster: addClusterFlags(cmd, certs.Admin)}
 	cmd.Flags().IntVar(&f.parallel, "parallel", parallel, parallelUsage)
 	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB (default no limit)")
-	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve, or for a write to a backup's files")
+	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve, or for a backup's storage")
 	return f
+}
+
+func (f *copyFlags) addShard(cmd *cobra.Command) {
+	cmd.Flags().Var(&f.shard, "shard", "do only share I of N of the work, counted from 0")
+	explicit(cmd.Flags(), "shard")
 }
 
 func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
@@ -129,9 +149,13 @@ func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
 	if f.timeout <= 0 || f.maxWait <= 0 {
 		return backup.Options{}, usagef(cmd, "--timeout and --max-wait must be above zero")
 	}
+	if f.shard.Index < 0 || f.shard.Index >= max(f.shard.Count, 1) || f.shard.Count > backup.MaxShards {
+		return backup.Options{}, usagef(cmd, "--shard I/N needs an I from 0 to N-1, and an N of at most %d", backup.MaxShards)
+	}
 	security, err := certs.AdminDialing(f.certs)
 	return backup.Options{
 		Addrs: f.addrs.list, Security: security, Timeout: f.timeout, Patience: f.maxWait, Parallel: f.parallel, BytesPerSecond: int64(f.rate.byteSize),
+		Shard: backup.Shard(f.shard),
 	}, err
 }
 
@@ -166,6 +190,8 @@ type backupResult struct {
 	Bytes    int64   `json:"bytes"`
 	Seconds  float64 `json:"seconds"`
 	Repeated bool    `json:"repeated,omitempty"`
+	// UnfinishedShards are those that a restored cluster still waits for.
+	UnfinishedShards []uint32 `json:"unfinished_shards,omitempty"`
 }
 
 func newBackupResult(m *backup.Manifest, cluster string, began time.Time) backupResult {

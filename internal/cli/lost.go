@@ -15,6 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 )
 
+const lossParallel = 16
+
 func newLostCommand() *cobra.Command {
 	return group("lost", "List, restore or release keys that a recovery or a partial restore has lost",
 		newLostListCommand(), newLostRestoreCommand(), newLostReleaseCommand())
@@ -105,7 +107,7 @@ lacked. A request that depends on one of them fails, until it is restored or rel
 
 // addLossFlags gives cmd the flags that 'lost restore' and 'lost release' share.
 func addLossFlags(cmd *cobra.Command) (flags *copyFlags, confirm *bool) {
-	flags = addCopyFlags(cmd, restoreParallel, "how many ranges to work on at once")
+	flags = addCopyFlags(cmd, lossParallel, "how many ranges to work on at once")
 	addSpanFlags(cmd)
 	confirm = cmd.Flags().Bool("confirm", false, "make the change, which is otherwise only shown")
 	explicit(cmd.Flags(), "confirm")
@@ -172,9 +174,9 @@ type refillResult struct {
 
 func newLostRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore DIR",
+		Use:   "restore URL",
 		Short: "Put lost keys back from a backup, into the running cluster",
-		Long: `Put lost keys back as the backup in DIR has them: all of them, or those that the
+		Long: `Put lost keys back as the backup at URL has them: all of them, or those that the
 flags choose. They never read as absent meanwhile, and no other key changes.
 Writes that they had after the backup are gone. It is safe to repeat.
 
@@ -196,7 +198,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 			return err
 		}
 		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
-			return backup.Verify(cmd.Context(), args[0], opts.Parallel, p)
+			return backup.Verify(cmd.Context(), args[0], opts, p)
 		})
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)

@@ -9,8 +9,8 @@ func TestAURLIsNeverTakenForALocalPath(t *testing.T) {
 	serveKeys(t, 0)
 	t.Chdir(t.TempDir())
 	for _, args := range []string{
-		"backup s3://bucket/day", "backup s3:/bucket/day", "backup file:///backups/day", "backup git+ssh://host/day",
-		"restore s3://bucket/day", "restore --check gs://bucket/day",
+		"backup S3://bucket/day", "backup s3:/bucket/day", "backup file:///backups/day", "backup git+ssh://host/day",
+		"restore s3:/bucket/day", "lost restore gs://bucket/day", "restore --check gs://bucket/day",
 		"start --dir nfs://host/node", "lab up --nodes 5 --ranges 1 --dir s3://bucket/lab", "verify --dir s3://bucket/run",
 		"cert create-ca --ca s3://bucket/ca", "get k --certs s3://bucket/certs",
 		"init s3://bucket/layout", "init --file s3://bucket/layout", "txn s3://bucket/txn", "recover show s3://bucket/history",

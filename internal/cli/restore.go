@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -12,24 +11,29 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 )
 
-const restoreParallel = 16
-
 func newRestoreCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore DIR",
+		Use:   "restore URL",
 		Short: "Create a cluster from a backup",
-		Long: `Create a cluster from the backup in DIR, in place of init: start the nodes on
+		Long: `Create a cluster from the backup at URL, in place of init: start the nodes on
 empty directories first. The whole backup is checked before any node is asked
 anything. The cluster refuses clients until it has all of it. If the command
 stops, repeat it to go on. A cluster that exists already is never changed.
 
 Certificates stay revoked if the backup lists them, or if 'cert revoke' has saved
-them in the folder 'revoked' of --certs. Name other admins' folders with --revoked.`,
+them in the folder 'revoked' of --certs. Name other admins' folders with --revoked.
+
+To share the work among N machines, give each its own --shard. Each checks and
+loads only its share, and the last to finish opens the cluster.
+
+` + locationHelp,
 		Example: `  leasekeeper restore --addr 127.0.0.1:7001 /backups/monday
+  leasekeeper restore --addr 10.0.1.1:7001 --nodes 90 s3://books/monday --shard 0/8
   leasekeeper restore --check /backups/monday`,
 		Args: arguments(1, 1),
 	}
-	flags := addCopyFlags(cmd, restoreParallel, "how many ranges to copy at once")
+	flags := addCopyFlags(cmd, 0, parallelByNodes)
+	flags.addShard(cmd)
 	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
@@ -42,10 +46,9 @@ them in the folder 'revoked' of --certs. Name other admins' folders with --revok
 		if err != nil {
 			return err
 		}
-		opts.Parallel = cmp.Or(opts.Parallel, restoreParallel)
 		began := time.Now()
 		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
-			return backup.Verify(cmd.Context(), args[0], opts.Parallel, p)
+			return backup.Verify(cmd.Context(), args[0], opts, p)
 		})
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
@@ -54,9 +57,12 @@ them in the folder 'revoked' of --certs. Name other admins' folders with --revok
 		if *check {
 			result := newBackupResult(source.Manifest, source.Cluster, began)
 			return printResult(cmd, result, func(w io.Writer) {
-				if source.Lost() != nil {
+				switch {
+				case opts.Shard.Count > 1:
+					fmt.Fprintf(w, "share %v of %v is undamaged\n", opts.Shard, result)
+				case source.Lost() != nil:
 					fmt.Fprintf(w, "%v is undamaged\n", result)
-				} else {
+				default:
 					fmt.Fprintf(w, "%v is whole\n", result)
 				}
 			})
@@ -91,11 +97,14 @@ them in the folder 'revoked' of --certs. Name other admins' folders with --revok
 			return err
 		}
 		result := newBackupResult(source.Manifest, outcome.Cluster, began)
-		result.Repeated = outcome.Repeated
+		result.Repeated, result.UnfinishedShards = outcome.Repeated, outcome.Unfinished
 		return printResult(cmd, result, func(w io.Writer) {
-			if result.Repeated {
+			switch {
+			case result.Repeated:
 				fmt.Fprintf(w, "cluster %s was restored from this backup already, and was not changed\n", result.Cluster)
-			} else {
+			case len(outcome.Unfinished) > 0:
+				fmt.Fprintf(w, "loaded share %v of %v. Cluster %s opens once these shards have finished too: %v\n", opts.Shard, result, result.Cluster, outcome.Unfinished)
+			default:
 				fmt.Fprintf(w, "restored %v, as cluster %s\n", result, result.Cluster)
 				if source.Lost() != nil {
 					fmt.Fprintln(w, "The keys that the backup lacks are unavailable until 'leasekeeper lost restore' or 'leasekeeper lost release'.")

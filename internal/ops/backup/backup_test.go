@@ -50,6 +50,9 @@ func sameKeys(t *testing.T, got, want []*client.KeyValue) {
 	}
 }
 
+// checking is for backup.Verify, which needs no cluster.
+var checking = cluster{}.options()
+
 func (c cluster) options() backup.Options {
 	return backup.Options{Addrs: c.addrs, Timeout: 10 * time.Second, Patience: time.Minute, Parallel: 2}
 }
@@ -80,7 +83,7 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	fresh := startNodes(t, "east", "")
 	conn := must(rpc.Dial(fresh.addrs[0], nil))(t)
 	defer conn.Close()
-	source := must(backup.Verify(ctx, dir, 2, new(backup.Progress)))(t)
+	source := must(backup.Verify(ctx, dir, checking, new(backup.Progress)))(t)
 	must(admin.SendInit(ctx, api.NewAdminClient(conn), source.Layout().Proto()))(t)
 	brief, interrupt := context.WithCancel(ctx)
 	var progress backup.Progress

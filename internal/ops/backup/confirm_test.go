@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -97,12 +95,7 @@ func TestABackupTakesOnlyWhatASecondReplicaConfirms(t *testing.T) {
 			for _, n := range c.nodes {
 				m.sources = append(m.sources, &source{BackupClient: n})
 			}
-			file, err := os.Create(filepath.Join(t.TempDir(), "data"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer file.Close()
-			piece, err := in.copyRange(t.Context(), m, &dataFile{File: file}, newMeter(0, new(Progress)))
+			piece, err := in.copyRange(t.Context(), m, &dataFile{writer: new(memoryFile)}, newMeter(0, new(Progress)))
 			if c.fails != errors.Is(err, errPinsLost) || !c.fails && piece.Checksum != right.piece.Checksum {
 				t.Errorf("it took the copy with checksum %x, and the right one has %x: %v", piece.Checksum, right.piece.Checksum, err)
 			}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -22,10 +23,19 @@ import (
 // errPinsLost means that the instant can no longer be copied, but that a later one might be.
 var errPinsLost = errors.New("no node can send its pinned copy")
 
-// copyAll returns a piece for each of the instant's marks, with one worker for each file.
-func (in *instant) copyAll(ctx context.Context, files []*dataFile, meter meter) ([]Piece, error) {
+// copyAll returns a piece for each of the instant's marks, once they are all durable.
+func (in *instant) copyAll(ctx context.Context, set *fileSet, meter meter) (_ []Piece, err error) {
+	files := make([]*dataFile, in.opts.parallel(len(in.sources)))
+	for worker := range files {
+		if files[worker], err = set.create(); err != nil {
+			return nil, err
+		}
+	}
 	pieces := make([]Piece, len(in.marks))
-	err := spread(rpc.ForCluster(ctx, in.id), len(files), len(pieces), meter.progress, func(ctx context.Context, worker, i int) (err error) {
+	err = spread(rpc.ForCluster(ctx, in.id), len(files), len(pieces), meter.progress, func(ctx context.Context, worker, i int) (err error) {
+		if files[worker], err = set.withRoom(files[worker]); err != nil {
+			return err
+		}
 		m, to := in.marks[i], files[worker]
 		if pieces[i], err = in.copyRange(ctx, m, to, meter); err != nil {
 			return fmt.Errorf("copying range %d %v: %w", m.id, m.span, err)
@@ -33,7 +43,14 @@ func (in *instant) copyAll(ctx context.Context, files []*dataFile, meter meter) 
 		to.end += pieces[i].Bytes
 		return nil
 	})
-	return pieces, err
+	if err != nil {
+		return nil, err
+	}
+	var commits errgroup.Group
+	for _, f := range files {
+		commits.Go(f.writer.Commit)
+	}
+	return pieces, commits.Wait()
 }
 
 // copyRange tries the mark's sources until one has sent all of it, and another has confirmed that.
@@ -115,8 +132,9 @@ func (in *instant) finish(s *source, m *mark, size int64, err error) {
 
 // fetch writes the range at the end of the file, and checks it on the way.
 func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, meter meter) (Piece, error) {
-	// A write that is given up may land later, so only the end of the whole backup may give one up.
-	out := patientWriter{ctx, io.NewOffsetWriter(to, to.end), to.Name(), max(in.opts.Timeout, in.opts.Patience)}
+	if err := to.dropUnfinished(); err != nil {
+		return Piece{}, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &exportReader{timeout: in.opts.Timeout}
@@ -126,10 +144,10 @@ func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, 
 	var piece Piece
 	var err error
 	if r.stream, err = s.Export(ctx, &api.ExportRequest{Epoch: uint64(in.epoch), RangeId: uint64(m.id)}); err == nil {
-		piece, err = decodePiece(ctx, io.TeeReader(r, out), true, meter, func(*api.KeyValue) error { return nil })
+		piece, err = decodePiece(ctx, io.TeeReader(r, to), true, meter, func(*api.KeyValue) error { return nil })
 	}
-	switch {
-	case errors.Is(err, errHung):
+	switch _, local := errors.AsType[*fs.PathError](err); {
+	case local:
 		return Piece{}, err
 	case err != nil:
 		return Piece{}, cmp.Or(context.Cause(ctx), err)

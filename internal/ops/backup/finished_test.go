@@ -24,7 +24,7 @@ func TestWhichIDsABackupInFormat1MayHold(t *testing.T) {
 		if err := os.Chtimes(filepath.Join(dir, manifestName), c.modified, c.modified); err != nil {
 			t.Fatal(err)
 		}
-		if got := (&Manifest{Began: began}).finishedBy(dir); got.Before(c.want) || got.After(c.want.Add(batch.IDLifetime/2)) {
+		if got := (&Manifest{Began: began}).finishedBy(t.Context(), storeAt(t, dir)); got.Before(c.want) || got.After(c.want.Add(batch.IDLifetime/2)) {
 			t.Errorf("when %s: got %v, want %v", name, got, c.want)
 		}
 	}

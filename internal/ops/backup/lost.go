@@ -79,8 +79,11 @@ func (c *cluster) changeEach(ctx context.Context, spans []keys.Span, lost bool, 
 }
 
 // markLost keeps what the backup lacks from reading as absent.
-func (r restorer) markLost(ctx context.Context, m *Manifest) error {
-	if err := r.changeEach(ctx, m.Lost().Spans(), true, new(Progress)); err != nil {
+func (r restorer) markLost(ctx context.Context, v *Verified) error {
+	if len(v.share) == 0 {
+		return nil
+	}
+	if err := r.changeEach(ctx, v.Lost().Within(v.span()).Spans(), true, new(Progress)); err != nil {
 		return fmt.Errorf("marking as lost %w", err)
 	}
 	return nil
@@ -99,21 +102,21 @@ func Release(ctx context.Context, spans []keys.Span, opts Options, progress *Pro
 // Refill gives a running cluster the backup's copy of those keys in wanted that it has lost, and returns how
 // many it stored. It changes no other key, and is safe to repeat. Keys that the backup has lost too stay lost.
 func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, progress *Progress) (int64, error) {
-	r := restorer{newCluster(opts), v.dir, newMeter(opts.BytesPerSecond, progress)}
+	r := restorer{newCluster(opts), v.store, newMeter(opts.BytesPerSecond, progress)}
 	defer r.conns.Close()
 	if _, err := r.describe(ctx, &api.DescribeRequest{AllowCached: true}); err != nil {
 		return 0, err
 	}
 	wanted = v.Knows(wanted)
 	var needed []int
-	for i, p := range v.Pieces {
+	for i, p := range v.share {
 		if len(wanted.Overlapping(p.span())) > 0 {
 			needed = append(needed, i)
 		}
 	}
 	stored := make([]int64, len(needed))
 	err := spread(ctx, opts.Parallel, len(needed), progress, func(ctx context.Context, _, i int) (err error) {
-		p := v.Pieces[needed[i]]
+		p := v.share[needed[i]]
 		stored[i], err = r.refill(ctx, p, v.seals[needed[i]], wanted.Within(p.span()).Spans())
 		return err
 	})
@@ -151,7 +154,7 @@ func (r restorer) refill(ctx context.Context, p Piece, checked seal, spans []key
 		}
 		return err
 	}
-	err = p.read(ctx, r.dir, checked.match, r.meter, func(kv *api.KeyValue) error {
+	err = p.read(ctx, r.store, checked.match, r.meter, func(kv *api.KeyValue) error {
 		for !finished && !(keys.Span{End: rest.End}).Contains(kv.Key) {
 			if err := finishSpan(); err != nil {
 				return err

@@ -25,7 +25,7 @@ import (
 
 // withoutRange returns a copy of the backup in dir, as it would be if the range that starts at key had been down.
 func withoutRange(t *testing.T, dir, key string) string {
-	m := must(backup.Verify(t.Context(), dir, 2, new(backup.Progress)))(t).Manifest
+	m := must(backup.Verify(t.Context(), dir, checking, new(backup.Progress)))(t).Manifest
 	i := slices.IndexFunc(m.Pieces, func(p backup.Piece) bool { return string(p.Start) == key })
 	m.Missing = []backup.Gap{{Start: m.Pieces[i].Start, End: m.Pieces[i].End}}
 	m.Pieces = slices.Delete(m.Pieces, i, i+1)

@@ -1,4 +1,4 @@
-// Package backup copies a running cluster into a directory, and fills a new cluster
+// Package backup copies a running cluster into a directory or a bucket, and fills a new cluster
 // from one.
 //
 // A backup is the whole cluster at one instant during the command: if it has a write, it
@@ -9,36 +9,27 @@ package backup
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/json"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
 const (
-	// Every format from 1 on is read.
-	format       = 2
 	manifestName = "manifest"
-	// manifestHeader is its first line: the format, then the SHA-256 of the JSON after it.
-	manifestHeader = "leasekeeper backup %d %x\n"
 
 	// revisionGap puts a restored cluster's revisions also above those that the old one
 	// gave out after the backup, for 23 days of one range's 5,000 writes a second.
@@ -48,6 +39,8 @@ const (
 
 // ErrUnusable means that a directory is not a whole backup that this version reads.
 var ErrUnusable = errors.New("the backup cannot be restored")
+
+var errNoManifest = errors.New("has no manifest, so it is not a backup, or is one that never finished")
 
 // Manifest lists all that a backup holds.
 type Manifest struct {
@@ -78,6 +71,13 @@ type Revoked struct {
 	Key       []byte `json:"key"`
 	Name      string `json:"name"`
 	UnixMilli int64  `json:"unix_milli"`
+}
+
+func revokedFromProto(keys []*api.RevokedKey) (revoked []Revoked) {
+	for _, k := range keys {
+		revoked = append(revoked, Revoked{k.GetKey(), k.GetName(), k.GetUnixMilli()})
+	}
+	return revoked
 }
 
 func (m *Manifest) revokedKeys() (keys []*api.RevokedKey) {
@@ -121,8 +121,6 @@ func (g Gap) String() string {
 	}
 	return fmt.Sprintf("%v, ranges %s", g.span(), strings.Trim(fmt.Sprint(g.Ranges), "[]"))
 }
-
-func dataPath(dir string, file int) string { return filepath.Join(dir, fmt.Sprintf("data-%02d", file)) }
 
 // Size returns how many keys the backup has, and the size of its data files.
 func (m *Manifest) Size() (count, stored int64) {
@@ -176,43 +174,36 @@ func (m *Manifest) checkCoverage() error {
 }
 
 // save leaves nothing behind if it fails.
-func (m *Manifest) save(dir string) error {
-	body, err := json.Marshal(m)
-	if err := errors.Join(err, m.checkCoverage()); err != nil {
+func (m *Manifest) save(ctx context.Context, store objects.Store) error {
+	if err := m.checkCoverage(); err != nil {
 		return err
 	}
-	path := filepath.Join(dir, manifestName)
-	if err := disk.WriteFile(vfs.Default, path, append(fmt.Appendf(nil, manifestHeader, format, sha256.Sum256(body)), body...)); err != nil {
-		return errors.Join(err, os.RemoveAll(path+".tmp"), os.RemoveAll(path))
+	// An interruption would leave it unknown whether the backup was made.
+	ctx = context.WithoutCancel(ctx)
+	err := putDocument(ctx, store, manifestName, m)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		err = errors.Join(err, store.Remove(ctx, manifestName))
 	}
-	return nil
+	return err
 }
 
-func loadManifest(dir string) (*Manifest, error) {
-	content, err := os.ReadFile(filepath.Join(dir, manifestName))
+func loadManifest(ctx context.Context, store objects.Store) (*Manifest, error) {
+	content, err := objects.Get(ctx, store, manifestName)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s has no manifest, so it is not a backup, or is one that never finished", dir)
+		return nil, fmt.Errorf("%s %w", store.Path(""), errNoManifest)
 	} else if err != nil {
 		return nil, err
 	}
-	first, body, _ := bytes.Cut(content, []byte("\n"))
-	var version int
-	var sum []byte
-	if fields, _ := fmt.Sscanf(string(first), manifestHeader, &version, &sum); fields > 0 && (version < 1 || version > format) {
-		return nil, fmt.Errorf("it has format %d, and this version reads formats 1 to %d: run the version that wrote it", version, format)
-	}
-	if want := sha256.Sum256(body); !bytes.Equal(sum, want[:]) {
-		return nil, errors.New("its manifest is damaged")
-	}
 	m := new(Manifest)
-	if err := json.Unmarshal(body, m); err != nil {
-		return nil, fmt.Errorf("its manifest: %w", err)
+	version, err := decodeDocument(content, "its manifest", m)
+	if err != nil {
+		return nil, err
 	}
 	if version == 1 {
 		for i := range m.Pieces {
 			m.Pieces[i].Size = m.Pieces[i].Bytes
 		}
-		m.IDsBefore = m.finishedBy(dir).Add(batch.IDLifetime).UnixNano()
+		m.IDsBefore = m.finishedBy(ctx, store).Add(batch.IDLifetime).UnixNano()
 	}
 	if (version == 1) != m.Instant.IsZero() {
 		return nil, errors.New("its manifest is damaged")
@@ -222,10 +213,13 @@ func loadManifest(dir string) (*Manifest, error) {
 
 // finishedBy returns a time by which every range had been copied. The manifest is written last, and
 // copying it can only make it look newer, unless its time is lost altogether.
-func (m *Manifest) finishedBy(dir string) time.Time {
+func (m *Manifest) finishedBy(ctx context.Context, store objects.Store) time.Time {
 	now := time.Now()
-	if file, err := os.Stat(filepath.Join(dir, manifestName)); err == nil && file.ModTime().After(m.Began) && file.ModTime().Before(now) {
-		return file.ModTime()
+	entries, _ := store.List(ctx) // The present is a safe answer.
+	for _, e := range entries {
+		if e.Name == manifestName && e.Modified.After(m.Began) && e.Modified.Before(now) {
+			return e.Modified
+		}
 	}
 	return now
 }

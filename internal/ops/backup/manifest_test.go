@@ -49,15 +49,15 @@ func TestTheCheckRefusesABackupThatNoClusterCanBeMadeFrom(t *testing.T) {
 	if err := os.CopyFS(dir, os.DirFS("testdata/format-2")); err != nil {
 		t.Fatal(err)
 	}
-	m, err := loadManifest(dir)
+	m, err := loadManifest(t.Context(), storeAt(t, dir))
 	if err != nil {
 		t.Fatal(err)
 	}
 	m.Policies = append(m.Policies, placement.Policy{Prefix: []byte("a{1}/inside"), Regions: []string{"east"}})
-	if err := m.save(dir); err != nil {
+	if err := errors.Join(os.Remove(filepath.Join(dir, manifestName)), m.save(t.Context(), storeAt(t, dir))); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := Verify(t.Context(), dir, 2, new(Progress)); !errors.Is(err, ErrUnusable) || !errors.Is(err, placement.ErrInvalid) {
+	if _, err := Verify(t.Context(), dir, patient, new(Progress)); !errors.Is(err, ErrUnusable) || !errors.Is(err, placement.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
 // Options say which cluster to work with, and how hard.
@@ -22,14 +23,21 @@ type Options struct {
 	// Timeout is how long one node may be silent, and Patience how long one step may
 	// fail at every node.
 	Timeout, Patience time.Duration
-	// Parallel, up to MaxParallel, is how many ranges are worked on at once. Zero lets a
-	// backup choose by the number of nodes.
+	// Parallel, up to MaxParallel, is how many ranges are worked on at once. Zero
+	// chooses by the number of nodes.
 	Parallel int
 	// BytesPerSecond is for all of them together, and NodeBytesPerSecond is what a backup
 	// may read from each node. Both count bytes before compression. Zero is no limit.
 	BytesPerSecond, NodeBytesPerSecond int64
 	// Partial lets a backup leave out the ranges that are still down after Patience.
 	Partial bool
+	// Shard is this command's share of the work.
+	Shard Shard
+}
+
+// open returns the store at location, which is a directory or a bucket's URL.
+func (o Options) open(location string) (objects.Store, error) {
+	return objects.At(location, objects.Limits{Timeout: o.Timeout, MaxWait: o.Patience})
 }
 
 // MaxParallel bounds the ranges that one command works on at once, and so its memory.

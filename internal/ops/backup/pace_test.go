@@ -56,10 +56,7 @@ func TestEveryNodeSendsItsShareOfTheCopyAtOnce(t *testing.T) {
 		for range ranges {
 			in.marks = append(in.marks, &mark{sources: in.sources})
 		}
-		var files []*dataFile
-		for range defaultParallel(nodes) {
-			files = append(files, &dataFile{File: slowFile{}})
-		}
+		files := &fileSet{ctx: t.Context(), store: storeAt(t, t.TempDir())}
 		began := time.Now()
 		if _, err := in.copyAll(t.Context(), files, newMeter(0, new(Progress))); err != nil {
 			t.Fatal(err)

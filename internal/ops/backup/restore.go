@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
 const (
@@ -32,12 +33,15 @@ type Outcome struct {
 	Cluster string
 	// Repeated means that the cluster was already whole, and was left alone.
 	Repeated bool
+	// Unfinished lists the shards that the cluster still waits for. The last of them opens it.
+	Unfinished []uint32
 }
 
 // Restore fills a cluster that was created with v.Layout, and opens it to clients.
+// With shards it loads v's share, and opens the cluster only if the others have finished.
 // It goes on from wherever an earlier call stopped, and changes no other cluster.
 func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress) (Outcome, error) {
-	r := restorer{newCluster(opts), v.dir, newMeter(opts.BytesPerSecond, progress)}
+	r := restorer{newCluster(opts), v.store, newMeter(opts.BytesPerSecond, progress)}
 	defer r.conns.Close()
 	about, err := r.describe(ctx, &api.DescribeRequest{})
 	switch {
@@ -49,28 +53,34 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 	default:
 		return Outcome{}, fmt.Errorf("cluster %s exists already, and was not changed. A restore makes a new cluster: start nodes on empty directories, and do not run init", r.id)
 	}
-	if about.Restoring {
-		if err := r.fill(ctx, v.Manifest, v.seals); err != nil {
-			return Outcome{}, fmt.Errorf("%w\nThe cluster refuses clients until the restore is finished: repeat the command to go on from here", err)
-		}
+	outcome := Outcome{Cluster: r.id, Repeated: !about.Restoring}
+	if outcome.Repeated {
+		return outcome, nil
 	}
-	return Outcome{Cluster: r.id, Repeated: !about.Restoring}, nil
+	r.opts.Parallel = opts.parallel(len(about.Members))
+	if err = r.fill(ctx, v); err == nil {
+		outcome.Unfinished, err = r.finish(ctx, v)
+	}
+	if err != nil {
+		return Outcome{}, fmt.Errorf("%w\nThe cluster refuses clients until the restore is finished: repeat the command to go on from here", err)
+	}
+	return outcome, nil
 }
 
 type restorer struct {
 	*cluster
-	dir   string
+	store objects.Store
 	meter meter
 }
 
-func (r restorer) fill(ctx context.Context, m *Manifest, seals []seal) error {
-	pieces := m.Pieces
+func (r restorer) fill(ctx context.Context, v *Verified) error {
+	pieces, seals := v.share, v.seals
 	places, err := r.places(ctx)
 	if err != nil {
 		return err
 	}
 	room := semaphore.NewWeighted(int64(r.opts.Parallel) * loadBytes)
-	err = spread(ctx, r.opts.Parallel*smallPerPlace, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
+	return spread(ctx, r.opts.Parallel*smallPerPlace, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
 		p, share := pieces[i], min(pieces[i].Size, loadBytes)
 		if err := room.Acquire(ctx, share); err != nil {
 			return err
@@ -82,17 +92,29 @@ func (r restorer) fill(ctx context.Context, m *Manifest, seals []seal) error {
 		}
 		return nil
 	})
-	if err != nil {
-		return err
+}
+
+// finish opens the cluster to clients, or returns the shards that have yet to load their shares.
+func (r restorer) finish(ctx context.Context, v *Verified) (unfinished []uint32, err error) {
+	// The gaps are marked after a shard's own keys have been loaded, and before the cluster can open.
+	if err := r.markLost(ctx, v); err != nil {
+		return nil, err
 	}
-	if err := r.markLost(ctx, m); err != nil {
-		return err
+	if v.shard.count() > 1 {
+		req := &api.FinishShardRequest{Index: uint32(v.shard.Index), Count: uint32(v.shard.Count), Revoked: v.revokedKeys()}
+		resp, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishShard, req)
+		if err != nil {
+			return nil, fmt.Errorf("recording that shard %v has finished, which nodes of 0.2 cannot do: %w", v.shard, err)
+		}
+		if len(resp.Unfinished) > 0 {
+			return resp.Unfinished, nil
+		}
 	}
-	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true, Revoked: m.revokedKeys()}); err != nil {
-		return fmt.Errorf("opening the cluster to clients: %w", err)
+	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true, Revoked: v.revokedKeys()}); err != nil {
+		return nil, fmt.Errorf("opening the cluster to clients: %w", err)
 	}
 	r.announce(ctx)
-	return nil
+	return nil, nil
 }
 
 // load sends one batch at a time, so the keys that a range has are always the first
@@ -111,7 +133,7 @@ func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(in
 		return err
 	}
 	var parts [][]byte
-	err = p.read(ctx, r.dir, checked.match, r.meter, func(kv *api.KeyValue) error {
+	err = p.read(ctx, r.store, checked.match, r.meter, func(kv *api.KeyValue) error {
 		if len(kv.Key) == 0 {
 			parts = append(parts, slices.Clone(kv.Value))
 			return nil

@@ -41,8 +41,8 @@ type blockReader struct {
 	err error
 }
 
-func newBlockReader(from *io.SectionReader, inspect inspector) *blockReader {
-	return &blockReader{from: from, inspect: inspect, block: make([]byte, min(max(from.Size(), 1), blockBytes))}
+func newBlockReader(from io.Reader, size int64, inspect inspector) *blockReader {
+	return &blockReader{from: from, inspect: inspect, block: make([]byte, min(max(size, 1), blockBytes))}
 }
 
 func (r *blockReader) Read(p []byte) (int, error) {

@@ -36,7 +36,7 @@ func TestARestoreLoadsOnlyWhatItChecked(t *testing.T) {
 	mirror, latest := filepath.Join(t.TempDir(), "mirror"), filepath.Join(t.TempDir(), "latest")
 	check(t, os.CopyFS(mirror, os.DirFS(monday)))
 	check(t, os.Symlink(monday, latest))
-	mirrored, linked := must(backup.Verify(ctx, mirror, 2, new(backup.Progress)))(t), must(backup.Verify(ctx, latest, 2, new(backup.Progress)))(t)
+	mirrored, linked := must(backup.Verify(ctx, mirror, checking, new(backup.Progress)))(t), must(backup.Verify(ctx, latest, checking, new(backup.Progress)))(t)
 	check(t, os.WriteFile(filepath.Join(mirror, "data-00"), must(os.ReadFile(filepath.Join(tuesday, "data-00")))(t), 0o600))
 	check(t, os.Remove(latest))
 	check(t, os.Symlink(tuesday, latest))

@@ -65,7 +65,7 @@ func damageEachByte(t *testing.T, from string) {
 	dir := filepath.Join(t.TempDir(), "copy")
 	check(t, os.CopyFS(dir, os.DirFS(from)))
 	verify := func() error {
-		_, err := backup.Verify(t.Context(), dir, 2, new(backup.Progress))
+		_, err := backup.Verify(t.Context(), dir, checking, new(backup.Progress))
 		return err
 	}
 	for _, path := range must(filepath.Glob(filepath.Join(dir, "*")))(t) {

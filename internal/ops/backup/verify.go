@@ -1,46 +1,52 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"reflect"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
-// Verified is a backup whose every byte has been read and found right.
+// Verified is a backup, of which every byte in one shard's share has been read and found right.
 type Verified struct {
 	*Manifest
-	// dir has no symbolic link in it, since one such as "latest" may come to name another backup.
-	dir string
-	// seals has one for each of Pieces.
+	store objects.Store
+	shard Shard
+	// share has the shard's pieces, and seals has one for each of those.
+	share []Piece
 	seals []seal
 }
 
-// Verify reads all of the backup in dir, and checks that a cluster can be made from it. Unless
-// ctx has ended, its error is ErrUnusable.
-func Verify(ctx context.Context, dir string, parallel int, progress *Progress) (*Verified, error) {
-	v, err := verify(ctx, dir, parallel, progress)
-	if err != nil && ctx.Err() == nil {
-		err = fmt.Errorf("%w: %w", ErrUnusable, err)
+// Verify reads the backup at location, or the share of opts.Shard, and checks that a cluster can be
+// made from it. Unless ctx has ended, its error is ErrUnusable.
+func Verify(ctx context.Context, location string, opts Options, progress *Progress) (*Verified, error) {
+	store, err := opts.open(location)
+	if err != nil {
+		return nil, unusable(ctx, err)
 	}
-	return v, err
+	v, err := verify(ctx, store, opts, progress)
+	return v, unusable(ctx, err)
 }
 
-func verify(ctx context.Context, dir string, parallel int, progress *Progress) (*Verified, error) {
-	// If this fails, loadManifest says why.
-	if resolved, err := filepath.EvalSymlinks(dir); err == nil {
-		dir = resolved
+func unusable(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
-	m, err := loadManifest(dir)
+	return err
+}
+
+func verify(ctx context.Context, store objects.Store, opts Options, progress *Progress) (*Verified, error) {
+	m, err := loadManifest(ctx, store)
 	if err != nil {
 		return nil, err
 	}
@@ -48,9 +54,10 @@ func verify(ctx context.Context, dir string, parallel int, progress *Progress) (
 	if err := cmp.Or(layout.Check(), admin.CheckInit(layout.Proto())); err != nil {
 		return nil, err
 	}
-	v, unpaced := &Verified{m, dir, make([]seal, len(m.Pieces))}, newMeter(0, progress)
-	err = spread(ctx, parallel, len(m.Pieces), progress, func(ctx context.Context, _, i int) error {
-		return m.Pieces[i].read(ctx, dir, v.seals[i].record, unpaced, func(*api.KeyValue) error { return nil })
+	share := opts.Shard.share(m.Pieces)
+	v, unpaced := &Verified{Manifest: m, store: store, shard: opts.Shard, share: share, seals: make([]seal, len(share))}, newMeter(0, progress)
+	err = spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(share), progress, func(ctx context.Context, _, i int) error {
+		return share[i].read(ctx, store, v.seals[i].record, unpaced, func(*api.KeyValue) error { return nil })
 	})
 	if err != nil {
 		return nil, err
@@ -58,24 +65,38 @@ func verify(ctx context.Context, dir string, parallel int, progress *Progress) (
 	return v, nil
 }
 
+// span returns the keys of a share that has any pieces. The spans of all the shards cover every key
+// once, since a gap goes with the piece before it, or else with the first.
+func (v *Verified) span() (span keys.Span) {
+	first := slices.IndexFunc(v.Pieces, func(p Piece) bool { return bytes.Equal(p.Start, v.share[0].Start) })
+	if first > 0 {
+		span.Start = v.Pieces[first].Start
+	}
+	if next := first + len(v.share); next < len(v.Pieces) {
+		span.End = v.Pieces[next].Start
+	}
+	return span
+}
+
 func (p Piece) span() keys.Span { return keys.Span{Start: p.Start, End: p.End} }
 
 // read shows visit the piece's keys, as state.ReadExport does, from blocks that have passed inspect.
-func (p Piece) read(ctx context.Context, dir string, inspect inspector, meter meter, visit func(*api.KeyValue) error) error {
-	f, err := os.Open(dataPath(dir, p.File))
+func (p Piece) read(ctx context.Context, store objects.Store, inspect inspector, meter meter, visit func(*api.KeyValue) error) error {
+	path := store.Path(dataName(p.File))
+	f, err := store.Open(ctx, dataName(p.File), p.Offset, p.Bytes)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	found, err := decodePiece(ctx, newBlockReader(io.NewSectionReader(f, p.Offset, p.Bytes), inspect), p.Compressed, meter, visit)
+	found, err := decodePiece(ctx, newBlockReader(f, p.Bytes, inspect), p.Compressed, meter, visit)
 	found.File, found.Offset = p.File, p.Offset
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF):
-		return fmt.Errorf("%s is cut short or damaged, in range %v", f.Name(), p.span())
+		return fmt.Errorf("%s is cut short or damaged, in range %v", path, p.span())
 	case errors.Is(err, state.ErrCorrupt) || errors.Is(err, state.ErrFormat) || errors.Is(err, errChanged):
-		return fmt.Errorf("%s, in range %v: %w", f.Name(), p.span(), err)
+		return fmt.Errorf("%s, in range %v: %w", path, p.span(), err)
 	case err == nil && !reflect.DeepEqual(found, p):
-		return fmt.Errorf("%s does not have the manifest's copy of range %v: is it from another backup?", f.Name(), p.span())
+		return fmt.Errorf("%s does not have the manifest's copy of range %v: is it from another backup?", path, p.span())
 	}
 	return err
 }

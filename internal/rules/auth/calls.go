@@ -45,7 +45,7 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.Upgrade": {Query: {"Status"}, Command: {"Finalize"}},
 	"leasekeeper.v1.Backup": {
 		Query:       {"Describe", "Identify", "ListPins", "ListUnmarked", "LastLoaded"},
-		Command:     {"FinishRestore"},
+		Command:     {"FinishShard", "FinishRestore"},
 		Step:        {"Hold", "Resume", "Release", "Export", "Checksum"},
 		WritingStep: {"Load", "ChangeLoss"},
 	},
