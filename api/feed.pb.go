@@ -926,7 +926,7 @@ var File_leasekeeper_v1_feed_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x1dleasekeeper/v1/recovery.proto\"\xb7\x01\n" +
+	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\xb7\x01\n" +
 	"\vFeedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -1067,7 +1067,7 @@ func file_leasekeeper_v1_feed_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_batch_proto_init()
-	file_leasekeeper_v1_recovery_proto_init()
+	file_leasekeeper_v1_kv_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
