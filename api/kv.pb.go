@@ -612,7 +612,10 @@ type Request struct {
 	WantEpochSpan bool `protobuf:"varint,96,opt,name=want_epoch_span,json=wantEpochSpan,proto3" json:"want_epoch_span,omitempty"`
 	// Set by a node on a small request that others wait for. It needs no room in a window,
 	// runs first, and is not refused for load. What a client puts here is ignored.
-	Urgent        bool `protobuf:"varint,70,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	Urgent bool `protobuf:"varint,70,opt,name=urgent,proto3" json:"urgent,omitempty"`
+	// How long the caller had already waited when this attempt was sent, or 0. It is used only in
+	// the node's log of slow requests.
+	WaitedMillis  uint32 `protobuf:"varint,135,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +753,13 @@ func (x *Request) GetUrgent() bool {
 		return x.Urgent
 	}
 	return false
+}
+
+func (x *Request) GetWaitedMillis() uint32 {
+	if x != nil {
+		return x.WaitedMillis
+	}
+	return 0
 }
 
 type RequestID struct {
@@ -1840,7 +1850,7 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x06R\amachine\"\x9b\x04\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\"\xc1\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +
@@ -1858,7 +1868,8 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x182 \x01(\x04R\rrecoveryEpoch\x12<\n" +
 	"\fproved_epoch\x18_ \x01(\v2\x19.leasekeeper.v1.EpochSpanR\vprovedEpoch\x12&\n" +
 	"\x0fwant_epoch_span\x18` \x01(\bR\rwantEpochSpan\x12\x16\n" +
-	"\x06urgent\x18F \x01(\bR\x06urgent\"@\n" +
+	"\x06urgent\x18F \x01(\bR\x06urgent\x12$\n" +
+	"\rwaited_millis\x18\x87\x01 \x01(\rR\fwaitedMillis\"@\n" +
 	"\tRequestID\x12\x1d\n" +
 	"\n" +
 	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\x12\x14\n" +

@@ -292,6 +292,13 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitedMillis != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMillis))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.WantEpochSpan {
 		i--
 		if m.WantEpochSpan {
@@ -1475,6 +1482,9 @@ func (m *Request) SizeVT() (n int) {
 	}
 	if m.WantEpochSpan {
 		n += 3
+	}
+	if m.WaitedMillis != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WaitedMillis))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2742,6 +2752,25 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WantEpochSpan = bool(v != 0)
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMillis", wireType)
+			}
+			m.WaitedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6056,6 +6085,25 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WantEpochSpan = bool(v != 0)
+		case 135:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitedMillis", wireType)
+			}
+			m.WaitedMillis = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitedMillis |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -24,6 +24,10 @@ const (
 // largeRequest is the size from which a request is long before it has run.
 const largeRequest = 32 << 10
 
+func (k class) String() string {
+	return [classes]string{"system", "read", "write", "long_read", "long_write"}[k]
+}
+
 func (k class) long() bool { return k >= longRead }
 
 func (k class) writes() bool { return k == write || k == longWrite }

@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -49,6 +50,9 @@ func (cl *Client) Now() clock.Mono { return cl.controller.now() }
 func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Refusal {
 	size := req.SizeVT()
 	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
+	if !req.Background {
+		t.times = times{arrived: now, sender: time.Duration(req.WaitedMillis) * time.Millisecond}
+	}
 	c := cl.controller
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -33,11 +33,12 @@ type Config struct {
 
 // Controller is safe for concurrent use.
 type Controller struct {
-	clock   clock.Clock
-	memory  memory
-	windows windows
-	// refusals, delays and slices only rise.
-	refusals, delays, slices atomic.Uint64
+	clock    clock.Clock
+	memory   memory
+	windows  windows
+	refusals refusalCounts
+	// delays and slices only rise.
+	delays, slices atomic.Uint64
 
 	// mu guards the rest, and every Client and Ticket. It is never held while a Job runs.
 	mu      sync.Mutex
@@ -46,6 +47,7 @@ type Controller struct {
 	backlog Backlog
 	results results
 	pool    workerPool
+	slow    slowLog
 }
 
 // New returns a controller, which starts goroutines only when it is given work.
@@ -78,9 +80,6 @@ func (c *Controller) Close() {
 	}
 	c.dispatch()
 }
-
-// Refusals counts the requests that have been refused for load.
-func (c *Controller) Refusals() uint64 { return c.refusals.Load() }
 
 // Delays counts the quick requests that have queued for 100 ms or more. Callers that keep their
 // windows are seldom refused, so this is how an overload shows.

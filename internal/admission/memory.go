@@ -131,7 +131,7 @@ func (cl *Client) Gather(bytes int) bool {
 	// One such result always has room, however small the budget.
 	alone := cl.unread.Load()+clientUnread > cl.controller.memory.unread.Load()
 	if !alone && !cl.controller.memory.roomForLong() {
-		cl.controller.CountRefusal()
+		cl.controller.CountRefusal(NoRoomForResponse)
 		return false
 	}
 	cl.gathers.Store(true)

@@ -193,6 +193,7 @@ func (c *Controller) tick() {
 	w.signalAll()
 	var expired []*Ticket
 	if now.Sub(w.expiredAt) >= expireEvery-helpAfter {
+		c.noteLimits(now)
 		w.expiredAt, expired = now, c.queues.expire(now)
 	}
 	k, startable := c.choose()
@@ -204,11 +205,7 @@ func (c *Controller) tick() {
 	}
 	c.mu.Unlock()
 	for _, t := range expired {
-		if t.class.long() {
-			t.job.Refuse(longWaitedTooLong)
-		} else {
-			t.job.Refuse(waitedTooLong)
-		}
+		t.job.Refuse(t.expiry())
 	}
 }
 

@@ -26,6 +26,9 @@ type flow struct {
 	// next is the following flow in its ring, while inRing.
 	next   *flow
 	inRing bool
+	// limit is the last to have held it back, at limitedAt.
+	limit     Limit
+	limitedAt clock.Mono
 }
 
 // ring has the flows of one class that are waiting for a turn. A flow that is held back for
@@ -159,6 +162,7 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 	q := &c.queues
 	f := q.rings[k].pop()
 	t := q.remove(f)
+	t.endWait(f, now)
 	switch k {
 	case read, write:
 		q.writeFirst, t.delayed = k == read, now.Sub(t.since) > longQueue
@@ -188,6 +192,7 @@ func (q *queues) expire(now clock.Mono) (expired []*Ticket) {
 			cl.flows[k].dropWhile(func(t *Ticket) bool {
 				late := now.Sub(t.since) > maxWait
 				if late {
+					t.endWait(&cl.flows[k], now)
 					expired = append(expired, q.left(t))
 				}
 				return late

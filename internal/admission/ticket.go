@@ -55,6 +55,7 @@ type Ticket struct {
 
 	// since is when it was queued, or when a write started.
 	since clock.Mono
+	times times
 	next  *Ticket
 }
 
@@ -181,6 +182,7 @@ func (t *Ticket) requeue(k, turn class) {
 	now := c.now()
 	c.mu.Lock()
 	t.occupy(0, 0)
+	t.endParking(now)
 	gone := t.client.gone.Load()
 	if !gone {
 		t.caller.held[t.class] -= t.size
@@ -207,9 +209,10 @@ func (t *Ticket) finish(cost int64) {
 	defer c.mu.Unlock()
 	c.memory.requests -= t.size
 	t.caller.held[t.class] -= t.size
+	now := c.gate.roundAt // which is recent enough, and saves reading the clock
+	c.slow.note(t, now)
 	t.stand(uncounted)
 	cl.callers.leave(t.caller)
-	now := c.gate.roundAt // which is recent enough, and saves reading the clock
 	cl.answers.Add(1, max(now, t.since))
 	if t.window > 0 {
 		// A write that was refused or redirected says nothing of how long replication takes.

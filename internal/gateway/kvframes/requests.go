@@ -97,6 +97,8 @@ func (a *arena) decodeRequest(data []byte) {
 			r.After = int64(f.number)
 		case 50:
 			r.RecoveryEpoch = f.number
+		case 135:
+			r.WaitedMillis = uint32(f.number)
 		default:
 			a.failed = true
 		}

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"sync"
 	"time"
@@ -25,6 +26,8 @@ const (
 	// A node's requests come from its busy clients once in a round of this length, and
 	// are spread over every other node.
 	nodeFrameGap = 2 * time.Millisecond
+	// A request that has waited for less does not say so, which keeps the usual one short.
+	waitWorthTelling = 50 * time.Millisecond
 )
 
 func (r *Router) enqueue(dest *destination, a *attempt) {
@@ -212,6 +215,9 @@ func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sampl
 	for _, a := range dest.queue {
 		if !dest.settled(a) {
 			a.sent = true
+			if waited := now.Mono.Sub(a.call.started); waited >= waitWorthTelling {
+				a.req.WaitedMillis = uint32(min(waited.Milliseconds(), math.MaxUint32))
+			}
 			if !a.call.shape.Writes {
 				a.req.Stamp = stamp
 			}

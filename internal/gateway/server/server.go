@@ -233,7 +233,7 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 	}
 	defer s.streams.Add(-1)
 	if s.streams.Add(1) > maxStreams {
-		s.controller.CountRefusal()
+		s.controller.CountRefusal(admission.TooManyStreams)
 		return rpc.AtLimit(maxStreams, "streams")
 	}
 	ctx, stop := context.WithCancelCause(stream.Context())
@@ -318,8 +318,8 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	}
 	if !s.cfg.System {
 		if err := s.locating.Await(ctx); err != nil {
-			if _, refused := errors.AsType[*admission.Refusal](err); refused {
-				s.controller.CountRefusal()
+			if why, refused := errors.AsType[*admission.Refusal](err); refused {
+				s.controller.CountRefusal(why)
 			}
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}

@@ -98,6 +98,7 @@ func (j *job) finish(resp *api.Response, storeIsDone bool) {
 		resp = s.controller.DropResult(j.req.Id != nil)
 		size = resp.SizeVT()
 	}
+	j.ticket.Describe(resp)
 	s.mu.Lock()
 	s.requests--
 	s.respond(j.req, resp, size)

@@ -15,6 +15,7 @@ var (
 	handoverDesc  = describe("lease_handover_seconds", "Gaps in a planned move that ended with this node serving.", "class")
 	takeoverDesc  = describe("lease_takeover_step_seconds", "Parts of the gaps after a failure, for the ranges that this node took over.", "step")
 	refusedDesc   = describe("lease_refused_moves_total", "Times that a lease was due to move and stayed, for its target's sake.", "reason")
+	refusalsDesc  = describe("refused_requests_total", "Requests refused for load, by the limit that refused them.", "reason")
 	syncDesc      = describe("log_sync_seconds", "Writes and syncs of the Raft log.")
 	requestDesc   = describe("request_seconds", "Requests served as holder, estimated from a sample.", "kind")
 	stageDesc     = describe("request_stage_seconds", "Parts of requests' time, estimated from a sample.", "stage")
@@ -36,6 +37,9 @@ func collectPromises(out chan<- prometheus.Metric, s *stats.Status, t *stats.Tim
 	}
 	out <- prometheus.MustNewConstMetric(refusedDesc, prometheus.CounterValue, float64(s.RefusedLagging), "lagging")
 	out <- prometheus.MustNewConstMetric(refusedDesc, prometheus.CounterValue, float64(s.RefusedUnfit), "unfit")
+	for reason, count := range s.Refusals {
+		out <- prometheus.MustNewConstMetric(refusalsDesc, prometheus.CounterValue, float64(count), reason)
+	}
 	for step := range measure.Steps {
 		histogram(takeoverDesc, &t.TakeoverSteps[step], step.String())
 	}

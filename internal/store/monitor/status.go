@@ -25,7 +25,8 @@ func (s *Service) PublishStatus() {
 		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Driver: s.loop.Driver.Counts(), Gaps: s.replicas.SumGaps(),
 	}
 	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()
-	status.Delays = s.loop.Admission.Delays()
+	status.Delays, status.Refusals = s.loop.Admission.Delays(), s.loop.Admission.RefusalsByReason()
+	s.loop.Admission.LogSlowRequests(s.loop.Logger, now)
 	s.lifecycle.Describe(status)
 	s.repairer.Describe(status)
 	status.Version = s.loop.Version.Active()

@@ -67,6 +67,9 @@ type Status struct {
 
 	Sizes Sizes
 
+	// Refusals divides Overloads by reason.
+	Refusals map[string]uint64
+
 	Peers []PeerStatus
 	Counters
 	Driver driver.Counts
