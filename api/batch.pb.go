@@ -214,10 +214,10 @@ func (Verb) EnumDescriptor() ([]byte, []int) {
 //
 // A key is never empty. A span that ends at or before its start has no keys.
 //
-// A batch that can write may use the store's clock, which is the time in Unix
+// A batch may use the store's clock, which is the time in Unix
 // milliseconds at which the leaseholder runs it. Each use replaces a constant, so
-// give your own clock's reading there. That constant stands in a batch that only
-// reads, and on a node of release 0.2.
+// give your own clock's reading there. That constant stands on a node of release 0.2.
+// A commuting part's conditions take the time at which it votes.
 type Batch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Conditions []*Condition           `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
@@ -1258,9 +1258,11 @@ func (x *LostSpan) GetEnd() []byte {
 }
 
 type Get struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	KeySplices    []*Splice              `protobuf:"bytes,2,rep,name=key_splices,json=keySplices,proto3" json:"key_splices,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Key        []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	KeySplices []*Splice              `protobuf:"bytes,2,rep,name=key_splices,json=keySplices,proto3" json:"key_splices,omitempty"`
+	// Also return the store's clock, as the result's number. A node of release 0.2 returns 0.
+	WithClock     bool `protobuf:"varint,170,opt,name=with_clock,json=withClock,proto3" json:"with_clock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1307,6 +1309,13 @@ func (x *Get) GetKeySplices() []*Splice {
 		return x.KeySplices
 	}
 	return nil
+}
+
+func (x *Get) GetWithClock() bool {
+	if x != nil {
+		return x.WithClock
+	}
+	return false
 }
 
 type Scan struct {
@@ -1971,7 +1980,7 @@ type OpResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What a Get or Scan found, or what a write replaced if it asked.
 	Kvs []*KeyValue `protobuf:"bytes,1,rep,name=kvs,proto3" json:"kvs,omitempty"`
-	// An Add's result, the keys deleted, or a Scan's count.
+	// An Add's result, the keys deleted, a Scan's count, or the clock that a Get asked for.
 	Number int64 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Set when a Scan or DeleteRange stopped early: the start of the rest, or
 	// for a reverse Scan its end.
@@ -2383,11 +2392,13 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\"2\n" +
 	"\bLostSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"P\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"p\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x127\n" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
-	"keySplices\"\xec\x01\n" +
+	"keySplices\x12\x1e\n" +
+	"\n" +
+	"with_clock\x18\xaa\x01 \x01(\bR\twithClock\"\xec\x01\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +

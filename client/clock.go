@@ -2,12 +2,20 @@ package client
 
 import "time"
 
-// A batch that can write may use the store's clock, which is the time at which the leaseholder
+// A batch may use the store's clock, which is the time at which the leaseholder
 // runs it. Each use also takes the caller's own time. That stands in for the store's clock
-// in a batch that only reads, and on a node of release 0.2.
+// on a node of release 0.2. A commuting part's conditions take the time at which it votes.
 
 // ClockDigits is how many bytes of a value PutWithClock replaces.
 const ClockDigits = 13
+
+// GetWithClock is Get, whose result also has the store's clock as its Number, in Unix milliseconds.
+// A node of release 0.2 gives 0.
+func GetWithClock(key string) Op {
+	op := Get(key)
+	op.p.GetGet().WithClock = true
+	return op
+}
 
 // IsNow is Is, with the store's clock as the constant. The clock counts whole units since 1970,
 // and a unit is a whole number of milliseconds up to 49 days.

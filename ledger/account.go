@@ -111,16 +111,12 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
-	h, found, err := l.readHead(ctx, m, client.Get(m.keys().of(currencyKey)))
-	if err == nil && h.openHolds > 0 {
-		if err = l.releaseExpired(ctx, m); err == nil {
-			h, found, err = l.readHead(ctx, m, client.Get(m.keys().of(currencyKey)))
-		}
+	account, hadExpired, err := l.readAccount(ctx, m)
+	if hadExpired && l.transactor != nil {
+		// A capture that voted in time may still be under way. A read that does not overtake waits for it.
+		account, _, err = (&Ledger{kv: l.transactor, now: l.now}).readAccount(ctx, m)
 	}
-	if err != nil {
-		return Account{}, err
-	}
-	return m.accountOf(h, found[0])
+	return account, err
 }
 
 func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) {

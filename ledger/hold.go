@@ -129,9 +129,6 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 		return nil, err
 	}
 	s.legs[payer].capturing = &storedHold{id: holdID}
-	if err := l.releaseExpired(ctx, m); err != nil {
-		return nil, err
-	}
 	return s.run(ctx, true)
 }
 

@@ -16,13 +16,10 @@ import (
 const (
 	// openHolds has "AMOUNT EXPIRES". A capture cannot delete, so it leaves an amount of 0 for a moment.
 	openHolds = "}/hold/" // + ID
-	// dueHolds has the amounts in the order in which the holds expire.
+	// dueHolds has the amounts in the order in which the holds expire. A capture leaves 0 there too.
 	dueHolds = "}/due/" // + EXPIRES + ID
 
 	holdAmountField, holdExpiresField, holdFields = 0, 1, 2
-
-	// expiredPerBatch holds take 10 of a batch's 1,024 operations each.
-	expiredPerBatch = 100
 )
 
 // A hold's first answer and its end must be remembered for good. Each is stored like a refused post, which also
@@ -101,43 +98,6 @@ func (k keys) deleteHold(h storedHold) []client.Op {
 func (k keys) endHold(h storedHold, end HoldState) []client.Op {
 	free := client.Batch{If: []client.Condition{k.stillOpen(h)}, Then: append(k.release(h, end), k.funds(availableField).Add(h.amount))}
 	return slices.Concat([]client.Op{client.Nested(free)}, k.deleteHold(h))
-}
-
-// releaseExpired ends m's holds whose time is up. Every call whose answer could depend on such a hold does
-// this first, so nothing has to run on a timer. The store's clock decides: a caller whose own is fast ends no hold early.
-func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
-	k, now := m.keys(), l.now()
-	overdue := client.Span{Start: k.of(dueHolds), End: k.due(now.UnixMilli(), "")}
-	for {
-		page, err := l.kv.Scan(ctx, overdue, client.ScanOptions{MaxKeys: expiredPerBatch})
-		if err != nil || len(page.KeyValues) == 0 {
-			return err
-		}
-		var each []client.Op
-		for _, kv := range page.KeyValues {
-			h, err := m.parseDue(kv)
-			if err != nil {
-				return err
-			}
-			expired := k.hold(h.id, holdExpiresField).IsNow(client.Less, time.Millisecond, now)
-			each = append(each, client.Nested(client.Batch{If: []client.Condition{expired}, Then: k.endHold(h, HoldExpired)}))
-		}
-		result, err := l.kv.Do(ctx, client.Batch{Then: each})
-		if err != nil || len(each) < expiredPerBatch || !result.Ops[len(each)-1].Batch.Succeeded {
-			return err
-		}
-	}
-}
-
-func (m Merchant) parseDue(kv *client.KeyValue) (storedHold, error) {
-	name := m.keys().nameIn(dueHolds, kv.Key)
-	digits := min(len(name), client.ClockDigits)
-	expires, timeErr := strconv.ParseInt(name[:digits], 10, 64)
-	amount, amountErr := strconv.ParseInt(string(kv.Value), 10, 64)
-	if timeErr != nil || amountErr != nil || amount <= 0 || m.keys().due(expires, name[digits:]) != string(kv.Key) {
-		return storedHold{}, m.damaged("%q is not a hold", kv.Key)
-	}
-	return storedHold{name[digits:], amount, expires}, nil
 }
 
 // findHold returns a hold's state, or ErrNoHold.

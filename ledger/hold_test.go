@@ -159,10 +159,15 @@ func (s market) step(m Merchant, call func(l *Ledger, stop func()) error) *stepp
 	stop := func() { p.waiting <- true; <-p.goOn }
 	l := s.ledger(func(req *api.Request) {
 		// A capture's last request, which only deletes, may come after the call has returned.
-		if encoded, _ := req.MarshalVT(); strings.Contains(string(encoded), m.String()) && req.Batch.ThenOps[0].GetDelete() == nil {
+		// A call that has seen the hold ended then looks up records that cannot change, so their order does not matter.
+		encoded, _ := req.MarshalVT()
+		looksUp := strings.Contains(string(encoded), m.keys().of(checkedKey))
+		if strings.Contains(string(encoded), m.String()) && req.Batch.ThenOps[0].GetDelete() == nil && !looksUp {
 			stop()
 		}
 	})
+	// With a clock that is fast, a call needs no second read when the store's clock jumps, which keeps the orders few.
+	l.now = func() time.Time { return time.Unix(0, s.stopped.Load()).Add(time.Hour) }
 	go func() { p.err = call(l, stop); p.waiting <- false }()
 	p.running = <-p.waiting
 	return p

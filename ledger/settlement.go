@@ -172,6 +172,9 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 func (s *settlement) read(ctx context.Context, g *leg) error {
 	gets := []client.Op{client.Get(g.id(liveIDs, g.ID)), client.Get(g.of(currencyKey))}
 	if g.capturing != nil {
+		if err := s.l.releaseExpired(ctx, g.m); err != nil {
+			return err
+		}
 		gets = append(gets, client.Get(g.id(openHolds, g.capturing.id)))
 	}
 	h, found, err := s.l.readHead(ctx, g.m, gets...)
@@ -342,8 +345,8 @@ func (g *leg) part() client.Part {
 	}
 	var freed int64
 	if held := g.capturing; held != nil && held.amount > 0 {
-		freed, b.If = held.amount, append(b.If, g.stillOpen(*held))
-		b.Then = append(b.Then, client.Put(g.id(openHolds, held.id), fmt.Appendf(nil, "0 %d", held.expires)))
+		freed, b.If = held.amount, append(b.If, g.stillOpen(*held), g.unexpired(*held, g.now))
+		b.Then = append(b.Then, client.Put(g.id(openHolds, held.id), fmt.Appendf(nil, "0 %d", held.expires)), client.Put(g.due(held.expires, held.id), []byte("0")))
 		b.Then = append(b.Then, g.release(*held, HoldCaptured)...)
 	}
 	if g.holding {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -30,7 +31,7 @@ type oneRange struct {
 	desc   *ranges.Descriptor
 	// intercept sees each write first, and may refuse it.
 	intercept atomic.Pointer[func(*api.Request) (refuse bool)]
-	// stopped, unless it is 0, is the time of every write in Unix nanoseconds.
+	// stopped, unless it is 0, is the time of every request in Unix nanoseconds.
 	stopped atomic.Int64
 
 	mu     sync.Mutex
@@ -98,7 +99,7 @@ func (s *oneRange) run(req *api.Request) (*api.Response, error) {
 	}
 	if !shape.Writes {
 		// The engine has no record of the range, and so no revision, until its first write.
-		resp, err := s.engine.Read(&api.Request{Batch: req.Batch}, s.desc)
+		resp, err := s.engine.ReadPaced(&api.Request{Batch: req.Batch}, s.desc, nil, cmp.Or(clock.Wall(s.stopped.Load()), s.Now()), nil)
 		if err == nil && req.WantRevision {
 			resp.Revision = s.state.Revision
 		}

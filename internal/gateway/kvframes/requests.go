@@ -191,6 +191,8 @@ func (a *arena) decodeGet(get *api.Get, data []byte) {
 			get.Key = f.bytes
 		case -2:
 			a.decodeSplice(a.splices.addTo(&get.KeySplices), f.bytes)
+		case 170:
+			get.WithClock = f.number != 0
 		default:
 			a.failed = true
 		}

@@ -15,10 +15,19 @@ const (
 
 // clockOr returns the clock in the given unit if the batch asks for it and has one, and otherwise constant.
 func (e *Evaluator) clockOr(unit uint32, constant int64) int64 {
-	if unit == 0 || e.UnixMilli <= 0 {
+	return clockOr(e.UnixMilli, unit, constant)
+}
+
+func clockOr(unixMilli int64, unit uint32, constant int64) int64 {
+	if unit == 0 || unixMilli <= 0 {
 		return constant
 	}
-	return min(e.UnixMilli, maxClock) / int64(unit)
+	return min(unixMilli, maxClock) / int64(unit)
+}
+
+// FixClock turns a condition on the clock into one on the given reading, and leaves any other as it is.
+func FixClock(c *api.Condition, unixMilli int64) {
+	c.Number, c.ClockUnit = clockOr(unixMilli, c.ClockUnit, c.Number), 0
 }
 
 // withClock writes the clock into a put's value, which has been spliced already.

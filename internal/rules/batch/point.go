@@ -12,6 +12,9 @@ func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult
 	if err != nil {
 		return err
 	}
+	if get.WithClock && e.Rules != Format1 {
+		out.Number = e.clockOr(1, 0)
+	}
 	return e.results.report(out, found)
 }
 

@@ -147,8 +147,8 @@ func testsOwnRevision(ops []*api.Op, written bool) bool {
 }
 
 func checkCommuting(p *api.Part) error {
-	if p.Otherwise || slices.ContainsFunc(p.Batch.Conditions, func(c *api.Condition) bool { return len(c.End) > 0 || c.ClockUnit != 0 }) {
-		return errors.New("a commuting part tests only single keys against constants, and needs all its conditions to hold")
+	if p.Otherwise || slices.ContainsFunc(p.Batch.Conditions, func(c *api.Condition) bool { return len(c.End) > 0 }) {
+		return errors.New("a commuting part tests only single keys, and needs all its conditions to hold")
 	}
 	for i, op := range p.Batch.ThenOps {
 		put := op.GetPut()

@@ -90,7 +90,7 @@ func (r *modelRange) Recall() (txn.Memory, error) {
 }
 
 func (r *modelRange) evaluate(b *api.Batch) (*api.Response, *batch.Evaluator) {
-	resp, e := new(api.Response), new(batch.Evaluator)
+	resp, e := new(api.Response), &batch.Evaluator{UnixMilli: r.holder.Now}
 	check(e.Run(b, r, keys.Span{}, 1, resp))
 	return resp, e
 }

@@ -20,6 +20,10 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 	if data, err := s.MarshalVT(); err != nil || kept.UnmarshalVT(data) != nil {
 		panic(fmt.Sprintf("transaction %v: a step cannot be copied", s.id))
 	}
+	// A condition on the clock keeps the present reading, since a later one could fail a part that has voted yes.
+	for _, c := range kept.Part.Batch.Conditions {
+		batch.FixClock(c, s.Now)
+	}
 	r := &Record{
 		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
 		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part, footprint: footprintOf(kept.Part),

@@ -41,6 +41,8 @@ type Holder struct {
 	// Time is the timestamp of the step's entry.
 	Time  clock.Timestamp
 	Epoch ranges.RecoveryEpoch
+	// Now is the store's clock, as the step's batch will read it, in Unix milliseconds.
+	Now int64
 	// Mark is the time before which a restore or a recovery has left out request IDs.
 	Mark clock.Wall
 }

@@ -42,7 +42,7 @@ func TestThePacerIsToldWhatAReadHoldsBesidesItsResult(t *testing.T) {
 		"conditions":    {&api.Batch{Conditions: conditions}, values - 1},
 	} {
 		pacer := new(stopAt)
-		resp, err := e.ReadPaced(&api.Request{Batch: c.batch}, &ranges.Descriptor{ID: 1}, nil, pacer)
+		resp, err := e.ReadPaced(&api.Request{Batch: c.batch}, &ranges.Descriptor{ID: 1}, nil, 0, pacer)
 		if err != nil || resp.Error != nil || pacer.last.Held/sliceBytes != c.holds {
 			t.Errorf("%s held %d values, not %d, and returned %v, %v", name, pacer.last.Held/sliceBytes, c.holds, resp.GetError(), err)
 		}

@@ -51,7 +51,7 @@ func TestScanOverDeletedKeysIsMeteredAndThenSwept(t *testing.T) {
 	scan := func(reverse bool, limit int) (admission.Work, error) {
 		op := &api.Op_Scan{Scan: &api.Scan{Start: []byte("q/"), End: []byte("q0"), Reverse: reverse, MaxKeys: 1}}
 		pacer := &stopAt{limit: limit}
-		_, err := e.ReadPaced(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: op}}}}, &ranges.Descriptor{ID: 1}, nil, pacer)
+		_, err := e.ReadPaced(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: op}}}}, &ranges.Descriptor{ID: 1}, nil, 0, pacer)
 		return pacer.last, err
 	}
 

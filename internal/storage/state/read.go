@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -29,11 +30,12 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 // Read runs a request that does not write, at one instant and within desc's span.
 // The error is for disk failures only. It knows of no lost keys, so it must not answer a client.
 func (e *Engine) Read(req *api.Request, desc *ranges.Descriptor) (*api.Response, error) {
-	return e.ReadPaced(req, desc, nil, nil)
+	return e.ReadPaced(req, desc, nil, 0, nil)
 }
 
 // ReadPaced is Read for a range that has lost the given keys, under a pacer whose error it may also return.
-func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys.Set, pacer Pacer) (*api.Response, error) {
+// now is the store's clock, or zero for none.
+func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys.Set, now clock.Wall, pacer Pacer) (*api.Response, error) {
 	shape, refusal := shapeFor(req, desc)
 	if refusal != nil {
 		return &api.Response{Error: refusal}, nil
@@ -45,6 +47,7 @@ func (e *Engine) ReadPaced(req *api.Request, desc *ranges.Descriptor, lost *keys
 	defer readers.Put(r)
 	r.view.spent.start(pacer, &r.evaluator)
 	defer r.view.spent.stop(&e.sweeps)
+	r.evaluator.UnixMilli = now.UnixMilli()
 	resp := new(api.Response)
 	var err error
 	r.counts, r.era = &e.counts, e.rows.spans().era
@@ -113,7 +116,6 @@ func (r *reader) read(req *api.Request, desc *ranges.Descriptor, lost *keys.Set,
 		resp.Revision = st.Revision
 	}
 	defer r.evaluator.Keep()
-	r.evaluator.UnixMilli = 0
 	run := func(b *api.Batch) error { return r.evaluator.Run(b, batch.Guard(&r.view, lost), desc.Span, 0, resp) }
 	if scan := loneCount(req.Batch); scan != nil && req.WantRevision {
 		return r.counts.scan(scan, rangeVersion{desc.ID, desc.Generation, resp.Revision, r.era}, resp, run)

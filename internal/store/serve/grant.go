@@ -116,7 +116,7 @@ func (s *Server) read(q *Request) bool {
 	}
 	locks := shared.Locks.Load()
 	resp, err := locks.Read(q.Request, q.Shape, func() (*api.Response, error) {
-		return s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, q.Ticket)
+		return s.loop.Engine.ReadPaced(q.Request, before.Desc, before.Lost, s.Now(), q.Ticket)
 	})
 	s.Counts.ReadsFinished.Add(1)
 	if s.interrupted(q, err) {

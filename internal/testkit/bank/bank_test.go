@@ -44,7 +44,7 @@ func oneRange(t *testing.T, planted bug) client.Requester {
 		if err == nil && shape.Writes {
 			resp, err = statetest.Write(engine, &at, req, clock.Wall(time.Now().UnixNano()))
 		} else if err == nil {
-			resp, err = engine.Read(req, at.Desc)
+			resp, err = engine.ReadPaced(req, at.Desc, nil, clock.Wall(time.Now().UnixNano()), nil)
 		}
 		if err != nil {
 			return &api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}}
