@@ -44,6 +44,8 @@ type Ledger struct {
 	pause time.Duration
 	// now is time.Now, except in tests.
 	now func() time.Time
+	// serial means that a transfer reads its accounts one after another.
+	serial bool
 }
 
 // New returns a ledger on kv, which the caller still closes. Transfers need kv to be a client.Transactor.
@@ -60,6 +62,14 @@ func New(kv client.Requester) *Ledger {
 		kv: kv, transactor: transactor, pause: purgePause, now: time.Now,
 		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
 	}
+}
+
+// NewDeterministic is New for a simulation. The ledger's own clock is now, and a transfer makes its requests
+// one at a time, in a fixed order. Archiving, lists and PostAll still use goroutines and real time.
+func NewDeterministic(kv client.Requester, now func() time.Time) *Ledger {
+	l := New(kv)
+	l.now, l.serial = now, true
+	return l
 }
 
 // Balance returns the sum of m's entries, which is 0 if there are none.

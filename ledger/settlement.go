@@ -152,6 +152,9 @@ func (s *settlement) checkSums() error {
 // findAnswers looks for the answers that are still missing, in the archives and, if asked to read them, in the accounts.
 func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 	var looks errgroup.Group
+	if s.l.serial {
+		looks.SetLimit(1)
+	}
 	for _, g := range s.unanswered() {
 		looks.Go(func() error {
 			if read {

@@ -20,6 +20,7 @@ const (
 	byEpochs     = "./rules/txn -run Rebuilt"
 	byLocks      = "./store/participant"
 	bySimulation = "./testkit/sim -run Scripts/txn -script-seeds 3"
+	byLedgers    = "./testkit/sim -run Scripts/ledger -script-seeds 6"
 )
 
 var plantedBugs = []struct{ name, file, right, wrong, caught string }{
@@ -47,6 +48,11 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a split's right half forgets its parts", "rules/replica/apply.go", "half.Born = s.Head", "half.Born, half.Parts = s.Head, 0", bySimulation},
 	{"no holder finishes a transaction", "store/participant/set.go", "w.due != unset && w.due <= now", "false", bySimulation},
 	{"a commit is sent without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", bySimulation},
+	{"a transfer commits without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byLedgers},
+	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byLedgers},
+	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", byLedgers},
+	{"a capture does not test its hold", "../ledger/settlement.go", ", g.stillOpen(*held), g.unexpired(*held, g.now))", ")", byLedgers},
+	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "If: []client.Condition{k.stillOpen(h)}, ", "", byLedgers},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {

@@ -8,11 +8,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -54,15 +53,23 @@ type Config struct {
 	Rate float64
 	// Seed also names the accounts, so banks that share a cluster need different ones.
 	Seed uint64
+
+	// The rest is for the simulation. Scheduler is that of real time unless it is set.
+	Scheduler Scheduler
+	// Beside, if it is set, replaces Regions. It returns a merchant's key group without the last brace.
+	Beside      func(merchant int) string
+	NoArchiving bool
 }
 
 // Bank is some accounts, and all that has been asked of them.
 type Bank struct {
-	books []Books
+	books     []Books
+	scheduler Scheduler
+	archives  bool
 	// accounts has a list for each of currencies.
-	accounts [][]ledger.Merchant
-	stop     context.CancelFunc
-	callers  sync.WaitGroup
+	accounts     [][]ledger.Merchant
+	stop         context.CancelFunc
+	awaitCallers func()
 
 	// mu guards these, and the answers of the calls.
 	mu     sync.Mutex
@@ -83,36 +90,55 @@ type Report struct {
 
 // Start opens the accounts, and moves money between them until Stop. Each call goes to any one of books.
 func Start(ctx context.Context, cfg Config, books ...Books) (*Bank, error) {
-	b, dice := &Bank{books: books, accounts: make([][]ledger.Merchant, len(currencies))}, rand.New(rand.NewPCG(cfg.Seed, 0))
-	var opening errgroup.Group
+	b, dice := &Bank{books: books, scheduler: cfg.Scheduler, archives: !cfg.NoArchiving}, rand.New(rand.NewPCG(cfg.Seed, 0))
+	if b.scheduler == nil {
+		b.scheduler = goroutines{}
+	}
+	b.accounts = make([][]ledger.Merchant, len(currencies))
 	for i := range len(currencies) * accountsPerCurrency {
 		// Like those of package workload, an account's keys sort just after a merchant's.
-		near, currency := dice.IntN(cfg.Merchants), i%len(currencies)
-		m := ledger.Merchant{Region: fmt.Sprintf("%s/{%08d~bank%x", cfg.Regions[near*len(cfg.Regions)/cfg.Merchants], near, cfg.Seed), Number: uint32(i)}
-		b.accounts[currency] = append(b.accounts[currency], m)
-		opening.Go(func() error {
-			_, err := books[0].Open(ctx, m, currencies[currency])
-			return err
-		})
+		m := ledger.Merchant{Region: fmt.Sprintf("%s~bank%x", cfg.beside(dice.IntN(cfg.Merchants)), cfg.Seed), Number: uint32(i)}
+		b.accounts[i%len(currencies)] = append(b.accounts[i%len(currencies)], m)
 	}
-	if err := opening.Wait(); err != nil {
+	err := each(b.scheduler, b.Accounts(), func(m ledger.Merchant) error {
+		_, err := books[0].Open(ctx, m, currencies[int(m.Number)%len(currencies)])
+		return err
+	})
+	if err != nil {
 		return nil, fmt.Errorf("opening the bank's accounts: %w", err)
 	}
 	var open context.Context
 	open, b.stop = context.WithCancel(ctx)
-	b.callers.Go(func() {
-		for n := 0; pause(open, time.Duration(dice.ExpFloat64()/cfg.Rate*float64(time.Second))); n++ {
+	b.awaitCallers = b.scheduler.Go(func() {
+		var visits []func()
+		for n := 0; b.scheduler.Sleep(open, time.Duration(dice.ExpFloat64()/cfg.Rate*float64(time.Second))); n++ {
 			c := &customer{Bank: b, id: strconv.Itoa(n), dice: rand.New(rand.NewPCG(cfg.Seed, uint64(n)+1))}
-			b.callers.Go(func() { c.visit(ctx) })
+			visits = append(visits, b.scheduler.Go(func() { c.visit(ctx) }))
+		}
+		for _, wait := range visits {
+			wait()
 		}
 	})
 	return b, nil
 }
 
-// Stop waits for the calls that have begun.
+func (cfg Config) beside(merchant int) string {
+	if cfg.Beside != nil {
+		return cfg.Beside(merchant)
+	}
+	return fmt.Sprintf("%s/{%08d", cfg.Regions[merchant*len(cfg.Regions)/cfg.Merchants], merchant)
+}
+
+// Accounts returns those of every currency.
+func (b *Bank) Accounts() []ledger.Merchant { return slices.Concat(b.accounts...) }
+
+// Close lets no more calls begin.
+func (b *Bank) Close() { b.stop() }
+
+// Stop is Close, and also waits for the calls that have begun.
 func (b *Bank) Stop() {
-	b.stop()
-	b.callers.Wait()
+	b.Close()
+	b.awaitCallers()
 }
 
 // Report is complete once Settle has returned.
@@ -120,13 +146,4 @@ func (b *Bank) Report() Report {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.report
-}
-
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
 }

@@ -45,7 +45,7 @@ func BenchmarkFeeAccount(b *testing.B) {
 			near := slices.Index(regions, region)*block + rand.IntN(block)
 			accounts = append(accounts, ledger.Merchant{Region: fmt.Sprintf("%s/{%08d~%s%x", region, near, role, name), Number: uint32(i)})
 		}
-		must(each(accounts, func(m ledger.Merchant) error { _, err := books.Open(ctx, m, "EUR"); return err }))
+		must(each(goroutines{}, accounts, func(m ledger.Merchant) error { _, err := books.Open(ctx, m, "EUR"); return err }))
 		return accounts
 	}
 	payers, payees, fees := open("east", "payer", 2000), open(*benchPayee, "payee", 2000), open("east", "fees", 1)[0]

@@ -23,6 +23,8 @@ type call struct {
 	answered time.Time
 	refusal  error
 	receipts []ledger.Receipt
+	// mended means that the call was repeated with no floors after a recovery.
+	mended bool
 }
 
 func (c *call) done() bool { return c != nil && !c.answered.IsZero() && c.refusal == nil }
@@ -82,7 +84,7 @@ func oneOf(kinds []error, err error) error {
 
 // try makes a call once, and records its answer. It returns an error only if there was none.
 func (b *Bank) try(ctx context.Context, books Books, c *call, timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := b.scheduler.WithTimeout(ctx, timeout)
 	defer cancel()
 	began := time.Now()
 	receipts, err := c.do(ctx, books)

@@ -3,7 +3,6 @@ package bank
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/ledger"
@@ -24,7 +23,7 @@ func (c *customer) visit(ctx context.Context) {
 	currency := c.dice.IntN(len(currencies))
 	t := ledger.Transfer{ID: c.id, Legs: c.payment(c.accounts[currency]), Data: []byte("for " + c.id)}
 	switch choice := c.dice.IntN(100); {
-	case choice < 2:
+	case choice < 2 && c.archives:
 		_, _ = c.books[0].Archive(ctx, t.Legs[len(t.Legs)-1].Merchant, 3) // One that fails half way must do no harm either.
 	case choice < 50 && t.Legs[0].Merchant.Number < accountsPerCurrency:
 		c.reserve(ctx, t) // The other half of the accounts never has a hold, and so keeps the simpler form.
@@ -59,32 +58,30 @@ func (c *customer) reserve(ctx context.Context, t ledger.Transfer) {
 	m, asked := t.Legs[0].Merchant, ledger.Hold{ID: c.id, Amount: c.dice.Int64N(10) - t.Legs[0].Amount, For: c.upTo(2 * holdTime), Floor: t.Legs[0].Floor}
 	t.Legs[0].Floor = nil
 	h := c.addHold(m, asked)
-	if c.send(ctx, h.placing); !c.succeeded(h.placing) || !pause(ctx, c.upTo(holdTime)) {
+	if c.send(ctx, h.placing); !c.succeeded(h.placing) || !c.scheduler.Sleep(ctx, c.upTo(holdTime)) {
 		return
 	}
-	var racing sync.WaitGroup
 	if c.dice.IntN(2) == 0 {
 		other := &customer{Bank: c.Bank, dice: rand.New(rand.NewPCG(c.dice.Uint64(), 0))}
-		racing.Go(func() { other.send(ctx, c.add(h.void)) })
+		awaitVoid := c.scheduler.Go(func() { other.send(ctx, c.add(h.void)) })
+		defer awaitVoid()
 	}
 	if c.dice.IntN(4) > 0 {
 		h.capture = c.add(captureCall(m, asked.ID, t))
 		c.send(ctx, h.capture)
 	}
-	racing.Wait()
 }
 
 // send makes a call. One in ten is abandoned early, and another is made twice at once.
 func (c *customer) send(ctx context.Context, call *call) {
 	first, second := c.books[c.dice.IntN(len(c.books))], c.books[c.dice.IntN(len(c.books))]
-	var copies sync.WaitGroup
-	defer copies.Wait()
 	switch c.dice.IntN(10) {
 	case 0:
 		_ = c.try(ctx, first, call, c.upTo(hastyTimeout)) // Settle finds out what became of it.
 		return
 	case 1:
-		copies.Go(func() { _ = c.try(ctx, second, call, Timeout) })
+		awaitCopy := c.scheduler.Go(func() { _ = c.try(ctx, second, call, Timeout) })
+		defer awaitCopy()
 	}
 	began := time.Now()
 	err := c.try(ctx, first, call, Timeout)

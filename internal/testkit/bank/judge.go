@@ -8,8 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -21,18 +19,6 @@ func broken(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
 }
 
-// callsAtOnce is how many calls Settle repeats together.
-const callsAtOnce = 128
-
-func each[T any](items []T, do func(T) error) error {
-	var all errgroup.Group
-	all.SetLimit(callsAtOnce)
-	for _, item := range items {
-		all.Go(func() error { return do(item) })
-	}
-	return all.Wait()
-}
-
 // Settle follows Stop, once the cluster is whole. It repeats every call, so that all have an answer, voids
 // the holds that are left, and then runs Check. kv must not overtake.
 func (b *Bank) Settle(ctx context.Context, kv client.Requester, books Books) error {
@@ -40,10 +26,10 @@ func (b *Bank) Settle(ctx context.Context, kv client.Requester, books Books) err
 	if err := b.checkUnlocked(ctx, kv); err != nil {
 		return err
 	}
-	err := each(b.calls, func(c *call) error { return b.try(ctx, books, c, Timeout) })
+	err := each(b.scheduler, b.calls, func(c *call) error { return b.try(ctx, books, c, Timeout) })
 	placed := slices.DeleteFunc(slices.Clone(b.holds), func(h *hold) bool { return !h.placing.done() })
 	if err == nil {
-		err = each(placed, func(h *hold) error { return b.try(ctx, books, h.void, Timeout) })
+		err = each(b.scheduler, placed, func(h *hold) error { return b.try(ctx, books, h.void, Timeout) })
 	}
 	if err = cmp.Or(b.wrong, err); err != nil {
 		return err
@@ -79,9 +65,9 @@ func (b *Bank) count(placed []*hold) error {
 
 // checkUnlocked makes a read of each account that waits for every transaction there.
 func (b *Bank) checkUnlocked(ctx context.Context, kv client.Requester) error {
-	reading, cancel := context.WithTimeout(ctx, Timeout)
+	reading, cancel := b.scheduler.WithTimeout(ctx, Timeout)
 	defer cancel()
-	return each(slices.Concat(b.accounts...), func(m ledger.Merchant) error {
+	return each(b.scheduler, b.Accounts(), func(m ledger.Merchant) error {
 		if _, err := kv.Get(reading, m.String()); !errors.Is(err, client.ErrNotFound) {
 			return cmp.Or(ctx.Err(), broken("%s stays locked: %v", m.Name(), err))
 		}
@@ -90,7 +76,7 @@ func (b *Bank) checkUnlocked(ctx context.Context, kv client.Requester) error {
 }
 
 func (b *Bank) checkNothingHeld(ctx context.Context, books Books) error {
-	return each(slices.Concat(b.accounts...), func(m ledger.Merchant) error {
+	return each(b.scheduler, b.Accounts(), func(m ledger.Merchant) error {
 		account, err := books.Account(ctx, m)
 		if account.Held != 0 {
 			return broken("every hold has ended, and %s still has %d held", m.Name(), account.Held)
@@ -103,20 +89,7 @@ func (b *Bank) checkNothingHeld(ctx context.Context, books Books) error {
 // those that were acknowledged before the given time must be there. So it also suits a cluster that has been restored
 // from a backup which began then. No caller may be using the cluster, and kv must not overtake.
 func (b *Bank) Check(ctx context.Context, kv client.Requester, books Books, asOf time.Time) error {
-	if err := b.checkUnlocked(ctx, kv); err != nil {
-		return err
-	}
-	accounts, entries := slices.Concat(b.accounts...), entriesByID{}
-	for _, m := range accounts {
-		entries[m] = map[string]ledger.Entry{}
-	}
-	err := each(accounts, func(m ledger.Merchant) error {
-		_, err := books.Audit(ctx, m, func(e ledger.Entry) { entries[m][e.ID] = e })
-		if _, damaged := errors.AsType[*ledger.DamageError](err); damaged {
-			return broken("%v", err)
-		}
-		return err
-	})
+	entries, err := b.readEntries(ctx, kv, books)
 	if err != nil {
 		return err
 	}
@@ -136,6 +109,25 @@ func (b *Bank) Check(ctx context.Context, kv client.Requester, books Books, asOf
 	return nil
 }
 
+// readEntries reconciles every account, once no transaction is open in any.
+func (b *Bank) readEntries(ctx context.Context, kv client.Requester, books Books) (entriesByID, error) {
+	if err := b.checkUnlocked(ctx, kv); err != nil {
+		return nil, err
+	}
+	accounts, entries := b.Accounts(), entriesByID{}
+	for _, m := range accounts {
+		entries[m] = map[string]ledger.Entry{}
+	}
+	err := each(b.scheduler, accounts, func(m ledger.Merchant) error {
+		_, err := books.Audit(ctx, m, func(e ledger.Entry) { entries[m][e.ID] = e })
+		if _, damaged := errors.AsType[*ledger.DamageError](err); damaged {
+			return broken("%v", err)
+		}
+		return err
+	})
+	return entries, err
+}
+
 type entriesByID map[ledger.Merchant]map[string]ledger.Entry
 
 // take removes a call's entries, and judges them. Since each call's legs add up to zero, so does all that it takes.
@@ -150,7 +142,7 @@ func (entries entriesByID) take(c *call, asOf time.Time) error {
 		switch posted++; {
 		case e.Amount != leg.Amount || !slices.Equal(e.Data, t.Data):
 			return broken("%s asked for %d in %s, and posted %d with the data %q", c.name, leg.Amount, leg.Merchant.Name(), e.Amount, e.Data)
-		case e.Balance < floor:
+		case e.Balance < floor && !c.mended:
 			return broken("%s left %s at %d, below its floor of %d", c.name, leg.Merchant.Name(), e.Balance, floor)
 		case acknowledged && c.receipts[i] != ledger.Receipt{Seq: e.Seq, Balance: e.Balance}:
 			return broken("%s has the receipt %+v, but is entry %d of %s, with a balance of %d", c.name, c.receipts[i], e.Seq, leg.Merchant.Name(), e.Balance)

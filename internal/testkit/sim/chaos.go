@@ -52,6 +52,9 @@ func (w *world) rage(length time.Duration) {
 	if w.chance(0.5) {
 		w.bank.stragglers = true
 		w.bank.begin(pick(w, 3, 10, 25), pick(w, 3, 8, 20))
+	} else if w.layout.version != version.V2 && w.chance(0.5) {
+		w.bank.stragglers = true
+		w.ledgers.begin(pick(w, 2, 5, 10))
 	}
 	w.advance(length)
 	c.over = true

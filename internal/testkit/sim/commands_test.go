@@ -72,6 +72,8 @@ var commands = map[string]func(s *script, args []string){
 	// unlocked within=TIME reads the others, and says whether all have answered by then.
 	"pay":      (*script).pay,
 	"unlocked": (*script).unlocked,
+	// ledger N starts that many transfers and holds a second, through package ledger.
+	"ledger": func(s *script, args []string) { s.ledgers.begin(number(args[0])) },
 	// bank N sets the random transactions and other operations on accounts a second.
 	"bank": func(s *script, args []string) { s.bank.begin(number(args[0]), 6) },
 	// get GROUP and put GROUP VALUE retry, unless at=NODE makes one attempt there.

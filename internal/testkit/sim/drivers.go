@@ -1,9 +1,7 @@
 package sim
 
 import (
-	"bytes"
 	"log/slog"
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -60,7 +58,7 @@ func (w *world) route(req *api.Request, region int, patience time.Duration, gone
 	must(err)
 	encoded, err := req.MarshalVT()
 	must(err)
-	g := group(slices.IndexFunc(groupNames[:], func(name []byte) bool { return bytes.HasPrefix(shape.Key, name) }))
+	g := groupAtOrBefore(shape.Key)
 	r := &routed{world: w, encoded: encoded, group: g, region: region, deadline: w.now + patience, gone: gone, done: done}
 	if holder := w.leases.latest[g].holder; holder != nil {
 		r.try(holder.node)

@@ -154,6 +154,7 @@ func (c *consumer) read(g group) (_ []*api.KeyValue, served bool) {
 		return nil, false
 	}
 	span := keys.GroupSpan(groupNames[g])
+	span.End = keys.Prefix(span.End).End // The ledger's accounts come just after a group.
 	var kvs []*api.KeyValue
 	for span.Start != nil {
 		resp, err := p.engine.Read(&api.Request{Batch: scan(span.Start, span.End)}, desc)

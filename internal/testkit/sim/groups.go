@@ -49,6 +49,11 @@ var groupNames = func() (names [allGroups][]byte) {
 	return names
 }()
 
+// groupAtOrBefore returns the user group whose range has key.
+func groupAtOrBefore(key []byte) group {
+	return group(sort.Search(int(userGroups), func(g int) bool { return bytes.Compare(groupNames[g], key) > 0 }) - 1)
+}
+
 func (g group) String() string { return string(groupNames[g]) }
 
 func (g group) key(name string) []byte { return append(bytes.Clone(groupNames[g]), name...) }

@@ -27,6 +27,7 @@ type Tally struct {
 	Operations, UnknownOutcomes             uint64
 	Transactions, Aborts, Adoptions         uint64
 	FeedChanges, FeedsJudged, FeedGaps      uint64
+	Transfers, Captures, Voids, Expiries    uint64
 	Acquisitions, Moves, Splits             uint64
 	MembershipSteps, Snapshots, Checkpoints uint64
 
@@ -51,6 +52,10 @@ func (t *Tally) Add(other Tally) {
 	t.UnknownOutcomes += other.UnknownOutcomes
 	t.Acquisitions += other.Acquisitions
 	t.Transactions += other.Transactions
+	t.Transfers += other.Transfers
+	t.Captures += other.Captures
+	t.Voids += other.Voids
+	t.Expiries += other.Expiries
 	t.Aborts += other.Aborts
 	t.Adoptions += other.Adoptions
 	t.FeedChanges += other.FeedChanges

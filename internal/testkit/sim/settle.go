@@ -25,6 +25,7 @@ func (w *world) ease() {
 	w.note(0, "faults ease")
 	w.clients.end()
 	w.bank.end()
+	w.ledgers.end()
 	w.heal()
 	w.operator.idle = false
 	w.gaps.begin(0)
@@ -120,6 +121,7 @@ func (w *world) settle() {
 	w.insist(eased+homeLimit-w.now, w.awayFromHome)
 	w.insist(repairLimit, w.unrepaired)
 	w.insist(repairLimit, w.untidy)
+	w.ledgers.judge()
 	w.insist(repairLimit, w.bank.unfinished)
 	// Followers hear of the last write's commit with the next renewal.
 	w.insist(userLimit, w.diverged)
