@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/verify"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -74,5 +75,14 @@ func TestRepeatedTransfersPostOnlyTheLegsThatARecoveryLost(t *testing.T) {
 	payAll("missed")
 	if each, sum := balances(); sum != 0 || slices.ContainsFunc(each[1:], func(balance int64) bool { return balance != 2 }) {
 		t.Errorf("after the repeats, the balances are %v", each)
+	}
+}
+
+func TestTransfersAndHoldsThatAreOpenAtALossAreWholeAfterTheRecovery(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 9, identityRanges)
+	mended := must(verify.RecoverAmongTransfers(c.ctx, c.Lab, newSeed(t, "transfers")))(t)
+	if t.Logf("%+v", mended); mended.Rebuilt == 0 {
+		t.Error("no account was rebuilt")
 	}
 }

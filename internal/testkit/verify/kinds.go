@@ -189,6 +189,7 @@ var hazards = []hazard{
 		return []lab.Fault{{Kind: lab.Kill, Nodes: two[:1]}, {Kind: lab.Kill, Nodes: two[1:]}}, 2
 	}},
 	{kind: "backup", script: backupEpisode, needsTraffic: true, choose: func(a aim) []lab.NodeID { return a.cluster.IDs() }},
+	{kind: "recover", script: recoverEpisode, alone: true, choose: func(a aim) []lab.NodeID { return a.cluster.IDs() }},
 	{kind: "split-crash", script: splitCrash, draw: func(a aim) ([]lab.Fault, int) {
 		// Slow syncs widen the moments at which only some of a split is on the disk.
 		return []lab.Fault{{Kind: lab.SlowDisk, Nodes: a.victim(), By: a.between(0, 50*time.Millisecond)}}, 1

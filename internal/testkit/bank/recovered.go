@@ -1,0 +1,84 @@
+package bank
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+// Mended counts what Mend found.
+type Mended struct {
+	// Rebuilt counts the accounts whose ranges a recovery rebuilt.
+	Rebuilt int
+	// Transfers counts those that had lost some of their legs.
+	Transfers int
+}
+
+// Mend takes the place of Settle when a recovery has come after Stop. Only the accounts that were rebuilt may have
+// lost anything. It repeats each transfer that has lost some of its legs, as an operator would, and then every one must be whole.
+func (b *Bank) Mend(ctx context.Context, kv client.Requester, books Books) (mended Mended, _ error) {
+	entries, err := b.readEntries(ctx, kv, books)
+	if err = errors.Join(b.wrong, err); err != nil {
+		return mended, err
+	}
+	var rebuilt []ledger.Merchant
+	for _, m := range b.Accounts() {
+		result, err := kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.String())}})
+		if err != nil {
+			return mended, err
+		}
+		if result.RecoveryEpoch != 0 {
+			rebuilt = append(rebuilt, m)
+		}
+	}
+	var torn []*call
+	for _, c := range b.calls {
+		isTorn, err := entries.lostSomeLegs(c, rebuilt)
+		if err != nil {
+			return mended, err
+		}
+		if isTorn {
+			torn = append(torn, c)
+		}
+	}
+	err = each(b.scheduler, torn, func(c *call) error {
+		// A rebuilt account may have lost the credit that paid for the leg.
+		for i := range c.transfer.Legs {
+			c.transfer.Legs[i].Floor = nil
+		}
+		c.mended = true
+		_, err := c.do(ctx, books)
+		if err != nil && oneOf(failures, err) == nil {
+			return broken("%s had lost some legs, and its repeat got: %v", c.name, err)
+		}
+		return err
+	})
+	if err != nil {
+		return mended, err
+	}
+	return Mended{Rebuilt: len(rebuilt), Transfers: len(torn)}, b.Check(ctx, kv, books, time.Time{})
+}
+
+// lostSomeLegs fails unless the accounts that were not rebuilt agree on c, with each other and with its caller.
+func (entries entriesByID) lostSomeLegs(c *call, rebuilt []ledger.Merchant) (bool, error) {
+	var posted, surviving, postedInSurviving int
+	for _, leg := range c.transfer.Legs {
+		_, found := entries[leg.Merchant][c.transfer.ID]
+		if found {
+			posted++
+		}
+		if !slices.Contains(rebuilt, leg.Merchant) {
+			if surviving++; found {
+				postedInSurviving++
+			}
+		}
+	}
+	if postedInSurviving < surviving && (postedInSurviving > 0 || c.done()) {
+		return false, broken("%s is in only %d of its %d accounts that were not rebuilt", c.name, postedInSurviving, surviving)
+	}
+	return 0 < posted && posted < len(c.transfer.Legs), nil
+}
