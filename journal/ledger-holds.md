@@ -20,9 +20,23 @@ process's first post to such an account takes two writes. If most accounts come 
 
 ## Expiry
 
-The first design gave the store timers, which would need their own keys in splits, snapshots and backups. But an expired hold matters only to a floor, to a report of what
-is held, and to the hold's own capture or void. So each of those first reads the holds that are due, and ends them on condition that the store's clock has passed them.
-That costs one more read, and an idle account costs nothing. The keys of an overdue hold stay until somebody asks.
+The first build had each call read the holds that were due by the caller's own clock, and end them by a write. New tests found three faults in that:
+
+- A caller whose clock was slow captured an expired hold, or was declined for good because of one. All eight kinds of call went wrong.
+- Reading an account had to write, so it failed on a full disk and for a certificate that may only read.
+- A capture that was held up on its way could commit long after the expiry.
+
+| Option | Verdict |
+|---|---|
+| Timers in the store | Not built. They need their own keys in splits, snapshots and backups, an index in each holder's memory, and writes on a full disk. A timer also fires late, so a capture would still need a deadline |
+| A sweeper in each node's ledger service | Not built. It would have to scan every account, and would be later still |
+| **A hold has expired once the store's clock has passed it, and the next write records that** | An idle account costs nothing |
+
+That needed two small things of the store. A `Get` can return the store's clock, so a read knows which holds have expired, and `Account` subtracts them.
+And a commuting part can test the clock as it votes, so the store itself refuses a late capture. The part keeps that reading, or it could fail when it commits.
+
+Two limits remain. Only a recorded expiry is final, so if most nodes' clocks are put back, a hold that only reads have seen expired is open again.
+And a debit that races an expiry is judged with the holds that were open when its call began. Neither can spend money twice.
 
 ## Remembering a hold
 
@@ -31,5 +45,5 @@ then cover them unchanged. A program built from 0.2 archived and reconciled an a
 
 ## The model
 
-The model is the real package on the real evaluator. A test stops a capture, a void, and an expiry with a post behind it before each of their requests, and tries every order until one returns. That is 5,501 orders.
-Capture won 181, void 181 and expiry 5,139, and in each the others were refused and the money was spent once. It takes a transaction as one step, and leaves faults to `verify`.
+The model is the real package on the real evaluator. A test stops a capture, a void, and an expiry with a post behind it before each of their requests, and tries every order until one returns. That is 5,199 orders.
+Capture won 10, void 300 and expiry 4,889, and in each the others were refused and the money was spent once. It takes a transaction as one step, and leaves faults to `verify` and the simulation.
