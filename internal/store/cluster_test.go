@@ -49,6 +49,8 @@ type node struct {
 	disk        *vfs.MemFS
 	// onRead, if set, is called before the next read of a file.
 	onRead atomic.Pointer[func()]
+	// busy is the real time that its loop has taken.
+	busy time.Duration
 }
 
 // newCluster returns once the range has a holder, which it returns too. Node i has replica i.
@@ -69,26 +71,7 @@ func newClusterAt(t testing.TB, v version.Cluster, first replica.State, fill fun
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Role: role})
 	}
 	for _, member := range desc.Replicas {
-		n := &node{cluster: c, disk: vfs.NewCrashableMem()}
-		fill(n)
-		fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.watchDisk))
-		engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
-		c.must(err)
-		w := engine.NewWriter()
-		w.SaveDescriptor(desc)
-		first.Desc = desc
-		w.SaveProgress(&first)
-		c.must(w.Commit())
-		n.Store, err = New(loop.Config{
-			Node: member.Node, Process: 1, FS: fs, LogDir: "log", Engine: engine,
-			Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
-		})
-		c.must(err)
-		t.Cleanup(func() {
-			c.must(n.Stop())
-			c.must(engine.Close())
-		})
-		c.nodes = append(c.nodes, n)
+		c.addNode(member.Node, v, first, fill, desc)
 	}
 	var holder int
 	c.await("a holder", func() bool {
@@ -96,6 +79,32 @@ func newClusterAt(t testing.TB, v version.Cluster, first replica.State, fill fun
 		return holder >= 0
 	})
 	return c, c.nodes[holder]
+}
+
+// addNode starts a store whose replicas of the given ranges are all at first.
+func (c *cluster) addNode(id ranges.NodeID, v version.Cluster, first replica.State, fill func(*node), descs ...*ranges.Descriptor) {
+	n := &node{cluster: c, disk: vfs.NewCrashableMem()}
+	fill(n)
+	fs := errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.watchDisk))
+	engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+	c.must(err)
+	w := engine.NewWriter()
+	for _, desc := range descs {
+		w.SaveDescriptor(desc)
+		first.Desc = desc
+		w.SaveProgress(&first)
+	}
+	c.must(w.Commit())
+	n.Store, err = New(loop.Config{
+		Node: id, Process: 1, FS: fs, LogDir: "log", Engine: engine,
+		Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
+	})
+	c.must(err)
+	c.t.Cleanup(func() {
+		c.must(n.Stop())
+		c.must(engine.Close())
+	})
+	c.nodes = append(c.nodes, n)
 }
 
 func voters(n int) []api.Role { return slices.Repeat([]api.Role{api.Role_ROLE_VOTER}, n) }
@@ -156,9 +165,11 @@ func (c *cluster) turn() error {
 				}
 			}
 		}
+		began := time.Now()
 		if _, err := n.Turn(); err != nil {
 			return err
 		}
+		n.busy += time.Since(began)
 	}
 	return nil
 }

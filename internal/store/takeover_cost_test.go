@@ -1,0 +1,131 @@
+package store
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// crowd is five stores that share many ranges. Each is in a region of its own, and leases prefer them in order.
+type crowd struct {
+	*cluster
+	ranges int
+	// received counts the messages that any store has been given.
+	received int
+}
+
+func newCrowd(t testing.TB, count int) *crowd {
+	c := &crowd{cluster: &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}, ranges: count}
+	regions := []string{"a", "b", "c", "d", "e"}
+	var descs []*ranges.Descriptor
+	for i := range count {
+		desc := &ranges.Descriptor{ID: ranges.ID(i + 1), Span: keys.Span{Start: fmt.Appendf(nil, "k%05d", i), End: fmt.Appendf(nil, "k%05d", i+1)}, NextReplica: 6}
+		for j, region := range regions {
+			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(j + 1), Node: ranges.NodeID(j + 1), Region: region, Role: api.Role_ROLE_VOTER})
+		}
+		descs = append(descs, desc)
+	}
+	for i := range regions {
+		c.addNode(ranges.NodeID(i+1), version.Latest, replica.State{Applied: replica.Origin}, func(*node) {}, descs...)
+		n := c.nodes[i]
+		n.Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
+			c.received++
+			n.dispatch(m, from)
+		}
+	}
+	c.prefer(regions...)
+	c.awaitHolder(c.nodes[0])
+	c.advance(3 * time.Second)
+	return c
+}
+
+func (c *crowd) prefer(regions ...string) {
+	table, err := placement.NewTable([]placement.Policy{{Prefix: []byte("k"), Regions: regions}})
+	c.must(err)
+	for _, n := range c.nodes {
+		n.Replicas.SetPlacement(table)
+	}
+}
+
+// awaitHolder returns once n has every lease.
+func (c *crowd) awaitHolder(n *node) {
+	c.t.Helper()
+	c.await("one node to have every lease", func() bool { return n.Peers.Self.Leases == c.ranges })
+}
+
+// serve is advance for a cluster that has requests, and so exchanges quick heartbeats.
+func (c *crowd) serve(length time.Duration) {
+	for range length / step {
+		for _, n := range c.nodes {
+			n.Peers.Heartbeats.NoteRequests(c.now.Mono)
+			n.Peers.Heartbeat()
+		}
+		c.advance(step)
+	}
+}
+
+// spent returns what the stores have used so far. The second is the successor, and the third is one of its voters.
+func (c *crowd) spent() map[string]float64 {
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	return map[string]float64{
+		"holder-µs": float64(c.nodes[0].busy.Microseconds()), "successor-µs": float64(c.nodes[1].busy.Microseconds()), "voter-µs": float64(c.nodes[2].busy.Microseconds()),
+		"messages": float64(c.received), "allocs": float64(memory.Mallocs), "B": float64(memory.TotalAlloc),
+	}
+}
+
+// benchmarkChange reports what it costs, for each range, when change gives the second store the leases of the first.
+func benchmarkChange(b *testing.B, change, undo func(*crowd)) {
+	c, costs := newCrowd(b, 1300), map[string][]float64{}
+	for b.Loop() {
+		c.serve(3 * time.Second)
+		before := c.spent()
+		change(c)
+		c.serveUntilTaken()
+		for unit, after := range c.spent() {
+			costs[unit] = append(costs[unit], (after-before[unit])/float64(c.ranges))
+		}
+		c.serve(time.Second)
+		undo(c)
+		c.advance(8 * time.Second)
+		c.awaitHolder(c.nodes[0])
+	}
+	b.ReportMetric(0, "ns/op")
+	for unit, all := range costs {
+		slices.Sort(all)
+		b.ReportMetric(all[len(all)/2], unit+"/range")
+	}
+}
+
+// serveUntilTaken returns once the second store has every lease, and the others have heard so.
+func (c *crowd) serveUntilTaken() {
+	for deadline := c.now.Add(10 * time.Second); c.nodes[1].Peers.Self.Leases < c.ranges; c.serve(step) {
+		if !c.now.Before(deadline) {
+			c.t.Fatalf("the successor has only %d leases", c.nodes[1].Peers.Self.Leases)
+		}
+	}
+	c.serve(3 * step)
+}
+
+func BenchmarkTakeover(b *testing.B) {
+	cutOff := func(cut bool) func(*crowd) {
+		return func(c *crowd) { c.nodes[0].muted, c.nodes[0].deaf = cut, cut }
+	}
+	benchmarkChange(b, cutOff(true), cutOff(false))
+}
+
+func BenchmarkPlannedMove(b *testing.B) {
+	benchmarkChange(b, func(c *crowd) { c.prefer("b", "a") }, func(c *crowd) { c.prefer("a", "b") })
+}
