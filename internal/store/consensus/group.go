@@ -71,6 +71,8 @@ type Group struct {
 	// early has the proposals that sendEarly has yet to send, and earlyBytes counts all of the term's.
 	early      []pb.Entry
 	earlyBytes int
+	// opening is the term's first entry followed by early, if those are being sent as one append.
+	opening []pb.Entry
 	// proposals are stepped together, so that they share their messages.
 	proposals []pb.Entry
 	// announce is the latest entry whose commit followers must hear of at once.
@@ -339,6 +341,7 @@ func (g *Group) process() {
 				// Half of all messages only tell followers of a commit. The next
 				// entry tells them as well.
 			default:
+				g.joinEarly(m)
 				g.send(m, priority)
 			}
 		}

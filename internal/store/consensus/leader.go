@@ -57,13 +57,28 @@ func (g *Group) flushProposals() {
 	}
 }
 
+// joinEarly adds a new leader's proposals to m, if that is the append of its first entry. Sent by themselves, they
+// would be acknowledged by themselves, and Raft would send them once more on hearing that the first entry had arrived.
+func (g *Group) joinEarly(m *pb.Message) {
+	if len(g.early) == 0 || m.Type != pb.MsgApp || len(m.Entries) != 1 {
+		return
+	}
+	if first, next := &m.Entries[0], &g.early[0]; first.Index != g.first || next.Index != g.first+1 || first.Term != next.Term {
+		return
+	}
+	if g.opening == nil {
+		g.opening = slices.Concat(m.Entries, g.early)
+	}
+	m.Entries = g.opening
+}
+
 // sendEarly sends a new leader's proposals to the followers that have yet to answer its first
 // entry. Raft would wait a round trip for that answer, with every request waiting too. A follower
 // that took the first entry takes these, and one that refused it refuses these as well.
 func (g *Group) sendEarly() {
-	entries := g.early
-	g.early = nil
-	if !g.Leading() || entries[0].Term != g.standing.Term {
+	entries := g.early[max(len(g.opening)-1, 0):]
+	g.early, g.opening = nil, nil
+	if len(entries) == 0 || !g.Leading() || entries[0].Term != g.standing.Term {
 		return
 	}
 	for _, f := range g.Followers(nil) {
@@ -79,7 +94,7 @@ func (g *Group) sendEarly() {
 // noteFirstEntry finds the empty entry that a new leader has just appended.
 func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progress) {
 	if id == uint64(g.key.Replica) {
-		g.first, g.last, g.early, g.earlyBytes = p.Match+1, p.Match+1, nil, 0
+		g.first, g.last, g.early, g.opening, g.earlyBytes = p.Match+1, p.Match+1, nil, nil, 0
 	}
 }
 

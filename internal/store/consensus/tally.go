@@ -50,6 +50,9 @@ func (g *Group) count(m pb.Message, claim proof.Claim, priority Priority) {
 }
 
 func (g *Group) countVote(m pb.Message, claim proof.Claim, priority Priority) {
+	if g.standing.Leader != 0 {
+		return // The election has been decided without this vote.
+	}
 	status, t := g.node.BasicStatus(), &g.tally
 	standing := m.Type == pb.MsgVoteResp && status.RaftState == raft.StateCandidate && m.Term == status.Term
 	sounding := m.Type == pb.MsgPreVoteResp && status.RaftState == raft.StatePreCandidate && m.Term == status.Term+1

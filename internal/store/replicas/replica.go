@@ -167,7 +167,7 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 // step gives m to Raft.
 func (r *Replica) step(m *consensus.Message) {
 	s := r.Set
-	led := r.leadsOn()
+	led, followed := r.leadsOn(), r.LeaderState == nil
 	unopposed := led && !r.Group.CanWin(m)
 	outrun, backoffUntil, heldBackAt := r.Group.Outruns(m), r.Keeping.BackoffUntil, r.Keeping.heldBackAt
 	if err := r.Group.Receive(m); err != nil {
@@ -186,7 +186,11 @@ func (r *Replica) step(m *consensus.Message) {
 	if r.Group.WillBack(m) {
 		r.HoldBack() // Or its own turn could come before its answer has left, and split the vote.
 	}
-	if r.LeaderState != nil && r.State.Applied.Term < r.Group.Standing().Term {
+	switch {
+	case r.LeaderState == nil:
+	case followed:
+		r.acquireAtOnce()
+	case m.Kind != consensus.VoteReply && m.Kind != consensus.Answer && r.State.Applied.Term < r.Group.Standing().Term:
 		r.hastenSnapshot(m.From)
 	}
 }

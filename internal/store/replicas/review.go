@@ -169,6 +169,14 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	}
 }
 
+// acquireAtOnce follows the vote that has won an election. If the lease is already free, the acquisition
+// then shares a log record and an append with the leader's first entry.
+func (r *Replica) acquireAtOnce() {
+	if d := keeper.Decide(r.facts(), r.Set.schedule.nodes, r.Set.Loop.Now.Mono); d.Action == keeper.Acquire {
+		r.carryOut(d, false)
+	}
+}
+
 // expireProposals lets go of callers whose proposals are stuck, and returns when
 // it next might.
 func (r *Replica) expireProposals(reason keeper.Reason) clock.Mono {
