@@ -55,6 +55,8 @@ const (
 	Successions
 	// RelayedEntries lets followers pass on the last entries of a leader that seems to have failed.
 	RelayedEntries
+	// CommitNotices lets a leader mark an append that only tells of a commit, so that it is not acknowledged.
+	CommitNotices
 	// Transactions logs a timestamp with each write, and lets a write span key groups.
 	Transactions
 	// Feeds logs a timestamp with each renewal and acquisition, and lets clients follow changes.
@@ -74,6 +76,7 @@ var features = [...]struct {
 	DuplexFrames:          {"frames in both directions of a connection", V3},
 	Successions:           {"naming the heirs of leases", V3},
 	RelayedEntries:        {"relaying a failed leader's entries", V3},
+	CommitNotices:         {"unacknowledged notices of commits", V3},
 	Transactions:          {"transactions", V3},
 	Feeds:                 {"feeds of changes", V3},
 }

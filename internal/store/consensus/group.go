@@ -98,6 +98,8 @@ type Group struct {
 	priority Priority
 	// repairing means that an empty append may be a probe, and must be sent.
 	repairing bool
+	// noticed is the entry after which the leader has sent a notice of a commit, or zero. Such a notice wants no reply.
+	noticed uint64
 }
 
 // Open starts the group of the replica self, whose state machine is at state.
@@ -183,6 +185,11 @@ func (g *Group) Outdated() bool {
 func (g *Group) Receive(m *Message) error {
 	if m.Kind == Ping && m.index > g.committed.Index {
 		g.committed = replica.Position{Index: m.index, Term: m.Term}
+	}
+	if m.Priority == Announced {
+		if m.Priority = Urgent; m.Kind == Append && len(m.entries) == 0 && g.standing == (Standing{m.Term, m.From}) {
+			g.noticed = m.index
+		}
 	}
 	switch {
 	case m.Kind == Resign:
@@ -293,7 +300,7 @@ func (g *Group) observe() {
 	if now == was {
 		return
 	}
-	g.standing, g.transferring, g.tally, g.skipped = now, false, tally{}, nil
+	g.standing, g.transferring, g.tally, g.skipped, g.noticed = now, false, tally{}, nil, 0
 	if g.Leading() {
 		g.node.WithProgress(g.noteFirstEntry)
 		if g.storage.desc.Joint() {
@@ -328,8 +335,8 @@ func (g *Group) process() {
 			switch m := &messages[i]; {
 			case m.Type == pb.MsgStorageAppend:
 				g.storage.append(m)
-				if len(m.Responses) > 0 {
-					g.host.hold(g, m.Responses, priority)
+				if responses := g.withoutNoticed(m.Responses); len(responses) > 0 {
+					g.host.hold(g, responses, priority)
 				}
 			case m.Type == pb.MsgStorageApply:
 				g.apply(m)
@@ -337,9 +344,12 @@ func (g *Group) process() {
 				// Raft offers this at once. Sent before the term is durable, it lets
 				// a node crash, forget the term, and win it a second time.
 				g.host.hold(g, messages[i:i+1], Urgent)
-			case m.Type == pb.MsgApp && len(m.Entries) == 0 && !repairing && !g.announces(m.Commit, committed):
+			case m.Type == pb.MsgApp && len(m.Entries) == 0 && !repairing:
 				// Half of all messages only tell followers of a commit. The next
 				// entry tells them as well.
+				if g.announces(m.Commit, committed) {
+					g.send(m, Announced)
+				}
 			default:
 				g.joinEarly(m)
 				g.send(m, priority)
@@ -355,7 +365,18 @@ func (g *Group) process() {
 	if g.storage.missed && g.node != nil && g.Leading() {
 		g.reportLacks()
 	}
-	g.queued, g.priority, g.repairing, g.storage.missed = false, Lazy, false, false
+	g.queued, g.priority, g.repairing, g.noticed, g.storage.missed = false, Lazy, false, 0, false
+}
+
+// withoutNoticed drops the acknowledgement of a notice. The append that brought the entry gets its own.
+// A refusal is kept, since it tells the leader that this append was lost.
+func (g *Group) withoutNoticed(responses []pb.Message) []pb.Message {
+	for i := 0; i < len(responses) && g.noticed != 0; i++ {
+		if m := &responses[i]; m.Type == pb.MsgAppResp && !m.Reject && m.Index == g.noticed && m.Term == g.standing.Term {
+			responses, g.noticed = slices.Delete(responses, i, i+1), 0
+		}
+	}
+	return responses
 }
 
 // announces reports whether a commit index is news that cannot wait, given the

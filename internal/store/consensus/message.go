@@ -80,8 +80,8 @@ const (
 	// may give each of its appends another Priority.
 	Soon
 	Urgent
-	// Announced is for entries alone. It is Urgent, and so is the news of the
-	// commit, which followers otherwise get with the next entry.
+	// An Announced entry is Urgent, and so is the notice of its commit, which followers otherwise
+	// get with the next entry. That notice is the only Announced message, and is not acknowledged.
 	Announced
 )
 

@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -104,6 +105,9 @@ func (r *Replica) Send(m *consensus.Message) bool {
 		if m.Priority == consensus.Lazy && slices.Contains(r.LeaderState.heirs[:], m.To) {
 			m.Priority = consensus.Soon // The other followers can relay to it only the entries that they have not applied.
 		}
+	}
+	if m.Priority == consensus.Announced && !r.Set.Loop.Version.Allows(version.CommitNotices) {
+		m.Priority = consensus.Urgent
 	}
 	return link.Enqueue(m, r.State.Desc.System())
 }
