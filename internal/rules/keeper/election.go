@@ -68,6 +68,15 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}
 }
 
+// AfterLeaderChange is a short cut to Decide, for a voter that has just learned of a new term or of
+// another replica's leadership. It gives a time before which Decide would only wait, or reports false.
+func AfterLeaderChange(desc *ranges.Descriptor, leader ranges.Replica, backoffUntil clock.Mono, nodes Nodes, now clock.Mono) (Decision, bool) {
+	if leader.ID == 0 {
+		return wait(NoLeader, backoffUntil), now < backoffUntil
+	}
+	return wait(Following, onTick(now.Add(TimingOf(desc).Grace))), nodes(leader.Node).Condition >= health.Healthy
+}
+
 // Suspected reports whether a leader that has been quiet for so long may be about to be replaced.
 func Suspected(quiet time.Duration) bool { return quiet >= deposeAfter }
 

@@ -293,7 +293,11 @@ func (r *Replica) leaseChanged() {
 	}
 	r.record()
 	r.Set.Lifecycle.NoteEpoch(r)
-	r.Poke()
+	if !now.Released && r.Keeping.Reason == keeper.Following && r.bystander() {
+		r.watchGap() // A new lease only puts off the time at which a follower would campaign.
+	} else {
+		r.Poke()
+	}
 	switch {
 	case now.Released:
 	case now.Holder.Replica == r.transfer.target:

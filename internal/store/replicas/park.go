@@ -27,8 +27,9 @@ func (r *Replica) park(q serve.Request) {
 	if q.Deadline == 0 {
 		q.Deadline = s.Loop.Now.Mono.Add(serve.MaxPark)
 		r.Shared.Requests.Add(1)
-		if len(r.parked) == 0 && r.Keeping.queued != [2]bool{} {
-			r.Poke() // Its campaign now goes ahead of those that nobody is waiting for.
+		if len(r.parked) == 0 && r.LeaderState == nil {
+			// Its campaign now goes ahead of those that nobody is waiting for, or the keeper says who is first in line.
+			r.Poke()
 		}
 	}
 	switch {

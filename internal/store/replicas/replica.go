@@ -185,6 +185,7 @@ func (r *Replica) step(m *consensus.Message) {
 		r.Keeping.heldBackAt = heldBackAt // Nor for its syncs, if disks are slow.
 		// If it does, no log is longer than that of the leader that it deposed.
 		r.Keeping.reclaiming = r.Keeping.reclaiming || led && r.LeaderState == nil
+		r.Poke()
 	}
 	r.noteRival(m)
 	if r.Group.WillBack(m) {
@@ -206,6 +207,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 		// waits behind the successor's other work. A retry there is answered sooner.
 		r.releaseWaiters()
 	}
+	led := r.LeaderState != nil
 	r.endLeadership()
 	r.Since, r.Keeping.firstInLine = r.Set.Loop.Now.Mono, 0
 	r.Shared.Leader.Store(uint32(r.Leader().Node))
@@ -223,7 +225,9 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 		r.WatchFollowers()
 	}
 	r.restartProving()
-	r.Poke()
+	if led || !r.awaitLeader() {
+		r.Poke()
+	}
 }
 
 // Apply implements consensus.Owner. It settles the entry's fate at once, and

@@ -72,6 +72,27 @@ func (r *Replica) Poke() {
 	}
 }
 
+// bystander reports whether the replica is a follower at which nobody waits for anything.
+func (r *Replica) bystander() bool {
+	return r.LeaderState == nil && len(r.parked) == 0 && len(r.proposals) == 0 && r.transfer.done == nil && r.Keeping.heldVote == nil
+}
+
+// awaitLeader follows a change of term or leader. It reports whether it has spared the keeper a look
+// at the replica, which a failure would otherwise cost twice for each range on each voter.
+func (r *Replica) awaitLeader() bool {
+	s := r.Set
+	if r.Closed || !r.bystander() || !r.Member(r.Self).Votes() || r.Group.Outdated() {
+		return false
+	}
+	d, ok := keeper.AfterLeaderChange(r.State.Desc, r.Leader(), r.Keeping.BackoffUntil, s.schedule.nodes, s.Loop.Now.Mono)
+	if ok {
+		r.Keeping.Reason = d.Reason
+		s.schedule.agenda.Set(r, d.Next)
+		r.watchGap()
+	}
+	return ok
+}
+
 // PokeAll has the keeper look at every replica in this turn.
 func (s *Set) PokeAll() {
 	for _, e := range s.Index.Current {
@@ -151,7 +172,9 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	case keeper.Ask:
 		r.ask()
 	case keeper.Acquire:
-		r.acquire()
+		if r.acquire(); r.Acquiring() && len(r.parked) == 0 {
+			s.schedule.agenda.Set(r, d.Next) // Nothing is left to decide until the acquisition has applied.
+		}
 	case keeper.Renew:
 		r.renew(consensus.Lazy)
 	case keeper.Revive:
