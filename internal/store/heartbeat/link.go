@@ -49,8 +49,12 @@ type Link struct {
 	// latest is when the peer sent its latest heartbeat, and arrived when that came. workedAt
 	// is when the peer was last shown to work and to hear us.
 	latest, arrived, workedAt clock.Mono
-	suspects                  []ranges.NodeID
-	askedUntil, sendUntil     clock.Mono
+	// suspects, timedOut and ending are from that heartbeat.
+	suspects, timedOut    []ranges.NodeID
+	ending                bool
+	askedUntil, sendUntil clock.Mono
+	// corroboratedAt is when the peer was timed out on other peers' word, or zero if it has been heard since.
+	corroboratedAt clock.Mono
 }
 
 // Accept says that the peer's process is current, and that its data connection counts as
@@ -59,7 +63,7 @@ func (l *Link) Accept(peer ranges.ProcessID, until clock.Mono) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if peer != l.peer {
-		l.peer, l.detector, l.latest, l.arrived, l.workedAt = peer, health.Detector{}, 0, 0, 0
+		l.peer, l.detector, l.latest, l.arrived, l.workedAt, l.corroboratedAt = peer, health.Detector{}, 0, 0, 0, 0
 	}
 	l.dataUntil = until
 }
@@ -80,13 +84,34 @@ func (l *Link) Flowing(now clock.Mono) bool {
 	return l.wanted(now) && l.workedAt != 0 && now.Sub(l.workedAt) < fresh
 }
 
-// Quiet returns what the link's health.Detector says of the peer at now.
+// Quiet returns what the link's health.Detector says of the peer at now, or that it has timed out if others agree.
+//
+// A node that has itself been slow gives its peers longer, since the fault may be its own. If others do
+// not hear the peer either, it is not. This node may be the successor that they are waiting for.
 func (l *Link) Quiet(now clock.Mono) (quiet, left time.Duration) {
+	quiet, left, overdue := l.detect(now)
+	if left > 0 && overdue && l.set.othersTimedOut(l.node, now) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.corroboratedAt = now
+		return health.Silence, 0
+	}
+	return quiet, left
+}
+
+// detect also reports whether the shortest timeout has passed, with no allowance for this node's own delays.
+func (l *Link) detect(now clock.Mono) (quiet, left time.Duration, overdue bool) {
 	awake := l.set.awake(now)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	d := l.set.adjust(l.detector, l.given, awake)
-	return d.Quiet(awake), d.Left(awake)
+	if overdue = now.Sub(l.workedAt) >= health.MinTimeout; !overdue || l.workedAt > l.corroboratedAt {
+		l.corroboratedAt = 0
+	}
+	if l.corroboratedAt != 0 {
+		return max(d.Quiet(awake), health.Silence+now.Sub(l.corroboratedAt)), 0, overdue
+	}
+	return d.Quiet(awake), d.Left(awake), overdue
 }
 
 // Timeout returns how long the peer may now go without a quick heartbeat.
@@ -110,10 +135,27 @@ func (l *Link) Late(now clock.Mono) bool {
 	return l.detector.Late() && now.Sub(l.arrived) < health.Silence
 }
 
-func (l *Link) suspected(awake clock.Mono) bool {
+// unexpectedQuiet is what the detector says, or zero if the peer is not meant to be sending heartbeats.
+func (l *Link) unexpectedQuiet(awake clock.Mono) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.workedAt != 0 && l.detector.Quiet(awake) >= suspicion
+	if l.workedAt == 0 || l.ending {
+		return 0
+	}
+	return l.detector.Quiet(awake)
+}
+
+func (l *Link) hasTimedOut(node ranges.NodeID, now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return now.Sub(l.arrived) < fresh && slices.Contains(l.timedOut, node)
+}
+
+// Trusts reports whether the peer has just sent a heartbeat in which node is not a suspect.
+func (l *Link) Trusts(node ranges.NodeID, now clock.Mono) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.arrived != 0 && now.Sub(l.arrived) < fresh && !slices.Contains(l.suspects, node)
 }
 
 // Suspects reports whether the peer has just said that it does not hear from node.
@@ -154,7 +196,7 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 	if m.from != l.peer || m.sent.Mono <= l.latest {
 		return routine
 	}
-	l.latest, l.arrived, l.suspects = m.sent.Mono, now.Mono, m.suspects
+	l.latest, l.arrived, l.suspects, l.timedOut, l.ending = m.sent.Mono, now.Mono, m.suspects, m.timedOut, m.ending
 	l.given = cmp.Or(m.note.Promise.Length, l.given)
 	if m.serving {
 		l.askedUntil = now.Mono.Add(askedFor)

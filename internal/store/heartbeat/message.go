@@ -21,9 +21,9 @@ type message struct {
 	stalled time.Duration
 	// serving asks for heartbeats in return. ending means that the sender's are about to stop.
 	serving, ending bool
-	// suspects lists the peers that the sender has not heard from lately.
-	suspects []ranges.NodeID
-	note     support.Note
+	// suspects lists the peers that the sender has not heard from lately, and timedOut those of them whose timeouts have passed.
+	suspects, timedOut []ranges.NodeID
+	note               support.Note
 }
 
 func (m *message) encode(buf []byte) []byte {
@@ -31,11 +31,24 @@ func (m *message) encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, m.echo), m.held), m.stalled)
 	buf = wire.AppendBool(wire.AppendBool(buf, m.serving), m.ending)
 	buf = wire.AppendBool(buf, false) // Release 0.2 sets this to ask for a longer timeout.
-	buf = wire.Append(buf, len(m.suspects))
-	for _, node := range m.suspects {
+	// Release 0.2 ignores what follows the note, and sends nothing there.
+	return appendNodes(m.note.Encode(appendNodes(buf, m.suspects)), m.timedOut)
+}
+
+func appendNodes(buf []byte, nodes []ranges.NodeID) []byte {
+	buf = wire.Append(buf, len(nodes))
+	for _, node := range nodes {
 		buf = wire.Append(buf, node)
 	}
-	return m.note.Encode(buf)
+	return buf
+}
+
+func readNodes(r *wire.Reader) []ranges.NodeID {
+	nodes := make([]ranges.NodeID, r.Count())
+	for i := range nodes {
+		wire.Read(r, &nodes[i])
+	}
+	return nodes
 }
 
 func (m *message) decode(data []byte) error {
@@ -48,12 +61,12 @@ func (m *message) decode(data []byte) error {
 	wire.Read(&r, &m.held)
 	wire.Read(&r, &m.stalled)
 	m.serving, m.ending, _ = r.Bool(), r.Bool(), r.Bool()
-	m.suspects = make([]ranges.NodeID, r.Count())
-	for i := range m.suspects {
-		wire.Read(&r, &m.suspects[i])
-	}
+	m.suspects = readNodes(&r)
 	if m.held < 0 || m.stalled < 0 {
 		r.Fail()
 	}
-	return m.note.Decode(&r)
+	if m.note.Decode(&r) == nil && r.More() {
+		m.timedOut = readNodes(&r)
+	}
+	return r.Err()
 }

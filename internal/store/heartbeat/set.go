@@ -27,6 +27,9 @@ const (
 	linger = 10 * time.Second
 	// longestTick is the most that one tick adds to the time by which peers are judged.
 	longestTick = 2 * health.QuickInterval
+	// corroborators is how many peers must have timed a node out for this one to take their word. That many are
+	// a majority of five replicas. A node with few peers needs half of them.
+	corroborators = 3
 )
 
 // Config connects a Set to its store. No function may block.
@@ -142,6 +145,17 @@ func (s *Set) adjust(peer health.Detector, given time.Duration, awake clock.Mono
 	return s.hearing.Adjust(peer, given, awake)
 }
 
+// othersTimedOut reports whether enough peers have just said that they have timed node out. No link's lock may be held.
+func (s *Set) othersTimedOut(node ranges.NodeID, now clock.Mono) bool {
+	links, count := *s.links.Load(), 0
+	for _, l := range links {
+		if l.hasTimedOut(node, now) {
+			count++
+		}
+	}
+	return count >= min(corroborators, (len(links)+1)/2)
+}
+
 // Tick sends a heartbeat to each peer that is due one. It reports whether it must be called again
 // after health.QuickInterval. If not, it must be called once Wanted is true.
 func (s *Set) Tick() (again bool) {
@@ -159,8 +173,12 @@ func (s *Set) Tick() (again bool) {
 	links, awake := *s.links.Load(), s.awake(now.Mono)
 	m := message{from: s.cfg.Process, sent: now, stalled: s.cfg.Stalled(now.Mono), serving: s.serving(now.Mono)}
 	for _, l := range links {
-		if l.suspected(awake) {
+		quiet := l.unexpectedQuiet(awake)
+		if quiet >= suspicion {
 			m.suspects = append(m.suspects, l.node)
+		}
+		if quiet >= health.Silence {
+			m.timedOut = append(m.timedOut, l.node)
 		}
 	}
 	for _, l := range links {

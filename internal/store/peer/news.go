@@ -11,7 +11,7 @@ import (
 // news is the changes in peers' conditions that the replicas have not been told of.
 // Telling them takes a pass over them all, and is the only time that the keeper
 // looks at many at once. A lagging node's peers come and go several times a second,
-// so it lets their changes gather.
+// so it lets their changes gather, unless one that serves requests falls silent.
 type news struct {
 	changes []Change
 	toldAt  clock.Mono
@@ -32,6 +32,9 @@ func (s *Set) peerChanged(l *Link, was health.Condition) {
 		l.Out.reset()
 		s.Hooks.FellSilent(l.Node)
 		l.QuickSnapshots = false
+		if l.Latest.Flags&health.Quick != 0 {
+			s.news.toldAt = 0 // Requests are waiting, and a region's nodes time out a few milliseconds apart.
+		}
 		s.loop.Logger.Warn("peer fell silent", "peer", l.Node, "timeout", l.Heartbeats.Timeout())
 	case l.Condition() == health.Distant:
 		s.loop.Logger.Warn("peer is heard too late to hold leases", "peer", l.Node, "round_trip", l.RoundTrip)
