@@ -128,23 +128,35 @@ func (b *Budget) Refill(leases int) {
 	b.Balances = 1 + leases/150
 }
 
-// Spend reports whether d may be carried out now. System ranges never wait.
+// Allows reports whether d may be carried out now. System ranges never wait.
+func (b *Budget) Allows(d Decision, system bool) bool {
+	left := b.account(d, system)
+	return left == nil || *left > 0
+}
+
+// Spend is Allows, and also counts d as carried out.
 func (b *Budget) Spend(d Decision, system bool) bool {
-	var left *int
+	allowed := b.Allows(d, system)
+	if left := b.account(d, system); left != nil {
+		*left--
+	}
+	return allowed
+}
+
+// account returns the allowance that d draws on, or nil.
+func (b *Budget) account(d Decision, system bool) *int {
 	switch {
 	case system:
-		return true
+		return nil
 	case d.Action == Renew:
-		left = &b.Renewals
+		return &b.Renewals
 	case d.Action == Campaign:
-		left = &b.Elections
+		return &b.Elections
 	case d.Action == Move && d.Reason == Balancing:
-		left = &b.Balances
+		return &b.Balances
 	case d.Action == Move:
-		left = &b.Moves
+		return &b.Moves
 	default:
-		return true
+		return nil
 	}
-	*left--
-	return *left >= 0
 }

@@ -80,6 +80,12 @@ func AfterLeaderChange(desc *ranges.Descriptor, leader ranges.Replica, backoffUn
 // Suspected reports whether a leader that has been quiet for so long may be about to be replaced.
 func Suspected(quiet time.Duration) bool { return quiet >= deposeAfter }
 
+// JustTimedOut reports whether a leader that has been quiet for so long is silent, while a
+// voter with the longest timeout may not suspect it yet.
+func JustTimedOut(quiet time.Duration) bool {
+	return quiet >= health.Silence && quiet < health.Silence+deposeAfter
+}
+
 // FirstInLine reports whether the follower would be the first to campaign if its leader failed.
 func FirstInLine(r *Range, nodes Nodes) bool {
 	ahead, _ := rank(r, nodes)

@@ -170,3 +170,18 @@ func (r *Replica) leaderSuspected() bool {
 		return member.ID == r.Self || l != nil && l.Heartbeats.Suspects(leader.Node, s.Loop.Now.Mono)
 	})
 }
+
+// campaignIsPremature reports whether the leader has only just timed out, and too few voters would back a campaign
+// yet. Those that still hear the leader would ignore a pre-vote, and the next would wait out a whole election.
+// Those that are falling quiet themselves suggest that it is this node which has been cut off.
+func (r *Replica) campaignIsPremature() bool {
+	s, now := r.Set, r.Set.Loop.Now.Mono
+	leader := s.Peers.Links.Find(r.Leader().Node)
+	if leader == nil || !keeper.JustTimedOut(leader.QuickQuiet) {
+		return false
+	}
+	return !r.State.Desc.Majority(func(member ranges.Replica) bool {
+		l := s.Peers.Links.Find(member.Node)
+		return l == nil || !keeper.Suspected(l.Quiet(now)) && !l.Heartbeats.Trusts(leader.Node, now)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/balance"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -146,6 +147,9 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	if d.Action == keeper.Move {
 		// The moves before it have changed the nodes' shares.
 		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
+	}
+	if d.Action == keeper.Campaign && s.schedule.budget.Allows(d, r.State.Desc.System()) && r.campaignIsPremature() {
+		d.Action, d.Next = keeper.Wait, now.Add(health.QuickInterval)
 	}
 	if !s.schedule.budget.Spend(d, r.State.Desc.System()) {
 		d.Next = s.Loop.Pulse.Next
