@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -138,11 +139,22 @@ func (in *Incoming) checkForks() error {
 		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
 		}
+		if e.Desc.ID != desc.ID && s.awaitsSuccession(e.Replica) {
+			return fmt.Errorf("range %d overlaps range %d, whose new leader has yet to show that it is of the same history", desc.ID, e.Desc.ID)
+		}
 	}
 	if forked {
 		return fmt.Errorf("range %d has another history on node %d, which waits for 'leasekeeper recover'", desc.ID, s.loop.Node)
 	}
 	return nil
+}
+
+// awaitsSuccession reports whether the replica is about to apply a new leader's acquisition, where a fork is possible.
+// Two histories can have the same term at the same index, and then only that entry tells them apart. A snapshot of
+// the other history's right half would overwrite the keys first. A system range cannot afford the wait.
+func (s *Service) awaitsSuccession(r *replicas.Replica) bool {
+	return s.trustsDisks() && !r.State.Desc.System() && r.State.Lease.Term < r.Group.Standing().Term &&
+		s.loop.Now.Mono.Sub(r.Since) < 2*support.MaxLength && r.HearsQuorum()
 }
 
 // conflictsWith reports whether the snapshot cannot, or may not, follow from a replica whose generation is no higher.
