@@ -128,6 +128,39 @@ func TestAPauseOfItsOwnTimesNobodyOut(t *testing.T) {
 	}
 }
 
+func TestAPausedNodeTakesOtherPeersWordThatOneHasTimedOut(t *testing.T) {
+	for name, tc := range map[string]struct {
+		quiet     time.Duration
+		reporters int
+		want      bool
+	}{
+		"three say so":                  {300 * time.Millisecond, 3, true},
+		"only two do":                   {300 * time.Millisecond, 2, false},
+		"it has lately been heard here": {210 * time.Millisecond, 5, false},
+	} {
+		p := newPair(t)
+		p.voter.paused, p.holder.paused = true, true
+		p.run(tc.quiet)
+		for i := range 5 {
+			other, m := ranges.NodeID(3+i), message{from: 9, to: 2, sent: p.now}
+			if i < tc.reporters {
+				m.timedOut = []ranges.NodeID{1}
+			}
+			p.voter.Add(other).Accept(m.from, clock.Never)
+			if err := p.voter.Receive(other, m.encode(nil)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if got := p.timedOut(); got != tc.want {
+			t.Errorf("%s: timed out is %t", name, got)
+		}
+		p.voter.paused, p.holder.paused = false, false
+		if p.run(3 * health.QuickInterval); p.timedOut() {
+			t.Errorf("%s: the holder is still silent after its return", name)
+		}
+	}
+}
+
 func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 	p := newPair(t)
 	p.run(linger - time.Second + 2*health.QuickInterval)
@@ -142,7 +175,7 @@ func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add((&message{from: 1, to: 2, held: 1, serving: true, suspects: []ranges.NodeID{3}}).encode(nil))
+	f.Add((&message{from: 1, to: 2, held: 1, serving: true, suspects: []ranges.NodeID{3}, timedOut: []ranges.NodeID{3}}).encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m, again message
 		if m.decode(data) == nil && (again.decode(m.encode(nil)) != nil || string(again.encode(nil)) != string(m.encode(nil))) {
