@@ -120,12 +120,55 @@ func (c *crowd) serveUntilTaken() {
 }
 
 func BenchmarkTakeover(b *testing.B) {
-	cutOff := func(cut bool) func(*crowd) {
-		return func(c *crowd) { c.nodes[0].muted, c.nodes[0].deaf = cut, cut }
-	}
-	benchmarkChange(b, cutOff(true), cutOff(false))
+	benchmarkChange(b, func(c *crowd) { cutOff(c.nodes[0]) }, func(c *crowd) { c.nodes[0].muted, c.nodes[0].deaf = false, false })
 }
 
 func BenchmarkPlannedMove(b *testing.B) {
 	benchmarkChange(b, func(c *crowd) { c.prefer("b", "a") }, func(c *crowd) { c.prefer("a", "b") })
+}
+
+func TestATakeoverNeedsFewMessages(t *testing.T) {
+	c := newCrowd(t, 20)
+	c.serve(3 * time.Second)
+	before := c.received
+	cutOff(c.nodes[0])
+	c.serveUntilTaken()
+	// Each of three voters gets a request for its vote, one append and the notice of its commit. It sends
+	// a vote, an answer about the holder and one acknowledgement. A few last entries are relayed.
+	if each := float64(c.received-before) / float64(c.ranges); each > 19 {
+		t.Errorf("each range took %.1f messages", each)
+	}
+}
+
+// cutOff stops all that the nodes send and are sent.
+func cutOff(nodes ...*node) {
+	for _, n := range nodes {
+		n.muted, n.deaf = true, true
+	}
+}
+
+func TestANodeThatLosesItsPeersOneByOneDoesNotCampaign(t *testing.T) {
+	c := newCrowd(t, 20)
+	c.serve(3 * time.Second)
+	before := c.nodes[1].loop.Counters.Campaigns
+	cutOff(c.nodes[0])
+	c.serve(6 * step)
+	cutOff(c.nodes[3:]...)
+	if c.serve(time.Second); c.nodes[1].loop.Counters.Campaigns != before {
+		t.Errorf("it campaigned %d times", c.nodes[1].loop.Counters.Campaigns-before)
+	}
+}
+
+func TestTheSecondInLineDoesNotWaitForAFirstThatHasGoneQuiet(t *testing.T) {
+	c := newCrowd(t, 20)
+	c.serve(3 * time.Second)
+	third := c.nodes[2]
+	before := third.loop.Counters.Campaigns
+	cutOff(c.nodes[0])
+	c.serve(13 * step)
+	cutOff(c.nodes[1])
+	// The holder times out after 25 steps, and the first in line is suspected after 27. Its turn would last until 37.
+	if c.serve(18 * step); int(third.loop.Counters.Campaigns-before) != c.ranges {
+		t.Errorf("it has campaigned for %d ranges", third.loop.Counters.Campaigns-before)
+	}
 }
