@@ -28,9 +28,6 @@ const (
 type elections struct {
 	// left is the rest of this tick's allowance.
 	allowance, left int
-	// queues have the replicas that were refused a campaign. They cost nothing there, whereas
-	// deciding for thousands again on each tick would take most of a core. The first has those with callers.
-	queues [2][]*Replica
 }
 
 // refill starts a tick. A node that is out of touch keeps to the first allowance: most
@@ -72,37 +69,19 @@ func (s *Set) outOfTouch() bool {
 	return 2*count > len(s.Peers.Links)
 }
 
-func (e *elections) wait(r *Replica, awaited bool) {
-	i := 1
-	if awaited {
-		i = 0
-	}
-	if !r.Keeping.queued[i] {
-		r.Keeping.queued[i], e.queues[i] = true, append(e.queues[i], r)
-	}
-}
-
-// release returns how many campaigns may start in this turn, and has the keeper look
+// releaseCampaigns returns how many campaigns may start in this turn, and has the keeper look
 // at as many of those that wait.
-func (e *elections) release() int {
-	room := min(e.left, electionsPerTurn)
-	left := room
-	for i, queue := range e.queues {
-		released := queue[:min(left, len(queue))]
-		for _, r := range released {
-			r.Keeping.queued[i] = false
-			r.Poke()
-		}
-		clear(released)
-		e.queues[i], left = queue[len(released):], left-len(released)
-	}
+func (s *Set) releaseCampaigns() int {
+	room := min(s.elections.left, electionsPerTurn)
+	awaited := s.refused.release(awaitedCampaigns, room)
+	s.refused.release(otherCampaigns, room-awaited)
 	return room
 }
 
-// due returns when to release more, if that is before the next tick.
-func (e *elections) due(now clock.Mono) clock.Mono {
-	if len(e.queues[0])+len(e.queues[1]) > 0 && e.left > 0 {
-		return now.Add(loop.MinRound)
+// campaignsDue returns when to release more, if that is before the next tick.
+func (s *Set) campaignsDue() clock.Mono {
+	if len(s.refused[awaitedCampaigns])+len(s.refused[otherCampaigns]) > 0 && s.elections.left > 0 {
+		return s.Loop.Now.Mono.Add(loop.MinRound)
 	}
 	return clock.Never
 }

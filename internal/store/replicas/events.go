@@ -52,7 +52,7 @@ func (r *Replica) hear(changes []peer.Change) {
 			if shared && c.Returned {
 				r.repair(member.ID)
 			}
-		case !c.Turned || r.Keeping.queued != [2]bool{}:
+		case !c.Turned || r.Keeping.awaitsCampaign():
 		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
 			r.Poke()
 		}

@@ -53,8 +53,8 @@ type Keeping struct {
 	sentTo        ranges.ReplicaID
 	movesResumeAt clock.Mono
 	heldVote      *heldVote
-	// queued says which of elections.queues it is in.
-	queued [2]bool
+	// queued says which of the set's queues of refused replicas it is in.
+	queued [queueCount]bool
 	// load counts a holder's requests, and a follower's writes.
 	load balance.Meter
 	// succession is from the latest extension that has applied.
@@ -116,7 +116,7 @@ func (s *Set) SetPlacement(table *placement.Table) {
 func (s *Set) Review() {
 	plan, now := &s.schedule, s.Loop.Now.Mono
 	s.watchLeaders()
-	plan.budget.Elections = s.elections.release()
+	plan.budget.Elections = s.releaseCampaigns()
 	for pass := 0; ; pass++ {
 		s.Loop.Host.Process()
 		if plan.agenda.Next() > now || pass == reviewPasses {
@@ -144,7 +144,7 @@ func (s *Set) Review() {
 
 func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	s, now := r.Set, r.Set.Loop.Now.Mono
-	if d.Action == keeper.Move {
+	if d.Action == keeper.Move && s.schedule.budget.Allows(d, r.State.Desc.System()) {
 		// The moves before it have changed the nodes' shares.
 		d = keeper.Decide(r.facts(), s.schedule.nodes, now)
 	}
@@ -152,12 +152,7 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 		d.Action, d.Next = keeper.Wait, now.Add(health.QuickInterval)
 	}
 	if !s.schedule.budget.Spend(d, r.State.Desc.System()) {
-		d.Next = s.Loop.Pulse.Next
-		if d.Action == keeper.Campaign {
-			d.Next = clock.Never
-			s.elections.wait(r, awaited && d.Rank == 0)
-		}
-		d.Action = keeper.Wait
+		d.Action, d.Next = keeper.Wait, r.postpone(d, awaited)
 	}
 	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
 	if r.LeaderState == nil && r.Keeping.Campaigns == 0 {

@@ -39,6 +39,7 @@ type Set struct {
 
 	schedule  schedule
 	elections elections
+	refused   refused
 	balancing balancing
 	// suspects lists the peers that were close to timing out in the last turn.
 	suspects []ranges.NodeID
@@ -72,6 +73,8 @@ func (s *Set) StartTick() {
 		// Each move is an election, and a region's worth at full speed can lag a cluster until it loses its leases.
 		s.schedule.budget.Moves = s.Peers.Self.Lag.Ration(s.schedule.budget.Moves)
 	}
+	s.refused.release(otherMoves, s.schedule.budget.Moves)
+	s.refused.release(balancingMoves, s.schedule.budget.Balances)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	if s.Peers.AwaitsPings() {
 		s.elections.left = minElections // Each needless campaign costs four other nodes some work.
@@ -81,7 +84,7 @@ func (s *Set) StartTick() {
 
 // Due returns when the keeper next has a replica to look at.
 func (s *Set) Due() clock.Mono {
-	return min(s.schedule.agenda.Next(), s.elections.due(s.Loop.Now.Mono))
+	return min(s.schedule.agenda.Next(), s.campaignsDue())
 }
 
 // CloseAll closes every replica, and returns the requests that were waiting for any.
