@@ -203,10 +203,6 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	case Elected, Acquiring:
 		return wait(Committing, now.Add(resignAfter))
 	case Vacant:
-		if now < r.Free && r.Free.Sub(now)+r.Waited < VoteTime {
-			// It has just asked, along with its votes. No further answer could come much sooner.
-			return wait(WaitingOut, r.Free)
-		}
 		if now < r.Free {
 			return Decision{Action: Ask, Reason: WaitingOut, Next: min(r.Free, now.Add(askEvery))}
 		}

@@ -124,6 +124,9 @@ func (r *Replica) PublishGrant() {
 // reached, and otherwise its supporters'.
 func (r *Replica) ask() {
 	now, t := r.Set.Loop.Now.Mono, r.LeaderState
+	if r.Free() < r.Since.Add(keeper.VoteTime) {
+		return // The answers that came with the votes are nearly due, and no other could be much sooner.
+	}
 	r.askVoters()
 	if l := r.Set.Peers.Links.Find(r.Subject().Node); l != nil && now.Sub(l.LatestAt) < health.Silence && now.Sub(t.pingedAt) >= 2*health.Tick {
 		t.pingedAt = now
