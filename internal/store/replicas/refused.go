@@ -1,0 +1,71 @@
+package replicas
+
+import (
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
+)
+
+// A queue holds the replicas that wait for one allowance of the keeper's budget.
+type queue uint8
+
+const (
+	awaitedCampaigns queue = iota
+	otherCampaigns
+	balancingMoves
+	otherMoves
+	queueCount
+)
+
+// moveRecheck bounds the wait of a move that is queued behind others which are no longer wanted.
+const moveRecheck = time.Second
+
+// refused has the replicas whose decisions the budget did not allow, oldest first. They cost nothing
+// there, whereas deciding for thousands again on each tick would take most of a core.
+type refused [queueCount][]*Replica
+
+func (all *refused) add(q queue, r *Replica) {
+	if !r.Keeping.queued[q] {
+		r.Keeping.queued[q], all[q] = true, append(all[q], r)
+	}
+}
+
+// release has the keeper look again at up to limit replicas, and returns how many there were.
+func (all *refused) release(q queue, limit int) int {
+	released := all[q][:min(limit, len(all[q]))]
+	for _, r := range released {
+		r.Keeping.queued[q] = false
+		r.Poke()
+	}
+	clear(released)
+	all[q] = all[q][len(released):]
+	return len(released)
+}
+
+// postpone queues a decision that the budget did not allow. It returns when to look again if no release comes first.
+func (r *Replica) postpone(d keeper.Decision, awaited bool) clock.Mono {
+	s := r.Set
+	switch d.Action {
+	case keeper.Campaign:
+		q := otherCampaigns
+		if awaited && d.Rank == 0 {
+			q = awaitedCampaigns
+		}
+		s.refused.add(q, r)
+		return clock.Never
+	case keeper.Move:
+		q := otherMoves
+		if d.Reason == keeper.Balancing {
+			q = balancingMoves
+		}
+		s.refused.add(q, r)
+		return max(min(r.LeaderState.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
+	default:
+		return s.Loop.Pulse.Next
+	}
+}
+
+func (k *Keeping) awaitsCampaign() bool {
+	return k.queued[awaitedCampaigns] || k.queued[otherCampaigns]
+}
