@@ -65,9 +65,26 @@ These are single runs at 100 a second, before the changes above, with the payer 
 
 The first run began just after the cluster had formed. On the later store the medians were 84 and 80 ms for east, 141 ms and 258 ms. So each misses its target, by 1 to 9 ms.
 
+The time is not spent in transactions or in the ledger. Two rounds of three plain posts, sent by the client, take as long. Each phase waits for the slowest
+of three commits, and each commit waits for up to three [rounds](rounds.md) of the store's loop. These are medians in ms, at 100 a second, from one run of each but for east.
+
+| | A post | Two rounds of three posts | A transfer among the same accounts | East | Central | West |
+|---|---|---|---|---|---|---|
+| Rounds of 3 ms, while the machine's other cores were overloaded | 37.1 | 82.6 | 83.8 | 84, 84, 85 | 147 | 266 |
+| Rounds of 3 ms | 35.4 | 76.3 | 78.1 | 78, 77 | 138 | 259 |
+| A trial with `loop.MinRound` at 1 ms | 32.9 | 70.1 | 69.0 | 72, 72 | 134 | 252 |
+
+Shorter rounds meet all three targets. They cost CPU under load, so they would have to apply only while a node is nearly idle.
+
 ## The check
 
 `verify` runs a bank of 16 accounts in each round with traffic. A repeat mends a transfer that is half posted, so the books alone would hide that. The judge therefore looks for locks before it repeats anything, and takes
 an answer in which only some legs are repeats for a violation. Its test plants eight bugs under the ledger, and it finds each.
 
 One run of 27 rounds, with a restore, checked 5,769 transfers, 4,523 declines and 2,260 holds, and found nothing wrong.
+
+The simulation runs the same bank and judge over the real package. The package blocks, so each caller has a goroutine, which runs only while the simulation's own waits.
+Sending only the batches that the package builds would have left out its retries, which are where its one bug was. In 100 seeds it checked 1,618 transfers and 649 holds.
+
+`verify`'s fault `recover` destroys a majority among the bank's calls, and rebuilds from replicas that are two seconds behind. In its first three runs on real processes,
+9 to 11 transfers had lost a leg, always in a rebuilt account, and a repeat mended each. Nothing lists those transfers for an operator, who must repeat the recent ones.
