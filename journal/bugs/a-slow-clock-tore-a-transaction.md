@@ -35,5 +35,7 @@ One that is out of date aborts one transaction, which the client sends again.
 ## What still uses a clock
 
 - A restore or a rescue from damage keeps writes and drops their request IDs. The range then refuses IDs dated before its mark, as it does for any write.
+  The old rule also kept a transaction's ID within 2 s of the present. A rescue can put the mark ten minutes ahead, and no ID then suited both that range and another.
+  That limit has gone, and the caller is told which time to use.
 - A transaction's age only decides which of two gives way. Its timestamps are logical.
 - An ID that is too old for one holder may be young for the next, which is why `Lost` is logged.

@@ -30,17 +30,17 @@ func (r *run) outcome(verdict api.Verb) *api.Response {
 // One refusal does not show that. A recovery may have made its range forget a yes, or may yet make it
 // forget the refusal. Waiting for every vote also gives each repeat the same reason.
 func (r *run) hadNoEffect() bool {
-	some := func(standing api.Standing) bool {
-		return r.find(func(v *api.Vote) bool { return v.GetStanding() == standing }) >= 0
-	}
 	switch {
-	case some(api.Standing_STANDING_UNSPECIFIED) || some(txn.Committed):
+	case r.some(api.Standing_STANDING_UNSPECIFIED) || r.some(txn.Committed):
 		return false
 	case r.find(func(v *api.Vote) bool { return v.Error.GetCode() == api.Code_CODE_ID_TOO_OLD }) >= 0:
-		// That part may have committed and forgotten it. Only a range that was never rebuilt knows better.
-		return r.find(func(v *api.Vote) bool { return v.Standing == txn.Refused && v.RecoveryEpoch == 0 }) >= 0
+		return false // That part may have committed, and forgotten it.
 	}
-	return some(txn.Refused) || r.poll.Untouched()
+	return r.some(txn.Refused) || r.poll.Untouched()
+}
+
+func (r *run) some(standing api.Standing) bool {
+	return r.find(func(v *api.Vote) bool { return v.GetStanding() == standing }) >= 0
 }
 
 func failure(code api.Code, message string) *api.Response {
@@ -117,7 +117,7 @@ func (r *run) refused() *api.Response {
 func (r *run) forgotten() *api.Response {
 	resp := failure(api.Code_CODE_ID_TOO_OLD,
 		"the request ID is too old to be remembered, or older than a recovery or restore: the transaction may have applied")
-	if r.poll.Untouched() {
+	if r.poll.Untouched() || r.some(txn.Refused) && !r.some(txn.Committed) {
 		// This attempt has done nothing, so a caller that has made no other may take a new ID.
 		for _, p := range r.parts {
 			resp.Error.IdUnixMilli = max(resp.Error.IdUnixMilli, p.answer.Vote.Error.GetIdUnixMilli())

@@ -98,3 +98,21 @@ func TestARefusalByARebuiltRangeDoesNotHideACommit(t *testing.T) {
 		t.Errorf("the rebuilt range voted %v, and the retry got %v: want a refusal, and an unknown outcome", vote, answer)
 	}
 }
+
+// A range that has lost request IDs to damage takes none from the next ten minutes.
+func TestACallerLearnsWhichIDsARescuedRangeTakes(t *testing.T) {
+	m := newModel(1, messagesOnly)
+	m.ranges[1].mark = modelUnixMilli + (9 * time.Minute).Milliseconds()
+	send := func(unixMilli int64) (answer *api.Response) {
+		b := m.books.Batch(&books.Op{Legs: []books.Leg{{Account: 0, Amount: -1}, {Account: 1, Amount: 1}}})
+		m.newDriver().Run(&api.Request{Id: &api.RequestID{UnixMilli: unixMilli, Nonce: someID.Nonce}, Batch: b}, func(resp *api.Response) { answer = resp })
+		for len(m.inFlight) > 0 {
+			m.deliver(true)
+		}
+		return answer
+	}
+	first := send(modelUnixMilli)
+	if second := send(first.Error.GetIdUnixMilli()); !second.Result.GetSucceeded() {
+		t.Errorf("the first ID got %v, and one of the time that it named got %v", first, second)
+	}
+}

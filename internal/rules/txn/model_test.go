@@ -68,7 +68,9 @@ type modelRange struct {
 	holder txn.Holder
 	// late means that every ID is too old for the holder, and forgotten that it is for every later one too.
 	late, forgotten bool
-	stepping        txn.ID
+	// mark is the time before which the range has lost its request IDs.
+	mark     int64
+	stepping txn.ID
 }
 
 func (r *modelRange) clone() *modelRange {
@@ -85,7 +87,7 @@ func (r *modelRange) Scan(keys.Span, bool, func([]byte, batch.Record) bool) erro
 
 func (r *modelRange) Recall() (txn.Memory, error) {
 	memory := r.memory[r.stepping]
-	memory.TooOld, memory.PresentUnixMilli = r.late || r.forgotten, modelUnixMilli
+	memory.TooOld, memory.PresentUnixMilli = r.late || r.forgotten || r.stepping.UnixMilli() < r.mark, max(modelUnixMilli, r.mark)
 	return memory, nil
 }
 

@@ -29,7 +29,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"parts are settled without a fence", "rules/txn/poll.go", "doubtful && p.all(heardStopped)", "doubtful && p.all(heardStopped|heardPrepared)", byRecovery},
 	{"the commit time is the last vote's", "rules/txn/poll.go", "max(p.time, clock.Timestamp(vote.Time))", "clock.Timestamp(vote.Time)", byModel},
 	{"a refusal is not logged", "rules/txn/step.go", "vote.Error = why\n\treturn Decision{Vote: vote, Remember: true}", "vote.Error = why\n\treturn Decision{Vote: vote}", byModel},
-	{"an ID that is too old is taken for new", "rules/txn/step.go", "memory.TooOld || ", "", byAgeing},
+	{"an ID that is too old is taken for new", "rules/txn/step.go", "case memory.TooOld:", "case false:", byAgeing},
 	{"a committed part keeps no record", "rules/txn/step.go", "Save: &done}", "Drop: []*Record{r}}", byAgeing},
 	{"a rebuilt range takes a missing record for a no", "rules/txn/step.go", "case !s.inExpectedEpoch():", "case false:", byRecovery},
 	{"a rebuilt range does not log that it has lost its vote", "rules/txn/step.go", "s.vote(Lost, 0), Remember: true", "s.vote(Lost, 0)", byEpochs},

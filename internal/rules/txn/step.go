@@ -10,10 +10,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
-// MaxLeadMillis is how far ahead of the cluster's time a transaction's ID may be. So a range that
-// has been restored knows that the IDs it lacks are all from before its mark, plus this much.
-const MaxLeadMillis = 2000
-
 // Data is a key group as one step finds it. Its errors are the disk's.
 type Data interface {
 	batch.View
@@ -30,9 +26,9 @@ type Memory struct {
 	Found  bool
 	Digest uint64
 	Vote   *api.Vote
-	// TooOld means that something may have been forgotten.
-	TooOld bool
-	// PresentUnixMilli is the time to give a new ID.
+	// TooOld means that something may have been forgotten, and TooNew that the range takes no ID so far ahead.
+	TooOld, TooNew bool
+	// PresentUnixMilli is then the time to give a new ID.
 	PresentUnixMilli int64
 }
 
@@ -43,16 +39,6 @@ type Holder struct {
 	Epoch ranges.RecoveryEpoch
 	// Now is the store's clock, as the step's batch will read it, in Unix milliseconds.
 	Now int64
-	// Mark is the time before which a restore or a recovery has left out request IDs.
-	Mark clock.Wall
-}
-
-// trustedFrom returns the time of the first ID that the range would remember if it had that ID's writes.
-func (h Holder) trustedFrom() (unixMilli int64) {
-	if h.Mark == 0 {
-		return 0
-	}
-	return h.Mark.UnixMilli() + MaxLeadMillis
 }
 
 // Decision is what a holder does about one step.
@@ -82,7 +68,6 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 		return s.resolve(record)
 	}
 	memory, err := data.Recall()
-	present := max(memory.PresentUnixMilli, h.trustedFrom())
 	switch {
 	case err != nil:
 		return Decision{}, err
@@ -90,10 +75,10 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 		return s.repeat(memory), nil
 	case record != nil:
 		return Decision{Vote: s.vote(Committed, record.Time)}, nil
-	case memory.TooOld || id.UnixMilli() < h.trustedFrom():
+	case memory.TooOld:
 		// This is logged too, since by the next holder's clock the ID may be young enough.
 		vote := s.vote(Lost, 0)
-		vote.Error = &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: present}
+		vote.Error = &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: memory.PresentUnixMilli}
 		return Decision{Vote: vote, Remember: true}, nil
 	case !s.inExpectedEpoch():
 		// This is logged too, so that a driver which knows of the recovery cannot get a yes afterwards.
@@ -101,9 +86,8 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 	case step.Verb != api.Verb_VERB_PREPARE:
 		// A part that has not voted votes no, so a prepare that is still on its way will be refused.
 		return s.refuse(nil), nil
-	case id.UnixMilli() > present+MaxLeadMillis:
-		return s.refuse(&api.Error{Code: api.Code_CODE_ABORTED, Message: fmt.Sprintf(
-			"the transaction's ID is over %d ms in the future: make IDs from the cluster's time", MaxLeadMillis)}), nil
+	case memory.TooNew:
+		return s.refuse(&api.Error{Code: api.Code_CODE_ABORTED, Message: "the transaction's ID is from the future: make IDs from the cluster's time"}), nil
 	}
 	return s.prepare(t.OpenIn(step.Group))
 }

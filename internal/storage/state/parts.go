@@ -88,7 +88,7 @@ func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.W
 	out.Command.Time = max(e.nextTime(now), clock.Timestamp(step.CommitTime)+1)
 	r.id = idKey(r.id[:0], e.desc.Space, step.Group, req.Id)
 	data := stepData{pendingView: pendingView{&r.view, &e.pending}, evaluator: e, reader: r, id: req.Id, now: now, out: &out}
-	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli(), Mark: e.mark}, &data)
+	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli()}, &data)
 	if err == nil && decision.Vote == nil {
 		return Evaluation{}, decision, r.view.unfollow()
 	}
@@ -142,10 +142,12 @@ func (d *stepData) Recall() (txn.Memory, error) {
 	e := d.evaluator
 	record, found, err := e.findID(d.reader)
 	// The age is judged after the lookup, since an ID counts as forgotten from before it is deleted.
+	untimely := e.judgeTime(d.id.UnixMilli, d.now)
 	memory := txn.Memory{
 		Found:            found,
-		TooOld:           e.judgeTime(d.id.UnixMilli, d.now).GetCode() == api.Code_CODE_ID_TOO_OLD,
-		PresentUnixMilli: e.engine.forgotten.Load().nextKept(d.now.UnixMilli()),
+		TooOld:           untimely.GetCode() == api.Code_CODE_ID_TOO_OLD,
+		TooNew:           untimely.GetCode() == api.Code_CODE_INVALID,
+		PresentUnixMilli: untimely.GetIdUnixMilli(),
 	}
 	if err != nil || len(record) < idRecordHeader || record[0] != idRecordFormat2 {
 		return memory, err
