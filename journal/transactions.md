@@ -80,8 +80,10 @@ The machine's noise is several times the 3% that was allowed, so this shows no c
 
 ## What the tests found
 
-Twenty bugs are planted by `TestPlantedBugsAreCaught`. The random model missed one at first, in which a rebuilt range believes its votes of no. That needs a copy
-whose last entry is an inquiry that never committed, which the model now makes on purpose. All twenty are caught.
+Twenty bugs were planted by `TestPlantedBugsAreCaught`. The random model missed one at first, in which a rebuilt range believes its votes of no. That needs a copy
+whose last entry is an inquiry that never committed, which the model now makes on purpose. All twenty were caught, and so are the nine added since.
+One of them, which forgets records early, was caught only because it left no transfer acknowledged. That hid a gap: every step that the model
+lost also had a copy, which arrived in the end. The model now loses some for good.
 
 In 1,100 simulated runs, with 27,801 acknowledged transfers, no check of money, order or locks failed. Four runs failed other checks, all after `node confirm`.
 The two that were tried failed in the same way without transactions.

@@ -224,7 +224,8 @@ func (m *model) deliver(reliable bool) {
 		m.inFlight = slices.Insert(m.inFlight, m.random.IntN(len(m.inFlight)+1), message{req: msg.req})
 	}
 	switch {
-	case !reliable && luck == 0 && msg.done != nil:
+	case !reliable && (luck == 0 || luck == 3) && msg.done != nil:
+		// The sender gives up. In the first case a copy still arrives, and in the second none does.
 		msg.done(&api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN}})
 	case msg.resp != nil:
 		msg.done(msg.resp)
