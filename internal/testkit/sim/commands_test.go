@@ -35,6 +35,7 @@ var commands = map[string]func(s *script, args []string){
 	"stall":          func(s *script, args []string) { s.stall(wholeDisk, s.some(args[0])...) },
 	"slow":           func(s *script, args []string) { s.slowDisk(duration(args[1]), s.some(args[0])...) },
 	"slow-syncs":     func(s *script, args []string) { s.slowSyncs(duration(args[1]), s.some(args[0])...) },
+	"slow-applies":   func(s *script, args []string) { s.slowApplies(duration(args[1]), s.some(args[0])...) },
 	"starve":         func(s *script, args []string) { s.starve(duration(args[1]), s.some(args[0])...) },
 	"skew":           func(s *script, args []string) { s.skewClock(duration(args[1]), s.some(args[0])...) },
 	// These take NODES, one of -> <- <->, and NODES or "others".
@@ -65,6 +66,11 @@ var commands = map[string]func(s *script, args []string){
 	"copy":   (*script).copyOn,
 	// compare GROUP has the holder compare the replicas' checksums.
 	"compare": (*script).compare,
+
+	// feed start|stop|resume is about a consumer. feed marks TIME says whether any come in that time, feed lag TIME
+	// holds them to their promise for so long, and feed catch-up waits for them to pass every write.
+	"feed":         (*script).feed,
+	"drop-history": (*script).dropHistory,
 
 	// traffic N sets the random operations a second.
 	"traffic": (*script).traffic,

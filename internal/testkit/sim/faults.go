@@ -151,6 +151,13 @@ func (w *world) slowSyncs(by time.Duration, machines ...*machine) *fault {
 	})
 }
 
+func (w *world) slowApplies(by time.Duration, machines ...*machine) *fault {
+	return w.inflict(fmt.Sprintf("slow by %v the engine of", by), machines, func(m *machine) func() {
+		m.applyDelay += by
+		return func() { m.applyDelay -= by }
+	})
+}
+
 // loseSnapshots breaks the connection of each one that the machines send with any of the groups.
 func (w *world) loseSnapshots(of groupSet, machines ...*machine) *fault {
 	return w.inflict("break snapshots from", machines, func(m *machine) func() {

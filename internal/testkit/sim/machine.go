@@ -35,9 +35,9 @@ type machine struct {
 	// stalls counts the faults that hold each lane's jobs, and slowness is added to every job.
 	stalls   [loop.EvaluateLane + 1]int
 	slowness time.Duration
-	// syncDelay is added to each of the log's jobs, in full.
-	syncDelay time.Duration
-	draining  bool
+	// syncDelay is added to each of the log's jobs, in full, and applyDelay to each of the applier's.
+	syncDelay, applyDelay time.Duration
+	draining              bool
 	// crowded means that other programs leave it no idle CPU.
 	crowded         bool
 	losingSnapshots groupSet

@@ -38,6 +38,9 @@ func (p *process) Go(lane loop.Lane, run func()) {
 	if lane == loop.LogLane {
 		took += p.syncDelay
 	}
+	if lane == loop.ApplyLane {
+		took += p.applyDelay
+	}
 	p.after(took, func() { p.do(func() { p.work(job{lane, run}) }) })
 }
 

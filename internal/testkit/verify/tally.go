@@ -26,6 +26,12 @@ type timing struct {
 	worst  time.Duration
 }
 
+// feedTally is what the run's consumer of a feed has seen.
+type feedTally struct {
+	findings
+	changes, marks, restarts int
+}
+
 type recoveries struct{ system, user timing }
 
 // tally adds up a run's evidence. Its methods are safe for concurrent use, and its
@@ -41,6 +47,8 @@ type tally struct {
 	// serializable is about the transactions on plain keys, of which transacted were acknowledged.
 	serializable findings
 	transacted   int
+
+	feed feedTally
 
 	rounds []Round
 	kinds  map[Kind]int
@@ -122,6 +130,7 @@ func (t *tally) promises() (all []Promise) {
 	add(t.refusals, t.refused > 0, "refused writes never happen", "%d traced", t.refused)
 	add(t.ledger, t.posts > 0, "money is conserved, each post applied once", "%d answers, %d posts, %d merchants", t.ledgerAnswers, t.posts, t.merchants)
 	add(t.transfers, t.moved > 0, "transfers and holds are whole, and keep floors", "%d transfers, %d declines, %d holds", t.moved, t.declined, t.holds)
+	add(t.feed.findings, t.feed.changes > 0, "a feed has every change in order, and whole cuts", "%d changes, %d marks, %d restarts", t.feed.changes, t.feed.marks, t.feed.restarts)
 	timed(t.quiet.system, "no traffic: system ranges regain a lease in %.0f s", drill.SystemLimit)
 	timed(t.quiet.user, "no traffic: user ranges regain a lease in %.0f s", drill.UserLimit)
 	timed(t.busy.system, "under load: system ranges regain a lease in %.0f s", drill.SystemLimit)

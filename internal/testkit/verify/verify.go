@@ -200,6 +200,11 @@ func (r *run) playRounds(ctx context.Context) error {
 	if err = kv.Close(); err == nil {
 		r.ids, err = r.awaitWhole(ctx)
 	}
+	var follower *consumer
+	if err == nil {
+		follower, err = r.startFeed(ctx)
+	}
+	defer follower.close()
 	for err == nil && (r.schedule.rounds < minRounds || r.log.now() < r.opts.Duration) {
 		err = r.playRound(ctx)
 	}
@@ -207,7 +212,10 @@ func (r *run) playRounds(ctx context.Context) error {
 		return err
 	}
 	r.say("Reading back every group and every post.")
-	return r.audit(ctx)
+	if err := r.audit(ctx); err != nil {
+		return err
+	}
+	return follower.finish(ctx)
 }
 
 // dial returns a new client, which the caller closes.
