@@ -89,7 +89,9 @@ type FeedRequest struct {
 	// lag costs each idle range in the span more log entries.
 	MaxLagMillis uint32 `protobuf:"varint,6,opt,name=max_lag_millis,json=maxLagMillis,proto3" json:"max_lag_millis,omitempty"`
 	// Also report Change.parts. Only an operator may ask for that.
-	Parts         bool `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts bool `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
+	// Also report a change with no keys when a write to other keys raises the revision of the feed's.
+	Revisions     bool `protobuf:"varint,8,opt,name=revisions,proto3" json:"revisions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *FeedRequest) GetMaxLagMillis() uint32 {
 func (x *FeedRequest) GetParts() bool {
 	if x != nil {
 		return x.Parts
+	}
+	return false
+}
+
+func (x *FeedRequest) GetRevisions() bool {
+	if x != nil {
+		return x.Revisions
 	}
 	return false
 }
@@ -926,7 +935,7 @@ var File_leasekeeper_v1_feed_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\xb7\x01\n" +
+	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\xd5\x01\n" +
 	"\vFeedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -934,7 +943,8 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12$\n" +
 	"\x0emax_lag_millis\x18\x06 \x01(\rR\fmaxLagMillis\x12\x14\n" +
-	"\x05parts\x18\a \x01(\bR\x05parts\"n\n" +
+	"\x05parts\x18\a \x01(\bR\x05parts\x12\x1c\n" +
+	"\trevisions\x18\b \x01(\bR\trevisions\"n\n" +
 	"\fFeedResponse\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.leasekeeper.v1.ChangeR\achanges\x12,\n" +
 	"\x04mark\x18\x02 \x01(\v2\x18.leasekeeper.v1.FeedMarkR\x04mark\"\xee\x02\n" +

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/memory"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
@@ -24,7 +25,7 @@ func requestMemory() int64 {
 }
 
 // registerKV adds the APIs that read and write keys. A node that has no store yet has no memory to count.
-func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter) *ledgerapi.Service {
+func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, follow client.FollowFunc, etcdWrites *etcdkv.Interrupter) *ledgerapi.Service {
 	var controller *admission.Controller
 	counting := func(server.Overloaded) grpc.ServiceRegistrar { return s }
 	if serving, ok := kv.(*server.Server); ok {
@@ -32,10 +33,11 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, e
 		counting = func(overloaded server.Overloaded) grpc.ServiceRegistrar { return serving.Counting(s, overloaded) }
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
-	etcdkv.Register(counting(etcdkv.Overloaded), kv, controller, etcdWrites, id.Cluster, id.Node)
+	etcdkv.Register(counting(etcdkv.Overloaded), kv, etcdkv.Follow(follow), controller, etcdWrites, id.Cluster, id.Node)
 	books := ledgerapi.New(id.Cluster, func(ctx context.Context, req *api.Request) (*api.Response, error) {
 		return kv.Do(guard.ForLedger(ctx), req)
 	})
+	books.Follow = follow
 	ledgerapi.Register(counting(ledgerapi.Overloaded), books)
 	return books
 }

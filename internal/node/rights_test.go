@@ -224,7 +224,9 @@ func tableOfCalls() map[string][]attempt {
 		return &pb.TxnRequest{Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte(r + "/k")}}}}}
 	})...)
 	add(etcd+"Maintenance", "Alarm", attempt{clients, empty})
-	add(etcd+"Watch", "Watch", attempt{clients, empty})
+	add(etcd+"Watch", "Watch", eastAndWest(readers, func(r string) proto.Message {
+		return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("east/"), RangeEnd: []byte(r + "0")}}}
+	})...)
 	add(etcd+"KV", "Compact", attempt{clients, empty})
 	add(etcd+"Lease", "LeaseGrant LeaseRevoke LeaseKeepAlive LeaseTimeToLive LeaseLeases", attempt{clients, empty})
 	add(etcd+"Maintenance", "Status Defragment Hash HashKV Snapshot MoveLeader Downgrade", attempt{"", empty})
@@ -289,6 +291,13 @@ func invoke(ctx context.Context, conn *grpc.ClientConn, call string, req proto.M
 		return sendOn(&grpc.GenericClientStream[api.Requests, api.Responses]{ClientStream: stream}, req.(*api.Request))
 	}
 	_, _ = stream.SendMsg(req), stream.CloseSend() // RecvMsg reports their errors.
+	if call == "/etcdserverpb.Watch/Watch" {
+		var answer pb.WatchResponse
+		if err = stream.RecvMsg(&answer); strings.Contains(answer.CancelReason, "permission denied") {
+			return status.Error(codes.PermissionDenied, answer.CancelReason)
+		}
+		return err
+	}
 	return stream.RecvMsg(&emptypb.Empty{})
 }
 

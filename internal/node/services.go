@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
@@ -41,8 +42,11 @@ import (
 const healthEvery = 500 * time.Millisecond
 
 // registerPublic adds all that clients and operators may call. It returns the ledger's service, which the HTTP port serves too.
-func registerPublic(s *grpc.Server, id datadir.Identity, kv api.KVServer, etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server) *ledgerapi.Service {
-	books := registerKV(s, id, kv, etcdWrites)
+func registerPublic(
+	s *grpc.Server, id datadir.Identity, kv api.KVServer, follow client.FollowFunc,
+	etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server,
+) *ledgerapi.Service {
+	books := registerKV(s, id, kv, follow, etcdWrites)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(s, namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
@@ -81,8 +85,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
-	books := registerPublic(s.Clients, m.id, forUsers, &m.etcdWrites, operators, m.probe)
-	books.Follow = feeds.Run
+	books := registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
 		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, &m.driver)

@@ -32,7 +32,7 @@ func TestEtcdctl(t *testing.T) {
 		{args: "txn", input: "\nput ctl/{1}/a three\nget ctl/{2}/a\n\n\n", want: "SUCCESS\n\nOK\n\nctl/{2}/a\ntwo\n"},
 		{args: "put ctl/missing --ignore-value", fails: true, want: "etcdserver: key not found"},
 		{args: "get ctl/{1}/a --rev 1", fails: true, want: "old revisions are not supported"},
-		{args: "watch ctl/{1}/a", fails: true, want: "watches are not supported"},
+		{args: "watch ctl/{1}/a --prev-kv", fails: true, want: "prev_kv is not supported"},
 		{args: "lease grant 10", fails: true, want: "key leases are not supported"},
 		{args: "compaction 1", fails: true, want: "compaction is not supported"},
 		{args: "del ctl/ --prefix", want: "3\n"},
@@ -106,7 +106,7 @@ func TestRefusalsSayWhyAndChangeNothing(t *testing.T) {
 			t.Errorf("%s: got %v, want %v about %q", name, c.err, c.code, c.want)
 		}
 	}
-	if event := <-kv.Watch(ctx, a); !event.Canceled || !strings.Contains(fmt.Sprint(event.Err()), "watches are not supported") {
+	if event := <-kv.Watch(ctx, a, clientv3.WithPrevKV()); !event.Canceled || !strings.Contains(fmt.Sprint(event.Err()), "prev_kv is not supported") {
 		t.Errorf("a watch got %v", event.Err())
 	}
 	if _, err := kv.Get(ctx, a, clientv3.WithRev(1<<40)); !errors.Is(err, rpctypes.ErrFutureRev) {

@@ -48,7 +48,7 @@ func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
 		t.Fatal(err)
 	}
 	node := rpc.NewServer(nil)
-	etcdkv.Register(node, listSized{}, admission.New(admission.Config{}), new(etcdkv.Interrupter), "cluster", 1)
+	etcdkv.Register(node, listSized{}, nil, admission.New(admission.Config{}), new(etcdkv.Interrupter), "cluster", 1)
 	go func() { _ = node.Serve(listener) }()
 	defer node.Stop()
 

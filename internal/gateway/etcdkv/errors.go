@@ -16,14 +16,19 @@ const prefix = "leasekeeper: "
 
 var (
 	errOldRevision = unsupported("old revisions are not supported: only each key's latest value is kept, so read with revision 0")
-	errWatch       = unsupported("watches are not supported: poll the key and compare its mod_revision")
+	errWatchPrevKV = unsupported("prev_kv is not supported in a watch: only new values are kept, so remember the old ones yourself")
 	errKeyLease    = unsupported("etcd's key leases are not supported: keys never expire, so delete them yourself")
 	errCompaction  = unsupported("compaction is not supported: no old revisions are kept, so there is nothing to compact")
 	errAlarm       = unsupported("alarms are not supported, and none can be raised or cleared")
 
 	errRevisionsOfGroups = status.Error(codes.InvalidArgument,
 		prefix+"revisions of different key groups have no order in time: filter or sort by revision within one group")
-	errNoSnapshot = status.Error(codes.Aborted,
+	errWatchOfGroups = status.Error(codes.InvalidArgument,
+		prefix+"a watch of several key groups cannot start or resume at a revision, since their revisions have no order: watch anew and read the keys again, or use a feed")
+	errEmptyWatch    = status.Error(codes.InvalidArgument, "mvcc: watcher range is empty")
+	errNegativeWatch = status.Error(codes.InvalidArgument, prefix+"a watch cannot start at a negative revision")
+	errWatchID       = status.Error(codes.InvalidArgument, "mvcc: duplicate watch ID provided on the WatchStream")
+	errNoSnapshot    = status.Error(codes.Aborted,
 		prefix+"several ranges of the span kept changing, so it could not be read at one instant: narrow the span, or use 'leasekeeper scan'")
 	errUnbounded = status.Error(codes.InvalidArgument,
 		prefix+"a compare must stay in one key group, and one with no upper bound leaves it")

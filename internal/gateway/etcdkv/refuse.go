@@ -24,32 +24,6 @@ func (m maintenance) Alarm(_ context.Context, r *pb.AlarmRequest) (*pb.AlarmResp
 	return &pb.AlarmResponse{Header: m.header}, nil
 }
 
-type watches struct {
-	pb.UnimplementedWatchServer
-	header *pb.ResponseHeader
-}
-
-// noWatchID is what etcd gives a watch that it refuses to create.
-const noWatchID = -1
-
-// Watch cancels each watch as it is created, which is how etcd refuses one. Ending
-// the stream would not do: etcd3 opens it again for ever, whatever the code, and
-// etcd's Go client hangs if it ends just after a cancellation.
-func (w watches) Watch(stream pb.Watch_WatchServer) error {
-	refusal := &pb.WatchResponse{Header: w.header, WatchId: noWatchID, Created: true, Canceled: true, CancelReason: errWatch.Error()}
-	for {
-		r, err := stream.Recv()
-		if err != nil {
-			return errWatch
-		}
-		if r.GetCreateRequest() != nil {
-			if err := stream.Send(refusal); err != nil {
-				return err
-			}
-		}
-	}
-}
-
 type keyLeases struct{ pb.UnimplementedLeaseServer }
 
 func (keyLeases) LeaseGrant(context.Context, *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {

@@ -27,13 +27,13 @@ type Backend interface {
 }
 
 // Register adds etcd's services to a node's server.
-func Register(server grpc.ServiceRegistrar, backend Backend, controller *admission.Controller, writes *Interrupter, cluster string, node ranges.NodeID) {
+func Register(server grpc.ServiceRegistrar, backend Backend, follow Follow, controller *admission.Controller, writes *Interrupter, cluster string, node ranges.NodeID) {
 	id := fnv.New64a()
 	id.Write([]byte(cluster))
 	s := &service{backend: backend, controller: controller, writes: writes, cluster: id.Sum64(), member: uint64(node)}
 	pb.RegisterKVServer(server, s)
 	pb.RegisterMaintenanceServer(server, maintenance{header: s.header(0)})
-	pb.RegisterWatchServer(server, watches{header: s.header(0)})
+	pb.RegisterWatchServer(server, watches{service: s, follow: follow})
 	pb.RegisterLeaseServer(server, keyLeases{})
 }
 

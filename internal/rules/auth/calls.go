@@ -58,9 +58,9 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.Scrub":    {Query: {"Inventory"}, Step: {"CheckTables", "CompareRange"}},
 	"leasekeeper.v1.Security": {Query: {"ListRevoked", "Audit", "Top"}, Command: {"Revoke"}},
 
-	"etcdserverpb.KV": {UsesKeys: {"Range", "RangeStream", "Put", "DeleteRange", "Txn"}, Open: {"Compact"}},
+	"etcdserverpb.KV":    {UsesKeys: {"Range", "RangeStream", "Put", "DeleteRange", "Txn"}, Open: {"Compact"}},
+	"etcdserverpb.Watch": {UsesKeys: {"Watch"}},
 	// These only say that they are not supported, or that there are no alarms.
-	"etcdserverpb.Watch":       {Open: {"Watch"}},
 	"etcdserverpb.Lease":       {Open: {"LeaseGrant", "LeaseRevoke", "LeaseKeepAlive", "LeaseTimeToLive", "LeaseLeases"}},
 	"etcdserverpb.Maintenance": {Open: {"Alarm"}},
 

@@ -217,7 +217,7 @@ func (s *Session) send(record *history.Record, span keys.Span) {
 	case err != nil:
 		s.service.loop.Logger.Warn("a write in the history of changes is damaged, so feeds must find it on another node", "error", err)
 		return
-	case change == nil && !record.ChangesLoss:
+	case change == nil && !record.ChangesLoss && (!filter.Revisions || !changesKeys(record)):
 		return
 	case change == nil:
 		change = new(api.Change)
@@ -227,6 +227,12 @@ func (s *Session) send(record *history.Record, span keys.Span) {
 		change.CommitTime = change.Timestamp
 	}
 	s.response.Changes = append(s.response.Changes, &api.PulledChange{Change: change, Start: span.Start, End: span.End})
+}
+
+// changesKeys reports whether a write has raised its range's revision.
+func changesKeys(record *history.Record) bool {
+	change, _ := state.Effects(record.Effects).Change(feed.Filter{})
+	return change != nil
 }
 
 // superseded reports whether the consumer knows of a recovery that a range of the given generation has missed.

@@ -25,9 +25,14 @@ async function main() {
   const across = await kv.if('npm/{9}/a', 'Version', '>', 0).then(kv.put('npm/{2}/a').value('5')).else(kv.get('npm/{1}/a')).commit();
   assert.equal(across.responses[0].response_range.kvs[0].value.toString(), '4');
 
+  const watcher = await kv.watch().key('npm/{1}/a').create();
+  const watched = new Promise((resolve) => watcher.once('put', resolve));
+  await kv.put('npm/{1}/a').value('6');
+  assert.equal((await watched).value.toString(), '6');
+
   await assert.rejects(kv.get('npm/{1}/a').revision(1).exec(), refused(/old revisions are not supported/));
   await assert.rejects(kv.leaseClient.leaseGrant({ TTL: 10 }), refused(/key leases are not supported/));
-  await assert.rejects(kv.watch().key('npm/{1}/a').create(), refused(/watches are not supported/));
+  await assert.rejects(kv.watch().key('npm/{1}/a').withPreviousKV().create(), refused(/prev_kv is not supported/));
 
   assert.equal((await kv.delete().prefix('npm/')).deleted, '3');
   kv.close();

@@ -1,0 +1,167 @@
+package etcdkv
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+)
+
+// progressEvery keeps a quiet watch's revision well within the history that nodes keep.
+const progressEvery = time.Minute
+
+// compactedError means that a watch cannot list some events. Clients then read the keys again.
+type compactedError struct {
+	// next is a revision from which it could.
+	next int64
+	why  string
+}
+
+func (e compactedError) Error() string { return prefix + e.why }
+
+// watch turns a feed into etcd's events. Only cancel and progressWanted are for other goroutines.
+type watch struct {
+	*watchStream
+	request *pb.WatchCreateRequest
+	id      int64
+	cancel  context.CancelFunc
+	// answered is closed once the watch has been created or refused.
+	answered chan struct{}
+	created  bool
+
+	span keys.Span
+	// oneGroup means that the span's revisions have an order.
+	oneGroup bool
+	// next is the first revision that the client wants, and revision is the latest that is known.
+	next, revision int64
+
+	progressWanted atomic.Bool
+	progressAt     time.Time
+	// progress is a read whose revision can be reported once a mark has passed its timestamp, or nil.
+	progress *api.Response
+}
+
+func (w *watch) run(ctx context.Context) error {
+	if err := w.check(); err != nil {
+		return err
+	}
+	mark, err := w.firstMark(ctx)
+	if err != nil {
+		return err
+	}
+	// This read sees every change up to the mark, so the feed has all those after its revision.
+	now, err := w.readRevision(ctx)
+	if err != nil {
+		return err
+	}
+	w.revision, w.next, w.progressAt = now.Revision, w.request.StartRevision, time.Now().Add(progressEvery)
+	if w.next == 0 && w.oneGroup {
+		w.next = now.Revision + 1
+	}
+	w.send(&pb.WatchResponse{Header: w.header(now.Revision), WatchId: w.id, Created: true})
+	w.created = true
+	close(w.answered)
+
+	req := &api.FeedRequest{Start: w.span.Start, End: w.span.End, Cursor: mark.Cursor}
+	if w.oneGroup && w.next <= now.Revision {
+		req.Cursor, err = w.lookBack(ctx, mark, now)
+	}
+	if err == nil {
+		err = w.follow(ctx, req, func(resp *api.FeedResponse) error { return w.deliver(ctx, resp) })
+	}
+	switch status.Code(err) {
+	case codes.OutOfRange, codes.DataLoss:
+		return compactedError{w.revision + 1, status.Convert(err).Message()}
+	case codes.ResourceExhausted:
+		return unavailable(status.Convert(err).Message())
+	default:
+		return err
+	}
+}
+
+func (w *watch) check() error {
+	r := w.request
+	if len(r.Key) == 0 {
+		r.Key = []byte{0} // As in etcd.
+	}
+	if w.span = spanOf(r.Key, r.RangeEnd); len(r.RangeEnd) == 0 {
+		w.span.End = keys.Next(r.Key)
+	}
+	w.oneGroup = keys.GroupSpan(r.Key).Covers(w.span)
+	switch {
+	case !w.span.Contains(r.Key):
+		return errEmptyWatch
+	case r.PrevKv:
+		return errWatchPrevKV
+	case r.StartRevision < 0:
+		return errNegativeWatch
+	case r.StartRevision > 0 && !w.oneGroup:
+		return errWatchOfGroups
+	}
+	return nil
+}
+
+func (w *watch) readRevision(ctx context.Context) (*api.Response, error) {
+	return w.service.run(ctx, &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: w.span.Start}}}}})
+}
+
+func (w *watch) deliver(ctx context.Context, resp *api.FeedResponse) error {
+	for _, change := range resp.Changes {
+		w.revision = max(w.revision, change.Revision)
+		switch {
+		case change.LostKeysChanged && change.Revision >= w.next-1:
+			return compactedError{change.Revision + 1, "an operator has changed which keys are lost"}
+		case change.Revision < w.next:
+		case len(change.DeletedSpans) > 0:
+			return compactedError{change.Revision + 1, "a delete of over 256 keys does not list them"}
+		default:
+			if events := w.eventsOf(change); len(events) > 0 {
+				w.send(&pb.WatchResponse{Header: w.header(change.Revision), WatchId: w.id, Events: events})
+			}
+		}
+	}
+	if resp.Mark != nil && w.oneGroup {
+		w.reportProgress(ctx, resp.Mark)
+	}
+	return nil
+}
+
+func (w *watch) eventsOf(change *api.Change) (events []*mvccpb.Event) {
+	if !slices.Contains(w.request.Filters, pb.WatchCreateRequest_NOPUT) {
+		for _, kv := range keyValues(change.Puts) {
+			events = append(events, &mvccpb.Event{Type: mvccpb.PUT, Kv: kv})
+		}
+	}
+	if !slices.Contains(w.request.Filters, pb.WatchCreateRequest_NODELETE) {
+		for _, key := range change.Deletes {
+			events = append(events, &mvccpb.Event{Type: mvccpb.DELETE, Kv: &mvccpb.KeyValue{Key: key, ModRevision: change.Revision}})
+		}
+	}
+	slices.SortFunc(events, func(a, b *mvccpb.Event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) })
+	return events
+}
+
+// reportProgress tells the client of a revision up to which it has had every event, if that is due.
+func (w *watch) reportProgress(ctx context.Context, mark *api.FeedMark) {
+	due := w.request.ProgressNotify && time.Now().After(w.progressAt)
+	if w.progress == nil && (w.progressWanted.Swap(false) || due) {
+		w.progress, _ = w.readRevision(ctx) // etcd too may leave a request for progress unanswered.
+		w.progressAt = time.Now().Add(progressEvery)
+	}
+	if w.progress == nil || mark.Time < w.progress.Timestamp {
+		return
+	}
+	// A lower revision would make a client that resumes repeat events, or ask for some that it never wanted.
+	if w.revision, w.progress = max(w.revision, w.progress.Revision), nil; w.revision >= w.next-1 {
+		w.send(&pb.WatchResponse{Header: w.header(w.revision), WatchId: w.id})
+	}
+}
