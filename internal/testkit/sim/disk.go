@@ -33,6 +33,8 @@ type drive struct {
 	// old means that it has been put back from a backup, and copied that the node
 	// can tell, and has yet to be vetted.
 	old, copied bool
+	// recorded is what the history had when the last process ended.
+	recorded map[recordedWrite]bool
 }
 
 func newDrive() drive { return drive{log: vfs.NewCrashableMem(), engine: vfs.NewCrashableMem()} }

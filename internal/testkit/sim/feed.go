@@ -42,6 +42,9 @@ func (w *world) newConsumer() *consumer {
 	w.consumers = append(w.consumers, c)
 	c.resume()
 	w.every(feed.StepEvery, c.step)
+	if len(w.consumers) == 1 {
+		w.every(feed.StepEvery, func() { w.closing.sample(w.running()) })
+	}
 	return c
 }
 
@@ -116,6 +119,7 @@ func (c *consumer) deliver(resp *api.FeedResponse) {
 	var err error
 	for _, change := range resp.Changes {
 		c.tally.FeedChanges++
+		c.closing.check(change)
 		err = errors.Join(err, c.judge.Change(change))
 	}
 	if resp.Mark != nil {

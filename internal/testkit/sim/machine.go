@@ -76,6 +76,7 @@ func (m *machine) kill() {
 func (m *machine) cutPower() {
 	after := m.disk.torn(m.random, pick(m.world, 0, 0.5, 0.9))
 	m.kill()
+	after.recorded = m.disk.recorded
 	m.disk = after
 	m.newMarker(false)
 }

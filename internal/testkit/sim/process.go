@@ -25,9 +25,10 @@ const pace = time.Millisecond
 // process is one start of a node. It is its store's clock, workers and network.
 type process struct {
 	*machine
-	store  *store.Store
-	engine *state.Engine
-	driver *transact.Driver
+	store   *store.Store
+	engine  *state.Engine
+	history *history.Log
+	driver  *transact.Driver
 	// dead means that nothing it does is seen any more, and stopped that it takes no input.
 	dead, stopped bool
 
@@ -71,10 +72,11 @@ func (m *machine) start() {
 	}
 	m.disk.process = max(m.disk.process+1, ranges.ProcessID(m.wall()))
 	p := &process{machine: m, engine: m.disk.openEngine(), origin: m.now - m.between(time.Millisecond, time.Second)}
+	p.history = history.Open(m.disk.engine, historyDir, p.Now().Mono, slog.New(slog.DiscardHandler))
 	var err error
 	p.store, err = store.New(store.Config{
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
-		History: history.Open(m.disk.engine, historyDir, p.Now().Mono, slog.New(slog.DiscardHandler)),
+		History: p.history,
 		Clock:   p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
 		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks, CPU: p.readCPU,
 	})
@@ -83,6 +85,7 @@ func (m *machine) start() {
 	}
 	m.process = p
 	m.note(0, "%v starts", m)
+	p.checkHistory()
 	p.store.Replicas.SetPlacement(m.table)
 	p.store.Peers.SetDraining(m.draining)
 	if m.marker.confirmed {
@@ -111,6 +114,7 @@ func (p *process) stop() {
 	}
 	must(p.engine.Close())
 	p.store.Changes.Close()
+	p.disk.recorded = p.recordedWrites()
 	p.leases.observe(p)
 }
 
