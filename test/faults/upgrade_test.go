@@ -58,6 +58,9 @@ func rollAndFinalize(t *testing.T, previous string) {
 			t.Fatalf("with one node left to upgrade, finalizing exits with %d and reports %+v", code, status)
 		}
 		u.roll(t, present, 6)
+		if out, err := u.runCLI("feed", ""); err == nil || !strings.Contains(out, "upgrade finalize") {
+			t.Errorf("before the upgrade was final, a feed gave %v: %s", err, out)
+		}
 		// The previous release must be able to read whatever these leave behind.
 		must(u.runCLI("range", "split", "east/{00000001}"))(t)
 		must(u.runCLI("backup", filepath.Join(t.TempDir(), "backup")))(t)
