@@ -183,6 +183,7 @@ func (x *FeedRequest) GetRevisions() bool {
 }
 
 // FeedResponse has about 128 KiB of changes at most, but a single change can have up to 9 MiB.
+// An empty one shows that the feed is catching up. If none comes for 10 s, the node may be cut off.
 type FeedResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`

@@ -1734,6 +1734,7 @@ func (x *LedgerFeedRequest) GetMaxLagMillis() uint32 {
 	return 0
 }
 
+// An empty LedgerFeedResponse shows that the feed is catching up.
 type LedgerFeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each merchant's entries come in order, with no gap.

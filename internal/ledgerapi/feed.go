@@ -24,7 +24,7 @@ func (s *Service) Feed(req *api.LedgerFeedRequest, stream api.Ledger_FeedServer)
 	var sendErr error
 	batching := func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 		return s.Follow(ctx, req, func(changes *api.FeedResponse) error {
-			if err := deliver(changes); err != nil || resp.Mark == nil && len(resp.Entries)+len(resp.Damage) == 0 {
+			if err := deliver(changes); err != nil || len(changes.Changes) > 0 && resp.Mark == nil && len(resp.Entries)+len(resp.Damage) == 0 {
 				return err
 			}
 			sendErr, resp = stream.Send(resp), new(api.LedgerFeedResponse)

@@ -38,7 +38,7 @@ func (w *watch) followUntil(ctx context.Context, req *api.FeedRequest, done func
 func (w *watch) firstMark(ctx context.Context) (mark *api.FeedMark, _ error) {
 	err := w.followUntil(ctx, new(api.FeedRequest), func(resp *api.FeedResponse) bool {
 		mark = resp.Mark
-		return true
+		return mark != nil
 	})
 	return mark, err
 }

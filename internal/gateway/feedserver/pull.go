@@ -18,6 +18,8 @@ const (
 	// gather is the least time between the steps of a session that is keeping up. A busy node
 	// would otherwise wake it, and send a response, for every write.
 	gather = 15 * time.Millisecond
+	// maxRest keeps a session on a busy node from pausing for so long that its caller gives it up.
+	maxRest = 300 * time.Millisecond
 	// A response of over announcedBytes is announced, so that its caller does not take a slow link for silence.
 	announcedBytes = 32 << 10
 )
@@ -95,9 +97,9 @@ func (p *pull) turn(ctx context.Context) error {
 	if err != nil {
 		return follow.Status(err)
 	}
-	if pacer.Yield(ctx) != nil {
-		return context.Cause(ctx)
-	}
+	resting, stopResting := context.WithTimeout(ctx, maxRest)
+	_ = pacer.Yield(resting) // The waits below notice the end of the call.
+	stopResting()
 	if err := p.send(resp); err != nil {
 		return err
 	}

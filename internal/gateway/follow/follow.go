@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
@@ -22,6 +23,8 @@ const (
 	locateTimeout = 3 * time.Second
 	// locateEvery is the least time between two requests for the list of nodes.
 	locateEvery = time.Second
+	// keepaliveEvery is how long a feed that is connected goes with no mark before it delivers an empty response.
+	keepaliveEvery = 2 * time.Second
 )
 
 // Cluster is how a feed reaches the nodes.
@@ -49,8 +52,9 @@ type follower struct {
 	// served means that some node has answered, so the cluster has feeds.
 	served bool
 	// nodes brings the answer to a request for the list of nodes. The next may be made at locateAt.
-	nodes    chan *api.LocateResponse
-	locateAt clock.Mono
+	nodes       chan *api.LocateResponse
+	locateAt    clock.Mono
+	keepaliveAt clock.Mono
 }
 
 // Run gives a feed's responses to deliver, which may take as long as it likes. It retries through
@@ -61,7 +65,7 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 		return Status(err)
 	}
 	f := &follower{
-		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,
+		Cluster: cluster, request: req, tracker: tracker, deliver: deliver, keepaliveAt: now().Add(keepaliveEvery),
 		calls: map[ranges.NodeID]*call{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()
@@ -158,9 +162,14 @@ func (f *follower) step(ctx context.Context) error {
 		}
 		f.calls[send.Node].send(send.Request)
 	}
-	if mark == nil {
+	if mark == nil && now() < f.keepaliveAt {
 		return nil
 	}
+	if mark == nil && !f.tracker.Connected() {
+		f.keepaliveAt = now().Add(feed.StepEvery)
+		return nil
+	}
+	f.keepaliveAt = now().Add(keepaliveEvery)
 	return f.deliver(&api.FeedResponse{Mark: mark})
 }
 
@@ -180,8 +189,8 @@ func (f *follower) takeEvents(ctx context.Context, e event) error {
 
 func (f *follower) take(ctx context.Context, e event) error {
 	if e.err != nil {
-		if f.endsFeed(e.err) {
-			return e.err
+		if err := f.final(e.err); err != nil {
+			return err
 		}
 		delete(f.calls, e.node)
 		f.tracker.Fail(e.node, now())
@@ -199,11 +208,14 @@ func (f *follower) take(ctx context.Context, e event) error {
 	return f.deliver(resp)
 }
 
-// endsFeed reports whether any other node would answer a call with the same error.
-func (f *follower) endsFeed(err error) bool {
-	code := status.Code(err)
-	if code == codes.Unimplemented {
-		return !f.served // Nodes hear at different moments that an upgrade is final.
+// final returns the error that ends the feed, if every other node would end a call in the same way.
+func (f *follower) final(err error) error {
+	switch code := status.Code(err); {
+	case code == codes.InvalidArgument, code == codes.PermissionDenied, code == codes.DataLoss:
+		return err
+	case code == codes.Unimplemented && !f.served:
+		// A node of release 0.2 does not say why. Once any has served the feed, the others are about to.
+		return status.Error(code, (&version.TooEarlyError{Feature: version.Feeds, Active: version.Oldest}).Error())
 	}
-	return code == codes.InvalidArgument || code == codes.PermissionDenied || code == codes.DataLoss
+	return nil
 }

@@ -225,6 +225,14 @@ func (t *Tracker) Step(now clock.Mono) (sends []Send, mark *api.FeedMark, err er
 	return t.requests(), mark, nil
 }
 
+// Connected reports whether some node is serving each of the keys. Marks may still be far apart, while the feed catches up.
+func (t *Tracker) Connected() bool {
+	return !slices.ContainsFunc(t.pieces.All(), func(piece *Piece[progress]) bool {
+		p := &piece.State
+		return p.source == nil || p.source.answered < p.request
+	})
+}
+
 // mark returns the mark that is due, now that all the keys have closed the given time.
 func (t *Tracker) mark(closed clock.Timestamp, now clock.Mono) *api.FeedMark {
 	switch {

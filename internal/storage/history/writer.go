@@ -19,6 +19,9 @@ const (
 	writeBackBytes = 512 << 10
 	// A segment that fills slowly is ended after one part in agingSteps of the retention, so that it can expire.
 	agingSteps = 8
+	// maxExpired is how many segments one Trim deletes for their age. All that a restart has found
+	// expire together, and deleting gigabytes at once would hold up the Raft log too.
+	maxExpired = 8
 )
 
 // writer is the part of a Log that waits on the disk.
@@ -204,9 +207,9 @@ func (l *Log) Trim(now clock.Mono, maxAge time.Duration, maxBytes int64) {
 		size, _ = l.Usage()
 	}
 	// Only the writer changes the list, so it reads it without Log.mu.
-	for len(l.segments) > 1 || len(l.segments) == 1 && w.file == nil {
+	for deleted := 0; len(l.segments) > 1 || len(l.segments) == 1 && w.file == nil; deleted++ {
 		oldest := l.segments[0]
-		if size <= maxBytes && now.Sub(oldest.writtenAt) <= maxAge {
+		if size <= maxBytes && (now.Sub(oldest.writtenAt) <= maxAge || deleted >= maxExpired) {
 			return
 		}
 		if err := l.fs.Remove(l.path(oldest)); err != nil && !errors.Is(err, fs.ErrNotExist) {

@@ -53,6 +53,7 @@ func (s *script) dropHistory(args []string) {
 		m.process.store.Changes.Trim(changes.Retention{}, 0, 0)
 		must(m.process.engine.Flush())
 		m.kill()
+		m.disk.recorded = nil
 		m.start()
 	}
 }
