@@ -181,9 +181,16 @@ func TestBadFeedsAndTimestampsAreRefused(t *testing.T) {
 		t.Errorf("a subscription outside the span gave %v", err)
 	}
 
+	put := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: []byte("future")}}}}}
+	soon := time.Now().Add(9 * time.Second).UnixMicro()
+	if resp := value(api.NewKVClient(n.conn()).Do(t.Context(), &api.Request{Batch: put, After: soon})); resp.Timestamp <= soon {
+		t.Errorf("a write after %d gave %v", soon, resp)
+	}
+	if read := value(kv.Do(t.Context(), client.Batch{Then: []client.Op{client.Get("future")}})); read.Timestamp <= soon {
+		t.Errorf("a read of that write has the timestamp %d", read.Timestamp)
+	}
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	put := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: []byte("future")}}}}}
 	if resp, _ := api.NewKVClient(n.conn()).Do(brief, &api.Request{Batch: put, After: math.MaxInt64}); resp.GetResult() != nil {
 		t.Errorf("a write after the end of time gave %v", resp)
 	}
