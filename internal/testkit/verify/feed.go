@@ -118,14 +118,20 @@ func (c *consumer) finish(ctx context.Context) error {
 	}
 	if errors.Is(c.failure, context.Canceled) {
 		c.failure = fmt.Errorf("after %v on a whole cluster, its last mark is at %d, and the time is past %d", repairTimeout, c.judge.Last().Time, last.Time)
-	} else if c.failure == nil {
+	}
+	c.conclude(stored)
+	return nil
+}
+
+// conclude records the verdict on a consumer that has stopped.
+func (c *consumer) conclude(stored []*client.KeyValue) {
+	if c.failure == nil {
 		c.failure = c.judge.Compare(stored)
 	}
 	t := &c.tally.feed
 	if t.changes, t.marks, t.restarts = c.judge.Changes, c.judge.Marks, c.restarts; c.failure != nil {
 		c.broke(&t.findings, "the feed: %v", c.failure)
 	}
-	return nil
 }
 
 // close may be called on nil.

@@ -99,6 +99,10 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			return nil
 		}},
 		{"transfers and holds", func(_ *testing.T, r *round) error { return r.judgeBank(bank.ErrBroken) }},
+		{"a feed", func(_ *testing.T, r *round) error {
+			(&consumer{run: r.run}).conclude([]*client.KeyValue{{Key: []byte("never delivered")}})
+			return nil
+		}},
 		{"no traffic: system", orphan(true, true, 3001*time.Millisecond)},
 		{"no traffic: user", orphan(false, true, 10001*time.Millisecond)},
 		{"under load: system", orphan(true, false, 3001*time.Millisecond)},
