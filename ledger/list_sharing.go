@@ -15,10 +15,13 @@ import (
 // before the list began. It waits for the next one.
 
 const (
-	// gatherFor is the longest that a read is held back while an earlier one is in flight.
+	// A read is held back for up to gatherFor while an earlier one is in flight.
 	// A busy holder applies posts about this often.
 	gatherFor = 3 * time.Millisecond
-	// sharedPatience is how long a list relies on a read that runs under another caller's deadline.
+	// It waits that long again for every usualReads in flight. Slow answers then make reads fewer,
+	// so a connection that has fallen behind is given less to carry.
+	usualReads = 8
+	// sharedPatience is how long a list relies only on a read that runs under another caller's deadline.
 	sharedPatience = time.Second
 )
 
@@ -33,15 +36,16 @@ type sharedRead struct {
 	found *listing
 }
 
-// sharedReads has the latest unanswered read of each merchant. It is safe for concurrent use.
+// sharedReads has the latest unanswered read of each merchant, and counts them all. It is safe for concurrent use.
 type sharedReads struct {
-	mu     sync.Mutex
-	latest map[Merchant]*sharedRead
+	mu         sync.Mutex
+	latest     map[Merchant]*sharedRead
+	unanswered map[Merchant]int
 }
 
 // join returns the read that will serve a list of m, and whether the caller must send and finish it.
 // In that case it first waits a little for any earlier read, so that other lists can join.
-func (s *sharedReads) join(m Merchant, limit int) (_ *sharedRead, mustSend bool) {
+func (s *sharedReads) join(ctx context.Context, m Merchant, limit int) (_ *sharedRead, mustSend bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earlier := s.latest[m]
@@ -50,13 +54,14 @@ func (s *sharedReads) join(m Merchant, limit int) (_ *sharedRead, mustSend bool)
 		return earlier, false
 	}
 	if s.latest == nil {
-		s.latest = map[Merchant]*sharedRead{}
+		s.latest, s.unanswered = map[Merchant]*sharedRead{}, map[Merchant]int{}
 	}
 	read := &sharedRead{limit: limit, done: make(chan struct{})}
 	s.latest[m] = read
-	if earlier != nil {
+	if s.unanswered[m]++; earlier != nil {
+		pause := gatherFor * time.Duration(1+(s.unanswered[m]-1)/usualReads)
 		s.mu.Unlock()
-		earlier.wait(context.Background(), gatherFor)
+		earlier.wait(ctx, pause)
 		s.mu.Lock()
 	}
 	read.sent = true
@@ -68,6 +73,9 @@ func (s *sharedReads) finish(m Merchant, read *sharedRead) {
 	defer s.mu.Unlock()
 	if s.latest[m] == read {
 		delete(s.latest, m)
+	}
+	if s.unanswered[m]--; s.unanswered[m] == 0 {
+		delete(s.unanswered, m)
 	}
 	close(read.done)
 }
@@ -87,15 +95,46 @@ func (read *sharedRead) wait(ctx context.Context, patience time.Duration) *listi
 
 // shareNewest is readNewest, by a read that may serve other lists too.
 func (list *listing) shareNewest(ctx context.Context) error {
-	read, mustSend := list.l.reads.join(list.m, list.limit)
-	if !mustSend {
-		if found := read.wait(ctx, sharedPatience); found != nil {
-			list.copyFrom(found)
-			return nil
+	first, mustSend := list.l.reads.join(ctx, list.m, list.limit)
+	if mustSend {
+		return list.sendShared(ctx, first)
+	}
+	found := first.wait(ctx, sharedPatience-gatherFor)
+	if found == nil {
+		// The second read is shared too. Behind a backlog every list comes here, and a read
+		// for each would be more than the connection can carry.
+		second, mustSend := list.l.reads.join(ctx, list.m, list.limit)
+		if mustSend {
+			return list.sendShared(ctx, second)
 		}
+		found = awaitEither(ctx, first, second)
+	}
+	if found == nil {
 		// The sender's error may be due to its own context, so each list gets one of its own.
 		return list.readNewest(ctx)
 	}
+	list.copyFrom(found)
+	return nil
+}
+
+// awaitEither returns what either read finds, or nil once the second has failed or ctx has ended.
+func awaitEither(ctx context.Context, first, second *sharedRead) *listing {
+	for firstDone := first.done; ; firstDone = nil {
+		select {
+		case <-firstDone:
+			if first.found != nil {
+				return first.found
+			}
+		case <-second.done:
+			return second.found
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// sendShared makes the read for list, and for all the lists that have joined it.
+func (list *listing) sendShared(ctx context.Context, read *sharedRead) error {
 	defer list.l.reads.finish(list.m, read)
 	if read.joined == 0 {
 		return list.readNewest(ctx)

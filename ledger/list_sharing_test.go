@@ -98,3 +98,22 @@ func TestAListDoesNotDependOnTheCallerWhoseReadItShares(t *testing.T) {
 		})
 	}
 }
+
+func TestListsBehindABacklogTakeFewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const count, gap, delay = 6000, time.Millisecond, 3 * time.Second
+		g, l := newSlowGroup(delay)
+		var lists sync.WaitGroup
+		for range count {
+			lists.Go(func() {
+				if entries, err := l.List(t.Context(), shop, 5); err != nil || len(entries) != 5 {
+					t.Errorf("got %d entries, and %v", len(entries), err)
+				}
+			})
+			time.Sleep(gap)
+		}
+		if lists.Wait(); g.reads.Load() > count/10 {
+			t.Errorf("%d lists took %d reads", count, g.reads.Load())
+		}
+	})
+}
