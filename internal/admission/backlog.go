@@ -30,6 +30,8 @@ type Backlog struct {
 	// Bytes wait for its log or its engine, and the oldest of the latter has waited for Age.
 	Bytes int
 	Age   time.Duration
+	// Deferred is the part of Bytes that a new write would go ahead of. It does not count in Age.
+	Deferred int
 	// PeersBusy means that at least half of its live peers report strain.
 	PeersBusy bool
 }
@@ -47,7 +49,7 @@ func (b Backlog) Strain() health.Strain {
 }
 
 func (b Backlog) takesWrite(window int64) bool {
-	return window < writeWindow && b.Bytes <= maxHolderBacklog && b.Age <= maxHolderWait
+	return window < writeWindow && b.Bytes-b.Deferred <= maxHolderBacklog && b.Age <= maxHolderWait
 }
 
 func (b Backlog) takesLongWrite(window int64) bool {

@@ -47,6 +47,7 @@ func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
 		}
 	case m.To < r.Self:
 	case m.Kind == consensus.Append && !r.State.Desc.System() && s.Monitor.Backlog() > admission.MaxFollowerBacklog:
+		r.Group.NoteCommit(m)
 	default:
 		r.Receive(m, from)
 	}

@@ -48,6 +48,9 @@ func New(l *loop.Loop) *Applier {
 	return &Applier{loop: l, Writer: TaskWriter{Writer: l.Engine.NewWriter()}}
 }
 
+// Backlog returns the bytes that the engine should have by now, or is about to be given.
+func (a *Applier) Backlog() int { return a.Bytes + a.DeferredQueues.Overdue() }
+
 type mark struct {
 	ticket Ticket
 	at     clock.Mono
@@ -237,7 +240,10 @@ func (a *Applier) Abandon() {
 
 // Start hands the next commit to a worker, unless one is under way. It tells disk how long that takes.
 func (a *Applier) Start(disk *health.Disk) {
-	if a.busy || len(a.queues[0].tasks)+len(a.queues[1].tasks) == 0 {
+	if a.busy {
+		return
+	}
+	if a.emptyDue(); len(a.queues[0].tasks)+len(a.queues[1].tasks) == 0 {
 		return
 	}
 	taken, bytes := a.next()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
@@ -14,6 +15,9 @@ import (
 //
 // To the rest of the store this is only a slow applier: whatever else is asked of the
 // engine for a range first empties its deferred queue.
+//
+// Queues that are due only fill the room that other tasks leave in a commit. So on a node that cannot keep
+// up, the backlog stays here, and the node's own writes never wait behind more than two commits of it.
 const (
 	// A write stays for up to twice maxDeferredBytes of the log, of which a node keeps 32 MiB.
 	maxDeferredBytes = 8 << 20
@@ -49,7 +53,14 @@ type DeferredQueues struct {
 	spare []*DeferredQueue
 	// perTick is the pace that finishes this pass in SweepTicks.
 	perTick int
+	// owed is how many queues the pass is behind that pace.
+	owed int
+	// oversize lists the owners of the queues that have passed MaxDeferredPerRange.
+	oversize []*Cursor
 }
+
+// Overdue returns the bytes that are deferred only because the applier has had no room for them.
+func (all *DeferredQueues) Overdue() int { return max(all.Bytes-maxDeferredBytes, 0) }
 
 // take returns an empty queue.
 func (all *DeferredQueues) take() *DeferredQueue {
@@ -73,12 +84,27 @@ func (c *Cursor) Defer(t Task, before *replica.State) {
 	c.DeferredQueue.Tasks = append(c.DeferredQueue.Tasks, t)
 	c.DeferredQueue.bytes += t.size()
 	all.Bytes += t.size()
-	if c.DeferredQueue.bytes > MaxDeferredPerRange {
-		c.ApplyDeferred()
+	if size := c.DeferredQueue.bytes; size > MaxDeferredPerRange && size-t.size() <= MaxDeferredPerRange {
+		all.oversize = append(all.oversize, c)
 	}
-	if all.Bytes > maxDeferredBytes {
-		for all.Bytes > maxDeferredBytes-drainStep {
+}
+
+// emptyDue gives the applier the queues that are due, for as long as its next commit has room.
+func (a *Applier) emptyDue() {
+	all := &a.DeferredQueues
+	full := all.Overdue() > 0
+	for len(a.queues[api.Space_SPACE_USER].tasks) < maxCommitTasks && a.Bytes < MaxCommitBytes {
+		switch {
+		case all.owed > 0:
+			all.owed--
 			all.emptyNext()
+		case len(all.oversize) > 0:
+			all.oversize[0].ApplyDeferred()
+			all.oversize = slices.Delete(all.oversize, 0, 1)
+		case full && all.Bytes > maxDeferredBytes-drainStep:
+			all.emptyNext()
+		default:
+			return
 		}
 	}
 }
@@ -111,14 +137,17 @@ func (c *Cursor) SaveProgress(at *replica.State) {
 	}
 }
 
-// emptyNext starts a new pass if the last has ended.
-func (all *DeferredQueues) emptyNext() {
+// startPass starts a new pass if the last has ended.
+func (all *DeferredQueues) startPass() {
 	if len(all.Sweep) == 0 {
 		all.Sweep, all.later = all.later, nil
 		slices.SortStableFunc(all.Sweep, func(a, b *DeferredQueue) int { return bytes.Compare(a.start, b.start) })
 		all.perTick = len(all.Sweep) / SweepTicks
 	}
-	if len(all.Sweep) == 0 {
+}
+
+func (all *DeferredQueues) emptyNext() {
+	if all.startPass(); len(all.Sweep) == 0 {
 		return
 	}
 	if c := all.Sweep[0].owner; c != nil {
@@ -132,8 +161,6 @@ func (all *DeferredQueues) emptyNext() {
 
 // Tick moves the pass on, so that no write waits for the queues to fill.
 func (all *DeferredQueues) Tick() {
-	all.emptyNext()
-	for range min(all.perTick, len(all.Sweep)) {
-		all.emptyNext()
-	}
+	all.startPass()
+	all.owed = min(all.owed+1+all.perTick, len(all.Sweep))
 }

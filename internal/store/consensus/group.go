@@ -89,7 +89,7 @@ type Group struct {
 	refused ranges.ReplicaID
 	// withdrawn means that a rival has had our backing since our last pre-vote began.
 	withdrawn bool
-	// committed is the furthest that a leader's ping has said the range has committed, with that leader's term.
+	// committed is the furthest that a leader has said the range has committed, with that leader's term.
 	committed replica.Position
 	tally     tally
 
@@ -181,11 +181,21 @@ func (g *Group) Outdated() bool {
 	return term <= g.committed.Term
 }
 
+// NoteCommit learns how far the range has committed from a leader's ping or append, even one that is then
+// dropped or rejected. A follower that is behind sees no renewals, and would otherwise take the leader for stuck.
+func (g *Group) NoteCommit(m *Message) {
+	commit := m.commit
+	if m.Kind == Ping {
+		commit = m.index
+	}
+	if (m.Kind == Ping || m.Kind == Append) && commit > g.committed.Index {
+		g.committed = replica.Position{Index: commit, Term: m.Term}
+	}
+}
+
 // Receive steps a peer's message.
 func (g *Group) Receive(m *Message) error {
-	if m.Kind == Ping && m.index > g.committed.Index {
-		g.committed = replica.Position{Index: m.index, Term: m.Term}
-	}
+	g.NoteCommit(m)
 	if m.Priority == Announced {
 		if m.Priority = Urgent; m.Kind == Append && len(m.entries) == 0 && g.standing == (Standing{m.Term, m.From}) {
 			g.noticed = m.index

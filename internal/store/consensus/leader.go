@@ -98,6 +98,9 @@ func (g *Group) noteFirstEntry(id uint64, _ raft.ProgressType, p tracker.Progres
 	}
 }
 
+// Skipped reports whether an append for the follower has been dropped since it was last pinged.
+func (g *Group) Skipped(follower ranges.ReplicaID) bool { return slices.Contains(g.skipped, follower) }
+
 // Ping asks a follower where it stands, and repairs it if it is behind. Without Raft's
 // own ticks nothing else retries a lost append. Such a tick would ping every follower.
 func (g *Group) Ping(follower ranges.ReplicaID) {

@@ -57,7 +57,7 @@ func (s *Service) EndRound(late, idle time.Duration) {
 }
 
 // Backlog returns the bytes that wait to be synced or applied.
-func (s *Service) Backlog() int { return s.loop.Log.Buffered() + s.applier.Bytes }
+func (s *Service) Backlog() int { return s.loop.Log.Buffered() + s.applier.Backlog() }
 
 // Strain is the greater of what the node's backlog and its want of CPU show.
 func (s *Service) Strain() health.Strain {
@@ -74,7 +74,9 @@ func (s *Service) ReportBacklog() {
 			}
 		}
 	}
-	s.loop.Admission.SetBacklog(admission.Backlog{Bytes: s.Backlog(), Age: s.applier.Wait(s.loop.Now.Mono), PeersBusy: busy > 0 && 2*busy >= live})
+	s.loop.Admission.SetBacklog(admission.Backlog{
+		Bytes: s.Backlog(), Deferred: s.applier.DeferredQueues.Overdue(), Age: s.applier.Wait(s.loop.Now.Mono), PeersBusy: busy > 0 && 2*busy >= live,
+	})
 }
 
 // Measure runs on each tick, before the node judges its own health.

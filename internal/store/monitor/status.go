@@ -16,12 +16,12 @@ func (s *Service) PublishStatus() {
 	cluster := s.peers.PublishTime()
 
 	status := &stats.Status{
-		Vetted: me.Vetted, CaughtUp: me.Vetted && s.applier.Bytes < admission.BusyBacklog,
+		Vetted: me.Vetted, CaughtUp: me.Vetted && s.applier.Backlog() < admission.BusyBacklog,
 		WriteFailure: s.loop.Engine.WriteFailure(),
 		Draining:     me.Draining, DiskFull: me.DiskFull, DiskSlow: me.Disk.Ailing(), Degraded: me.Degradation.Degraded(now),
 		Clogged: me.Clogging.Degraded(now), ClockAstray: me.Time.Astray, ClockOffset: s.loop.Now.Wall.Sub(cluster),
 		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Capacity: s.peers.Planner.Capacity(), Parked: s.replicas.Parking.Parked,
-		ApplyBacklog: s.applier.Bytes,
+		ApplyBacklog: s.applier.Backlog(),
 		Peers:        make([]stats.PeerStatus, 0, len(s.peers.Links)), Counters: s.loop.Counters, Driver: s.loop.Driver.Counts(), Gaps: s.replicas.SumGaps(),
 	}
 	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()

@@ -11,9 +11,10 @@ import (
 // them back faster than it can apply them. Unpaced, it drops most of what they send,
 // and they read it all again.
 const (
-	// catchUpWindow is how many bytes may be on their way to the follower's loop. A follower
-	// that is short of CPU echoes them later, and is thereby sent fewer.
-	catchUpWindow = 1 << 20
+	// The window is how many bytes may be on their way to the follower's loop. A follower that is short of
+	// CPU echoes them later, and is thereby sent fewer. It doubles in each round trip, and starts again
+	// whenever the follower is busy. Ninety peers that all began with the largest would send 90 MiB at once.
+	minCatchUpWindow, maxCatchUpWindow = 32 << 10, 1 << 20
 	// A follower that stays busy is still sent some entries in every busyPause, or it would never
 	// catch up on a cluster that is always busy.
 	busyPause = time.Second
@@ -24,6 +25,10 @@ const (
 // CatchUpWindow lets a peer that is behind set the pace at which it is caught up.
 type CatchUpWindow struct {
 	sent flights
+	// Reading counts the bytes that are being read back for the peer.
+	Reading int
+	// extra is how far the window is above its least.
+	extra int
 	// ResumesAt is when the peer is next sent entries even if it is busy.
 	ResumesAt clock.Mono
 }
@@ -31,17 +36,24 @@ type CatchUpWindow struct {
 // Sent counts bytes against the window, until the peer has echoed a frame from now or later.
 func (w *CatchUpWindow) Sent(bytes int, now clock.Mono) { w.sent.add(now, bytes) }
 
+// echoed follows the peer's echo of a frame, which says how hard it is pressed.
+func (w *CatchUpWindow) echoed(sent clock.Mono, strain health.Strain) {
+	if w.extra = min(w.extra+w.sent.land(sent), maxCatchUpWindow-minCatchUpWindow); strain >= health.Busy {
+		w.extra = 0
+	}
+}
+
 // Pause follows a batch of entries. It holds the next one back only if the peer is busy.
 func (w *CatchUpWindow) Pause(now clock.Mono) { w.ResumesAt = now.Add(busyPause) }
 
 // TakesPings reports whether the peer may be sent pings that no request waits for.
 func (l *Link) TakesPings() bool {
-	return l.CatchUp.sent.flying < catchUpWindow && l.Condition() != health.Silent && !l.Out.Congested()
+	return l.CatchUp.sent.flying+l.CatchUp.Reading < minCatchUpWindow+l.CatchUp.extra && l.Condition() != health.Silent && !l.Out.Congested()
 }
 
 // TakesOldEntries reports whether it may be sent entries that no request waits for.
 func (l *Link) TakesOldEntries(now clock.Mono) bool {
-	return l.TakesPings() && (l.Latest.Strain < health.Busy || now >= l.CatchUp.ResumesAt)
+	return l.TakesPings() && (l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= l.CatchUp.ResumesAt)
 }
 
 // AwaitsPings reports whether the node has just come back to most of its peers, and they say that it is behind.

@@ -79,7 +79,7 @@ func (s *Set) hear(l *Link, h *health.Header, a Arrival) bool {
 	s.noteHighWater(l, h)
 	if h.EchoProcess == s.loop.Process {
 		l.measureLag()
-		l.CatchUp.sent.land(h.Echo)
+		l.CatchUp.echoed(h.Echo, h.Strain)
 		l.Out.echoed(h.Echo, a.at, l.RoundTrip, l.bestTrip)
 	}
 	if earlier != 0 && earlier != h.Process {

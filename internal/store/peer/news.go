@@ -30,6 +30,7 @@ func (s *Set) peerChanged(l *Link, was health.Condition) {
 	switch {
 	case l.Condition() == health.Silent:
 		l.Out.reset()
+		l.CatchUp.extra = 0
 		s.Hooks.FellSilent(l.Node)
 		l.QuickSnapshots = false
 		if l.Latest.Flags&health.Quick != 0 {

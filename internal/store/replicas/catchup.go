@@ -159,10 +159,7 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
 func (r *Replica) hastenCatchUps() {
 	s, f := r.Set, &r.LeaderState.Followers
-	current := func(member ranges.Replica) bool {
-		return s.Peers.Node(member.Node).Quiet < peer.RedirectQuiet && !f.lacks(member.ID) && !slices.Contains(f.Behind, member.ID)
-	}
-	if len(f.lacking) == 0 || !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, current) {
+	if len(f.lacking) == 0 || r.canSpareStragglers() {
 		return
 	}
 	for _, k := range f.lacking {
@@ -197,6 +194,7 @@ func (b *catchUpBatch) add(k *lack, now clock.Mono) {
 		k.unlist()
 		return
 	}
+	k.link.CatchUp.Reading += loadCost + load.Bytes()
 	b.lacks, b.loads, b.cost = append(b.lacks, k), append(b.loads, load), b.cost+loadCost+load.Bytes()
 }
 
@@ -252,6 +250,7 @@ func (s *Set) readBack(b catchUpBatch) {
 			if damage := b.loads[i].Damage(); damage != nil && !k.replica.Closed {
 				s.LogDamaged(k.replica, damage)
 			}
+			k.link.CatchUp.Reading -= loadCost + b.loads[i].Bytes()
 			k.link.CatchUp.Sent(loadCost+b.loads[i].Finish(), s.Loop.Now.Mono)
 		}
 	})

@@ -97,7 +97,7 @@ func (r *Replica) Send(m *consensus.Message) bool {
 		m.Overrides = p.beforeOverride
 	}
 	link := r.Set.Peers.Links.Find(r.Member(m.To).Node)
-	if link == nil {
+	if link == nil || m.Kind == consensus.Append && r.pauses(link) {
 		return false
 	}
 	if m.Kind == consensus.Append && m.Priority == consensus.Soon && r.LeaderState != nil {
