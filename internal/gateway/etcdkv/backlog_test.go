@@ -2,22 +2,22 @@ package etcdkv_test
 
 import (
 	"context"
-	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/test/bufconn"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // listSized answers every call with a value of about a list's size.
@@ -42,11 +42,13 @@ func (c lateWriter) Write(p []byte) (int, error) {
 }
 
 func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
+	synctest.Test(t, drainBacklogs)
+}
+
+// drainBacklogs runs on a simulated clock, so its times count only the client's late writes.
+func drainBacklogs(t *testing.T) {
 	const calls = 200
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	listener := bufconn.Listen(16 << 20)
 	node := rpc.NewServer(nil)
 	etcdkv.Register(node, listSized{}, nil, admission.New(admission.Config{}), new(etcdkv.Interrupter), "cluster", 1)
 	go func() { _ = node.Serve(listener) }()
@@ -54,11 +56,11 @@ func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
 
 	drain := func(options ...grpc.DialOption) time.Duration {
 		var busy atomic.Bool
-		dial := func(ctx context.Context, addr string) (net.Conn, error) {
-			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
+		dial := func(ctx context.Context, _ string) (net.Conn, error) {
+			conn, err := listener.DialContext(ctx)
 			return lateWriter{conn, &busy}, err
 		}
-		conn, err := grpc.NewClient(listener.Addr().String(), append(options, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+		conn, err := grpc.NewClient("passthrough:///node", append(options, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -69,6 +71,7 @@ func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
 			began := time.Now()
 			for range calls {
 				group.Go(func() error {
+					time.Sleep(time.Millisecond)
 					_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
 					return err
 				})
@@ -84,7 +87,6 @@ func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
 	}
 	usual, wide := drain(), drain(grpc.WithStaticConnWindowSize(16<<20), grpc.WithStaticStreamWindowSize(16<<20))
 	if usual > 2*wide {
-		err = fmt.Errorf("it took %v, and %v with the windows of docs/etcd.md", usual, wide)
+		t.Errorf("it took %v, and %v with windows of 16 MiB", usual, wide)
 	}
-	known.Failure(t, "etcd-backlog", err)
 }

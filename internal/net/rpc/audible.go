@@ -52,7 +52,7 @@ func (a audible) ClientHandshake(ctx context.Context, authority string, conn net
 }
 
 func (a audible) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	s := new(speaker)
+	s := &speaker{serving: true}
 	return s.over(a.TransportCredentials.ServerHandshake(hearer{conn, s}))
 }
 
@@ -74,11 +74,14 @@ type speaker struct {
 	net.Conn
 	// unanswered is how many bytes have been read since the last write.
 	unanswered atomic.Int64
+	// serving is set at a server's end, which delays its answers to some pings: see sizingDelay.
+	serving bool
 
 	// mu is held during each write, and guards the rest.
 	mu      sync.Mutex
 	wrote   time.Time
 	written framePosition
+	held    heldAnswer
 }
 
 func (s *speaker) over(secured net.Conn, info credentials.AuthInfo, err error) (net.Conn, credentials.AuthInfo, error) {
@@ -92,6 +95,9 @@ func (s *speaker) over(secured net.Conn, info credentials.AuthInfo, err error) (
 func (s *speaker) Write(p []byte) (int, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.serving {
+		return s.writeHoldingAnswer(p)
+	}
 	return s.write(p)
 }
 
