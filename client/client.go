@@ -140,7 +140,7 @@ func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	c := &Client{conns: newConnector(security, opts), life: life, stop: stop, timeout: cmp.Or(opts.Timeout, router.DefaultTimeout)}
 	c.locator = newLocator(c.conns.locate, addrs, opts.Cluster)
 	c.loader = &loader{ctx: life, client: c, lazy: opts.Lazy}
-	c.router = router.New(router.Config{Locate: c.refresh, Open: c.open, Missed: c.loader.missed, Region: opts.Region, Timeout: c.timeout})
+	c.router = router.New(router.Config{Locate: c.refresh, Open: c.open, Missed: c.loader.missed, ShareGets: true, Region: opts.Region, Timeout: c.timeout})
 	if err := c.enter(ctx, opts.Region); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}

@@ -51,6 +51,8 @@ type call struct {
 	timeout   time.Duration // for one attempt at a node that is working
 	fault     fault
 
+	sharing
+
 	begun, finished bool
 	resp            *api.Response
 	err             error
@@ -158,7 +160,9 @@ func (r *Router) refuse(c *call, code api.Code, message string) {
 
 // fail ends c with its latest fault, unless an attempt may have written.
 func (r *Router) fail(c *call, cause error) {
-	c.abandonAll()
+	if c.abandonAll(); c.joined != nil {
+		c.fault = c.joined.awaitedFault()
+	}
 	err := &Error{Code: c.fault.code, Message: c.fault.message, Op: c.fault.op, IDUnixMilli: c.fault.idUnixMilli, Cause: cause}
 	err.RetryAfterMillis = c.fault.retryAfterMillis
 	if c.fault.node != 0 {
@@ -179,12 +183,15 @@ func (r *Router) finish(c *call, resp *api.Response, err error) {
 	r.calls[last] = nil
 	r.calls = r.calls[:last]
 	c.nextEnded, r.ended = r.ended, c
+	r.leaveSharing(c)
 }
 
 // takeResult hands the result over. A stream that is behind may still have one of c's attempts
 // in its queue, and no budget counts a response once its caller has it.
 func (c *call) takeResult() (*api.Response, error) {
 	resp := c.resp
-	c.resp = nil
+	if c.resp = nil; c.borrowed {
+		resp = copyOfGet(resp)
+	}
 	return resp, c.err
 }

@@ -37,6 +37,8 @@ type Config struct {
 	// InTransit, if set, is told on each sweep of a node whose stream has a long queue, and how long
 	// that is. It is called under the router's lock, and must not block.
 	InTransit func(node ranges.NodeID, wait time.Duration)
+	// ShareGets lets identical reads of one key share a request, for as long as it has not been sent.
+	ShareGets bool
 	// Region is where the caller runs, if that is known.
 	Region string
 	// Timeout replaces DefaultTimeout if it is set.

@@ -53,6 +53,7 @@ type Router struct {
 	sweeper          sweeper
 	epochs           ranges.Epochs
 	seals            seals
+	unsent           unsentGets
 	// latest is the highest timestamp of any response. Every write is sent with it.
 	latest int64
 }
@@ -126,7 +127,9 @@ func (r *Router) begin(c *call, now clock.Mono) {
 	case len(r.calls) > maxCalls:
 		r.refuse(c, api.Code_CODE_OVERLOADED, fmt.Sprintf("%d requests are already in flight", maxCalls))
 	default:
-		r.dispatch(c, now)
+		if !r.joinUnsent(c) {
+			r.dispatch(c, now)
+		}
 		r.startSweeping(now)
 	}
 }

@@ -214,7 +214,7 @@ func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sampl
 	requests = make([]*api.Request, 0, len(dest.queue))
 	for _, a := range dest.queue {
 		if !dest.settled(a) {
-			a.sent = true
+			a.sent, a.call.closed = true, true
 			if waited := now.Mono.Sub(a.call.started); waited >= waitWorthTelling {
 				a.req.WaitedMillis = uint32(min(waited.Milliseconds(), math.MaxUint32))
 			}

@@ -1,0 +1,116 @@
+package router
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+// A busy key is read many times between two frames, and thousands of times while its node has no room. A client
+// sends one request for all such reads, and none of them waits any longer for that.
+//
+// A read joins only a call that has yet to be sent. Every answer to that call is then read after the joiner
+// began, which keeps the joiner linearizable.
+
+// unsentGets has recent calls that only get one key, by a hash of that key. A collision costs only a request.
+type unsentGets [64]*call
+
+// sharing ties a call to those that share its request.
+type sharing struct {
+	// closed means that an attempt has been sent, so that no more calls may join.
+	closed bool
+	// joiners wait for this call's answer, and joined is the call that this one waits for.
+	joiners []*call
+	joined  *call
+	// borrowed means that other calls have the same response. Each copies it, outside the lock since a value can be large.
+	borrowed bool
+}
+
+// joinUnsent has c wait for an identical read that has not been sent, and reports whether there is one.
+func (r *Router) joinUnsent(c *call) bool {
+	if !r.cfg.ShareGets || !isPlainGet(c.req) {
+		return false
+	}
+	slot := &r.unsent[xxhash.Sum64(c.shape.Key)%uint64(len(r.unsent))]
+	other := *slot
+	if other == nil || other.finished || other.closed || !bytes.Equal(other.shape.Key, c.shape.Key) || other.req.Batch.Overtake != c.req.Batch.Overtake {
+		*slot = c
+		return false
+	}
+	other.joiners, c.joined, c.wake = append(other.joiners, c), other, clock.Never
+	return true
+}
+
+// isPlainGet reports whether req has nothing but one key to get, and perhaps Batch.Overtake.
+func isPlainGet(req *api.Request) bool {
+	if len(req.Batch.ThenOps) != 1 || req.Batch.ThenOps[0].GetGet() == nil {
+		return false
+	}
+	// Any other field would add to the size, so a new one needs no change here.
+	within := func(size int) int { return 1 + protowire.SizeBytes(size) }
+	batch := within(within(within(len(req.Batch.ThenOps[0].GetGet().Key))))
+	if req.Batch.Overtake {
+		batch += 2
+	}
+	return req.SizeVT() == within(batch)
+}
+
+// leaveSharing is part of finishing c. Its joiners get its result. If it has failed, each goes on by itself
+// from the next sweep, since the failure may be due to c's own context.
+func (r *Router) leaveSharing(c *call) {
+	for _, joiner := range c.joiners {
+		switch joiner.joined = nil; {
+		case joiner.finished:
+		case c.resp != nil:
+			joiner.borrowed, c.borrowed = true, true
+			r.finish(joiner, c.resp, nil)
+		default:
+			joiner.fault, joiner.wake = c.fault, 0
+		}
+	}
+	c.joiners, c.joined = nil, nil
+}
+
+// awaitedFault returns why c has no result so far, for a joiner that is giving up.
+func (c *call) awaitedFault() fault {
+	switch a := c.current; {
+	case a == nil:
+		return c.fault
+	case a.stage == held && !a.dest.suspect:
+		return fault{code: api.Code_CODE_OVERLOADED, message: heldBack, node: a.dest.node}
+	default:
+		return fault{code: api.Code_CODE_UNAVAILABLE, message: "no answer yet", node: a.dest.node}
+	}
+}
+
+// copyOfGet returns the response to a plain get in new memory, since each caller is free to change its own.
+func copyOfGet(resp *api.Response) *api.Response {
+	all := &struct {
+		resp   api.Response
+		result api.BatchResult
+		op     api.OpResult
+		ops    [1]*api.OpResult
+		kv     api.KeyValue
+		kvs    [1]*api.KeyValue
+	}{}
+	all.resp = api.Response{
+		Result: &all.result, Revision: resp.Revision, RangeId: resp.RangeId, LeaseSequence: resp.LeaseSequence,
+		NodeId: resp.NodeId, RecoveryEpoch: resp.RecoveryEpoch, Timestamp: resp.Timestamp,
+	}
+	all.ops[0], all.result.Results, all.result.Succeeded = &all.op, all.ops[:], resp.Result.GetSucceeded()
+	if results := resp.Result.GetResults(); len(results) > 0 && len(results[0].Kvs) > 0 {
+		kv := results[0].Kvs[0]
+		data, n := slices.Concat(kv.Key, kv.Value), len(kv.Key)
+		all.kv = api.KeyValue{Key: data[:n:n], CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version}
+		if kv.Value != nil {
+			all.kv.Value = data[n:]
+		}
+		all.kvs[0], all.op.Kvs = &all.kv, all.kvs[:]
+	}
+	return &all.resp
+}
