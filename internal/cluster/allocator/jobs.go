@@ -123,7 +123,7 @@ func (cfg *Config) measureJob(desc *ranges.Descriptor) job {
 
 // sizeJob splits a range that is too large. If its size is a guess, it makes sure first.
 func (cfg *Config) sizeJob(r *stats.Report) job {
-	desc, size, unmeasured := r.Desc, r.Size, r.Unmeasured
+	desc, size, unmeasured, busy := r.Desc, r.Size, r.Unmeasured, r.Load >= busyLoad && !r.Desc.System()
 	return func(ctx context.Context) outcome {
 		if unmeasured {
 			var err error
@@ -141,6 +141,13 @@ func (cfg *Config) sizeJob(r *stats.Report) job {
 			return outcome{err: err}
 		case cut == nil:
 			return outcome{uncut: size}
+		}
+		if busy {
+			if upper := busyCut(desc.Span, cut, cfg.Sampler.takeReads(ctx, desc)); upper != nil {
+				if first := cfg.splitJob(desc, upper, "busy keys")(ctx); first.err != nil {
+					return first
+				}
+			}
 		}
 		return cfg.splitJob(desc, cut, "size")(ctx)
 	}

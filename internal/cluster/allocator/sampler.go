@@ -17,6 +17,8 @@ const (
 	sampleSize = 256
 	// sampleWait lets the lowest split load fill a minSample.
 	sampleWait = 8 * time.Second
+	// readSampleWait does the same for busyLoad.
+	readSampleWait = 500 * time.Millisecond
 )
 
 // Sampler finds out which key groups a busy range's requests are for. The zero
@@ -30,6 +32,8 @@ type Sampler struct {
 type sample struct {
 	desc   *ranges.Descriptor
 	groups chan []byte
+	// readsOnly leaves writes out.
+	readsOnly bool
 }
 
 // Observe never blocks, and costs one atomic load unless a sample is being taken.
@@ -38,7 +42,7 @@ func (s *Sampler) Observe(req *api.Request) {
 	if wanted == nil || req.GetSpace() != wanted.desc.Space {
 		return
 	}
-	if shape, err := batch.Check(req); err == nil && shape.In(wanted.desc.Span) {
+	if shape, err := batch.Check(req); err == nil && shape.In(wanted.desc.Span) && !(wanted.readsOnly && shape.Writes) {
 		select {
 		case wanted.groups <- slices.Clone(keys.Group(shape.Key)):
 		default:
@@ -47,13 +51,22 @@ func (s *Sampler) Observe(req *api.Request) {
 }
 
 // take returns the groups of the range's next requests.
-func (s *Sampler) take(ctx context.Context, desc *ranges.Descriptor) (groups [][]byte) {
+func (s *Sampler) take(ctx context.Context, desc *ranges.Descriptor) [][]byte {
+	return s.collect(ctx, &sample{desc: desc}, sampleWait)
+}
+
+// takeReads returns the groups of the range's next reads. It waits only briefly, since a split is due.
+func (s *Sampler) takeReads(ctx context.Context, desc *ranges.Descriptor) [][]byte {
+	return s.collect(ctx, &sample{desc: desc, readsOnly: true}, readSampleWait)
+}
+
+func (s *Sampler) collect(ctx context.Context, wanted *sample, wait time.Duration) (groups [][]byte) {
 	s.turn.Lock()
 	defer s.turn.Unlock()
-	wanted := &sample{desc, make(chan []byte, sampleSize)}
+	wanted.groups = make(chan []byte, sampleSize)
 	s.wanted.Store(wanted)
 	defer s.wanted.Store(nil)
-	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for len(groups) < sampleSize {
 		select {

@@ -20,6 +20,8 @@ const (
 	leastShare = 5
 	// minSample gives that share to within about 5 points.
 	minSample = 64
+	// From busyLoad requests a second, a split by size looks at where the range's reads go.
+	busyLoad = 200
 )
 
 // divisible reports whether any split of the range could be right. One that is
@@ -68,6 +70,26 @@ func groupCut(span keys.Span, key []byte) []byte {
 		return cut
 	}
 	return cutAt(span, group.End)
+}
+
+// busyCut returns a split above middle that has to its right all the sampled reads that middle has, or nil.
+//
+// The right half of a split serves nothing until it has its first lease. Busy keys that lie just above a growing
+// part of a range, as a merchant's archived IDs do above its archived entries, would be in the right half of every
+// split by size. Cutting at their common prefix makes this split the last that they wait for.
+func busyCut(span keys.Span, middle []byte, reads [][]byte) []byte {
+	above := slices.DeleteFunc(slices.Clone(reads), func(group []byte) bool { return bytes.Compare(group, middle) < 0 })
+	if len(above) < minSample/4 {
+		return nil
+	}
+	lowest, highest := slices.MinFunc(above, bytes.Compare), slices.MaxFunc(above, bytes.Compare)
+	// The shortest prefix that will do also takes the keys of the same kind that the sample missed.
+	for n := 1; n <= len(lowest) && bytes.HasPrefix(highest, lowest[:n]); n++ {
+		if bytes.Compare(lowest[:n], middle) > 0 {
+			return cutAt(keys.Span{Start: middle, End: span.End}, lowest[:n])
+		}
+	}
+	return nil
 }
 
 // loadCut returns the split that best halves the earlier sample of requests' groups,

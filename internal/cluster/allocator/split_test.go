@@ -113,3 +113,28 @@ func TestSamplerTakesOnlyItsRangesGroups(t *testing.T) {
 		}
 	})
 }
+
+func TestASplitBySizeCutsBusyKeysOffFromThoseThatGrow(t *testing.T) {
+	reads := func(count int, prefix string) (groups [][]byte) {
+		for i := range count {
+			groups = append(groups, append([]byte(prefix), byte('a'+i%26)))
+		}
+		return groups
+	}
+	for name, test := range map[string]struct {
+		middle string
+		reads  [][]byte
+		want   string
+	}{
+		"IDs above the entries":    {"m~e/5", reads(100, "m~id/"), "m~i"},
+		"reads below do not count": {"m~e/5", append(reads(200, "l"), reads(50, "m~id/")...), "m~i"},
+		"too few reads above":      {"m~e/5", append(reads(200, "l"), reads(5, "m~id/")...), ""},
+		"reads all over":           {"m~id/g", reads(100, "m~id/"), ""},
+		"reads of the growing end": {"m~e/5", append(reads(50, "m~e/9"), reads(50, "m~id/")...), ""},
+		"no reads":                 {"m~e/5", nil, ""},
+	} {
+		if got := busyCut(span("a", "z"), []byte(test.middle), test.reads); string(got) != test.want {
+			t.Errorf("%s: the cut is at %q, want %q", name, got, test.want)
+		}
+	}
+}
