@@ -19,6 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
@@ -274,5 +275,23 @@ func TestSystemRangesAreLearntFromOtherNodes(t *testing.T) {
 	}
 	if got := n.locate(all); got != "-placement/ placement/-ranges/ ranges/-ranges/m ranges/m-" {
 		t.Errorf("after asking: %s", got)
+	}
+}
+
+func TestANodeWithNoReplicaGuessesTheHolderThatCampaignsFirst(t *testing.T) {
+	c := newCluster(t)
+	c.cut.Store(true)
+	for _, desc := range c.truth {
+		if desc.System() {
+			continue
+		}
+		resp, err := c.stranger(desc).Locate(t.Context(), &api.LocateRequest{Key: desc.Span.Start, Limit: 1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		first := slices.MinFunc(desc.Replicas, func(a, b ranges.Replica) int { return keeper.CompareByPolicy(desc.ID, []string{"west"}, a, b) })
+		if guess := ranges.NodeID(resp.Ranges[0].Holder); guess != first.Node {
+			t.Errorf("range %d: the guess is node %d, and node %d campaigns first", desc.ID, guess, first.Node)
+		}
 	}
 }

@@ -194,19 +194,18 @@ func (d *Directory) answer(found []located) *api.LocateResponse {
 	return resp
 }
 
-// guessHolder returns the first voter in the most preferred region that has one
-// able to hold a lease. A wrong guess costs one redirect.
-func guessHolder(view *membership.View, desc *ranges.Descriptor) (guess ranges.NodeID) {
+// guessHolder returns the voter that campaigns first, among those able to hold a lease. That is the holder
+// unless the lease has been moved or taken over. A wrong guess costs every client a redirect.
+func guessHolder(view *membership.View, desc *ranges.Descriptor) ranges.NodeID {
 	preferred := view.Rules.Table.Preferred(desc)
-	best := len(preferred) + 1
+	var best ranges.Replica
 	for _, r := range desc.Replicas {
-		rank := keeper.Preference(preferred, r.Region)
-		if rank >= best || !r.Votes() {
+		if !r.Votes() || best.Node != 0 && keeper.CompareByPolicy(desc.ID, preferred, r, best) >= 0 {
 			continue
 		}
 		if node, _ := view.Node(r.Node); !node.Gone() && node.Marks == (membership.Marks{}) {
-			guess, best = r.Node, rank
+			best = r
 		}
 	}
-	return guess
+	return best.Node
 }
