@@ -13,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	keyspace "tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // hasty returns a ledger that archives with no pause, so that many rounds race each post.
@@ -62,9 +61,7 @@ func TestArchivedIDsWithABraceCanBeSplitApart(t *testing.T) {
 	if check(t, err); len(page.KeyValues) != 2 {
 		t.Fatalf("%d IDs were archived, and 2 should be", len(page.KeyValues))
 	}
-	var shared error
 	if group := keyspace.Group(page.KeyValues[0].Key); bytes.Equal(group, keyspace.Group(page.KeyValues[1].Key)) {
-		shared = fmt.Errorf("both are in the key group %q", group)
+		t.Errorf("both are in the key group %q", group)
 	}
-	known.Failure(t, "braced-ids", shared)
 }

@@ -14,17 +14,51 @@ import (
 
 // Group returns key's prefix through the first '}', or all of it if it has
 // none. A key that is its own group is a place where a range may split.
+//
+// A ledger's archived ID is its own group even if it has a '}'. Callers choose those IDs, and ones that began alike
+// would otherwise form a group that grows without bound. The ledger cannot store them under other keys
+// instead, since release 0.2's package would then miss them, and post a repeat twice.
 func Group(key []byte) []byte {
+	if group := ThroughBrace(key); len(group) == len(key) || !startsArchivedID(group) {
+		return group
+	}
+	return key
+}
+
+// ThroughBrace is Group as release 0.2 defines it, with no exception.
+func ThroughBrace(key []byte) []byte {
 	if i := bytes.IndexByte(key, '}'); i >= 0 {
 		return key[:i+1]
 	}
 	return key
 }
 
+// startsArchivedID reports whether prefix contains "/{NNNNNNNN~id/", where each N is a digit.
+func startsArchivedID(prefix []byte) bool {
+	const opening, digits, place = "/{", 8, "~id/"
+	for at := len(opening) + digits; at < len(prefix); at++ {
+		skipped := bytes.IndexByte(prefix[at:], place[0])
+		if skipped < 0 {
+			break
+		}
+		at += skipped
+		if bytes.HasPrefix(prefix[at:], []byte(place)) && bytes.HasSuffix(prefix[:at-digits], []byte(opening)) &&
+			len(bytes.TrimLeft(prefix[at-digits:at], "0123456789")) == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// IsShared reports whether a group has the longer keys that start with it, and not only one key.
+func IsShared(group []byte) bool {
+	return bytes.HasSuffix(group, []byte{'}'}) && !startsArchivedID(group)
+}
+
 // GroupSpan returns the span of every key in key's group.
 func GroupSpan(key []byte) Span {
 	group := Group(key)
-	if bytes.HasSuffix(group, []byte{'}'}) {
+	if IsShared(group) {
 		return Prefix(group)
 	}
 	return Span{Start: group, End: Next(group)}

@@ -2,6 +2,7 @@ package keys
 
 import (
 	"bytes"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -21,6 +22,10 @@ func TestGroup(t *testing.T) {
 		{"no opening brace is needed", "a}b", "a}"},
 		{"a key with no closing brace is its own group", "east/{m1", "east/{m1"},
 		{"the empty key", "", ""},
+		{"so is an archived ID with one", "east/{00000042~id/{till}-1", "east/{00000042~id/{till}-1"},
+		{"whatever its region", "e/{00000001~x/{00000042~id/}1", "e/{00000001~x/{00000042~id/}1"},
+		{"but not a live ID that looks like one", "east/{00000042}/id//{00000042~id/}1", "east/{00000042}"},
+		{"nor a key with no merchant's number", "east/{0000004x~id/}1", "east/{0000004x~id/}"},
 	} {
 		if got := string(Group([]byte(c.key))); got != c.want {
 			t.Errorf("%s: got %q, want %q", c.name, got, c.want)
@@ -31,6 +36,8 @@ func TestGroup(t *testing.T) {
 func TestGroupSpanHasExactlyTheGroup(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := anyKey.Draw(t, "a"), anyKey.Draw(t, "b")
+		start := []byte(rapid.SampledFrom([]string{"", "e/{00000042~id", "e/{00000042~id/"}).Draw(t, "start"))
+		a, b = slices.Concat(start, a), slices.Concat(start, b)
 		if got, want := GroupSpan(a).Contains(b), bytes.Equal(Group(a), Group(b)); got != want {
 			t.Fatalf("%v contains %q: got %t", GroupSpan(a), b, got)
 		}

@@ -61,6 +61,8 @@ const (
 	Transactions
 	// Feeds logs a timestamp with each renewal and acquisition, and lets clients follow changes.
 	Feeds
+	// SplitsAmongBracedIDs lets a range split between a ledger's archived IDs that are the same up to a '}'.
+	SplitsAmongBracedIDs
 )
 
 var features = [...]struct {
@@ -79,6 +81,7 @@ var features = [...]struct {
 	CommitNotices:         {"unacknowledged notices of commits", V3},
 	Transactions:          {"transactions", V3},
 	Feeds:                 {"feeds of changes", V3},
+	SplitsAmongBracedIDs:  {"splitting among archived IDs that have a brace", V3},
 }
 
 func (f Feature) String() string { return features[f].name }

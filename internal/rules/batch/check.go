@@ -227,7 +227,7 @@ func (c *checker) key(key []byte, splices []*api.Splice, earlier []*api.Op) erro
 		return err
 	}
 	group := keys.Group(key)
-	if len(splices) > 0 && (!closed(group) || int(splices[0].Offset) < len(group)) {
+	if len(splices) > 0 && (!keys.IsShared(group) || int(splices[0].Offset) < len(group)) {
 		return fmt.Errorf("a splice would change the key group of %q: it must come after the first '}'", key)
 	}
 	if c.group == nil {
@@ -257,9 +257,6 @@ func (c *checker) span(start, end []byte, reverse bool) error {
 	return c.key(start[:min(len(start), MaxKeyBytes)], nil, nil)
 }
 
-// closed reports whether longer keys can be in group.
-func closed(group []byte) bool { return group[len(group)-1] == '}' }
-
 // staysInGroup is keys.GroupSpan(start).Covers, for a span that may be empty,
 // and without allocating.
 func staysInGroup(start, end []byte) bool {
@@ -270,7 +267,7 @@ func staysInGroup(start, end []byte) bool {
 		return true
 	}
 	group, stem, last := keys.Group(start), end[:len(end)-1], end[len(end)-1]
-	if !closed(group) {
+	if !keys.IsShared(group) {
 		return last == 0 && bytes.Equal(stem, group)
 	}
 	return bytes.HasPrefix(end, group) || last == '}'+1 && bytes.Equal(stem, group[:len(group)-1])

@@ -38,7 +38,7 @@ type Policy struct {
 
 // Validate checks p on its own.
 func (p Policy) Validate() error {
-	switch group := keys.Group(p.Prefix); {
+	switch group := keys.ThroughBrace(p.Prefix); {
 	case len(p.Prefix) > MaxPrefix:
 		return fmt.Errorf("%w: a prefix of %d bytes is over the limit of %d", ErrInvalid, len(p.Prefix), MaxPrefix)
 	case len(group) != len(p.Prefix):

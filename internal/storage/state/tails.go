@@ -67,7 +67,7 @@ func groupOf(key []byte) []byte {
 		return nil
 	}
 	group := keys.Group(key[dataPrefixLen:])
-	if !bytes.HasSuffix(group, []byte("}")) {
+	if !keys.IsShared(group) {
 		return nil
 	}
 	return key[:dataPrefixLen+len(group)]
