@@ -26,31 +26,54 @@ type Batch struct {
 	Overtake bool
 }
 
-func (b Batch) proto() *api.Batch {
-	p := &api.Batch{Conditions: make([]*api.Condition, len(b.If)), ThenOps: opProtos(b.Then), ElseOps: opProtos(b.Else)}
+// Each message is allocated together with its wrappers and with room for its usual keys and lists. A post
+// has some twenty messages, and allocating their parts one by one was most of the cost of building it.
+
+// keyRoom holds a usual key.
+type keyRoom [64]byte
+
+// hold returns key's bytes, which are in the room if they fit.
+func (room *keyRoom) hold(key string) []byte { return slices.Clip(append(room[:0], key...)) }
+
+// batchRoom is a batch, with room for one condition and one operation.
+type batchRoom struct {
+	batch      api.Batch
+	conditions [1]*api.Condition
+	ops        [1]*api.Op
+}
+
+func (b Batch) proto() *api.Batch { return b.protoIn(new(batchRoom)) }
+
+func (b Batch) protoIn(room *batchRoom) *api.Batch {
+	p := &room.batch
 	p.ConditionsFirst, p.Overtake = b.ConditionsFirst, b.Overtake
-	for i, c := range b.If {
-		p.Conditions[i] = c.p
+	p.Conditions = slices.Grow(room.conditions[:0], len(b.If))
+	for _, c := range b.If {
+		p.Conditions = append(p.Conditions, c.p)
 	}
+	ops := slices.Grow(room.ops[:0], len(b.Then)+len(b.Else))
+	for _, branch := range [...][]Op{b.Then, b.Else} {
+		for _, op := range branch {
+			ops = append(ops, op.p)
+		}
+	}
+	p.ThenOps, p.ElseOps = slices.Clip(ops[:len(b.Then)]), ops[len(b.Then):]
 	return p
 }
 
 // request returns b in a form that runs whole or not at all. A range delete with nothing
 // beside it would stop part of the way, so it gets an else that can never run.
 func (b Batch) request() *api.Request {
-	p := b.proto()
+	room := new(struct {
+		request api.Request
+		batchRoom
+	})
+	p := b.protoIn(&room.batchRoom)
 	if len(b.If)+len(b.Else) == 0 && len(b.Then) == 1 && p.ThenOps[0].GetDeleteRange() != nil {
 		p.ElseOps = p.ThenOps
 	}
-	return &api.Request{Batch: p, WantRevision: b.WantRevision}
-}
-
-func opProtos(ops []Op) []*api.Op {
-	protos := make([]*api.Op, len(ops))
-	for i, op := range ops {
-		protos[i] = op.p
-	}
-	return protos
+	room.request.Batch, room.request.WantRevision = p, b.WantRevision
+	return &room.request
 }
 
 // Condition tests a key as it is when its batch begins.
@@ -101,34 +124,58 @@ func ModRevision(key string, is Comparison, revision int64) Condition {
 }
 
 func compareNumber(key string, target api.Target, is Comparison, number int64) Condition {
-	return Condition{&api.Condition{Key: []byte(key), Target: target, Comparison: is, Number: number}}
+	room := new(struct {
+		condition api.Condition
+		key       keyRoom
+	})
+	c := &room.condition
+	c.Key, c.Target, c.Comparison, c.Number = room.key.hold(key), target, is, number
+	return Condition{c}
 }
 
 // Op is one step of a batch.
 type Op struct{ p *api.Op }
 
+// opRoom is an operation on one key, whose message the wrapper puts in op.
+type opRoom[Wrapper, Message any] struct {
+	op      api.Op
+	wrapper Wrapper
+	message Message
+	key     keyRoom
+}
+
 // Get reads key. Its result has one key in Kvs, or none. It takes splices made
 // by InKey.
 func Get(key string, splices ...Splice) Op {
-	return Op{&api.Op{Op: &api.Op_Get{Get: &api.Get{Key: []byte(key), KeySplices: keySplices(splices)}}}}
+	room := new(opRoom[api.Op_Get, api.Get])
+	get := &room.message
+	room.op.Op, room.wrapper.Get = &room.wrapper, get
+	get.Key, get.KeySplices = room.key.hold(key), keySplices(splices)
+	return Op{&room.op}
 }
 
 // Put writes key.
 func Put(key string, value []byte, splices ...Splice) Op {
-	put := &api.Put{Key: []byte(key), Value: value}
-	for _, s := range splices {
+	room := new(opRoom[api.Op_Put, api.Put])
+	put := &room.message
+	room.op.Op, room.wrapper.Put = &room.wrapper, put
+	put.Key, put.Value = room.key.hold(key), value
+	for i, s := range splices {
 		if s.inValue {
-			put.ValueSplices = append(put.ValueSplices, s.p)
+			put.ValueSplices = append(slices.Grow(put.ValueSplices, len(splices)-i), s.p)
 		} else {
 			put.KeySplices = append(put.KeySplices, s.p)
 		}
 	}
-	return Op{&api.Op{Op: &api.Op_Put{Put: put}}}
+	return Op{&room.op}
 }
 
 // Delete removes key. Its result's Number is 1 if the key existed.
 func Delete(key string) Op {
-	return Op{&api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(key)}}}}
+	room := new(opRoom[api.Op_Delete, api.Delete])
+	room.op.Op, room.wrapper.Delete = &room.wrapper, &room.message
+	room.message.Key = room.key.hold(key)
+	return Op{&room.op}
 }
 
 // DeleteRange removes the keys of span. Its result's Number counts them. If they are
@@ -151,7 +198,10 @@ func Scan(span Span, opts ScanOptions) Op {
 // result's Number is the sum. A sum outside the bounds undoes the whole batch
 // with ErrOutOfBounds.
 func Add(key string, delta int64, bounds ...Bound) Op {
-	add := &api.Add{Key: []byte(key), Delta: delta}
+	room := new(opRoom[api.Op_Add, api.Add])
+	add := &room.message
+	room.op.Op, room.wrapper.Add = &room.wrapper, add
+	add.Key, add.Delta = room.key.hold(key), delta
 	for _, b := range bounds {
 		if b.upper {
 			add.Max = &b.limit
@@ -159,7 +209,7 @@ func Add(key string, delta int64, bounds ...Bound) Op {
 			add.Min = &b.limit
 		}
 	}
-	return Op{&api.Op{Op: &api.Op_Add{Add: add}}}
+	return Op{&room.op}
 }
 
 // Field is one of several integers that share a key, so that a batch which changes
@@ -197,7 +247,15 @@ func (f Field) Raise(n int64) Op {
 
 // Nested runs b as one step. Its conditions see the writes of the steps before
 // it, and its result is in Batch.
-func Nested(b Batch) Op { return Op{&api.Op{Op: &api.Op_Batch{Batch: b.proto()}}} }
+func Nested(b Batch) Op {
+	room := new(struct {
+		op      api.Op
+		wrapper api.Op_Batch
+		batchRoom
+	})
+	room.op.Op, room.wrapper.Batch = &room.wrapper, b.protoIn(&room.batchRoom)
+	return Op{&room.op}
+}
 
 // Bound limits the sum of an Add.
 type Bound struct {

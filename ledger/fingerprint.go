@@ -31,7 +31,7 @@ func (f *fingerprint) add(e Entry) {
 	if !e.Time.IsZero() {
 		unixMilli = e.Time.UnixMilli()
 	}
-	b := make([]byte, 0, 512)
+	b := make([]byte, 0, 2048) // This is on the stack, and holds a usual entry.
 	for _, n := range [...]int64{f.hash, e.Balance, unixMilli, int64(len(e.ID))} {
 		b = binary.BigEndian.AppendUint64(b, uint64(n))
 	}

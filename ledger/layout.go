@@ -140,9 +140,11 @@ func timingOf(value []byte) timing {
 	return timeOfEarlierRelease
 }
 
+// templateRoom is the most that entryTemplate puts before the ID of a valid posting.
+const templateRoom = len(entryTag + "  0253402300799999 -9223372036854775808 128 ")
+
 func entryTemplate(p Posting, whose timing) []byte {
-	const room = len(entryTag + "  0253402300799999 -9223372036854775808 128 ")
-	b := append(make([]byte, 0, room+len(p.ID)+len(p.Data)), entryTag+"  "...)
+	b := append(make([]byte, 0, templateRoom+len(p.ID)+len(p.Data)), entryTag+"  "...)
 	b = appendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
 	for _, n := range [...]int64{p.Amount, int64(len(p.ID))} {
 		b = strconv.AppendInt(append(b, ' '), n, 10)
@@ -155,6 +157,9 @@ func entryTemplate(p Posting, whose timing) []byte {
 func (p Posting) checkSize() error {
 	// The store allows for the longest number in each of the entry's two splices.
 	const maxValue, spliced = 1 << 20, 2 * len("-9223372036854775808")
+	if templateRoom+len(p.ID)+spliced+len(p.Data) <= maxValue {
+		return nil
+	}
 	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster)) + spliced + len(p.Data); size > maxValue {
 		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
 	}
@@ -184,7 +189,7 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)
 	}
 	key := unstamped(kv.Key)
-	seq, err := strconv.ParseInt(string(key[len(key)-seqDigits:]), 10, 64)
+	seq, err := parseNumber(key[len(key)-seqDigits:])
 	if err != nil || !ok || idLength < 0 || idLength > int64(len(rest)) {
 		return storedEntry{}, m.damaged("%q is not an entry", kv.Key)
 	}
@@ -275,12 +280,32 @@ func (m Merchant) parseIDRecord(id string, value []byte) (idRecord, error) {
 // cutNumbers fills numbers from the start of b, where a space follows each.
 func cutNumbers(b []byte, numbers ...*int64) (rest []byte, ok bool) {
 	for _, number := range numbers {
-		digits, after, found := bytes.Cut(b, []byte{' '})
-		n, err := strconv.ParseInt(string(digits), 10, 64)
-		if !found || err != nil {
+		space := bytes.IndexByte(b, ' ')
+		if space < 0 {
 			return nil, false
 		}
-		*number, b = n, after
+		n, err := parseNumber(b[:space])
+		if err != nil {
+			return nil, false
+		}
+		*number, b = n, b[space+1:]
 	}
 	return b, true
+}
+
+// parseNumber is strconv.ParseInt, and is quicker for a number that is too short to overflow. A list has hundreds.
+func parseNumber(text []byte) (n int64, _ error) {
+	const safeDigits = 18
+	digits, negative := bytes.CutPrefix(text, []byte{'-'})
+	plain := 0 < len(digits) && len(digits) <= safeDigits
+	for _, c := range digits {
+		n, plain = 10*n+int64(c-'0'), plain && c-'0' <= 9
+	}
+	switch {
+	case !plain:
+		return strconv.ParseInt(string(text), 10, 64)
+	case negative:
+		return -n, nil
+	}
+	return n, nil
 }

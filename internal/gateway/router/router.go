@@ -76,7 +76,7 @@ func New(cfg Config) *Router {
 // no ID gets one. It does not change req, and the caller must not change the
 // batch afterwards: an attempt that was left may still be reading it.
 func (r *Router) Do(ctx context.Context, req *api.Request) (*api.Response, error) {
-	c := &call{ctx: ctx, req: req, waiter: make(chan struct{})}
+	c := &call{ctx: ctx, req: req, waiter: waiters.Get().(chan struct{})}
 	r.start(c)
 	select {
 	case <-c.waiter:
@@ -84,8 +84,12 @@ func (r *Router) Do(ctx context.Context, req *api.Request) (*api.Response, error
 		r.submit(c)
 		<-c.waiter
 	}
+	waiters.Put(c.waiter)
 	return c.takeResult()
 }
+
+// waiters has empty channels. A call's is sent to exactly once, when it finishes.
+var waiters = sync.Pool{New: func() any { return make(chan struct{}, 1) }}
 
 // Start is Do without waiting. done is called once, perhaps before Start
 // returns, and must not block.
@@ -153,7 +157,7 @@ func (r *Router) unlock() {
 		next := c.nextEnded
 		c.nextEnded = nil
 		if c.waiter != nil {
-			close(c.waiter)
+			c.waiter <- struct{}{}
 		} else {
 			c.done(c.takeResult())
 		}
@@ -163,4 +167,4 @@ func (r *Router) unlock() {
 
 func (r *Router) onNode() bool { return r.cfg.Store != nil }
 
-func monotonic() clock.Mono { return clock.System{}.Now().Mono }
+func monotonic() clock.Mono { return clock.Monotonic() }

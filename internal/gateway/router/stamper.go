@@ -48,9 +48,11 @@ func (s *stamper) stamp(now clock.Time) *api.Stamp {
 	if !best.Valid() {
 		return nil
 	}
-	return &api.Stamp{
-		Sample:       &api.ClockSample{NodeId: s.node, Process: s.process, Nanos: int64(best.Sampled)},
-		ElapsedNanos: int64(best.Elapsed),
-		Machine:      uint64(clock.ThisMachine()),
-	}
+	both := new(struct {
+		stamp  api.Stamp
+		sample api.ClockSample
+	})
+	both.sample.NodeId, both.sample.Process, both.sample.Nanos = s.node, s.process, int64(best.Sampled)
+	both.stamp.Sample, both.stamp.ElapsedNanos, both.stamp.Machine = &both.sample, int64(best.Elapsed), uint64(clock.ThisMachine())
+	return &both.stamp
 }
