@@ -19,6 +19,7 @@ type view struct {
 	// following has keys that are probably missing looked up by probe, which owns the cursor.
 	following bool
 	probing   probing
+	ascending ascending
 	// existed has a bit for each length of key, which says whether the last such key was found.
 	// Keys of one kind tend to have one length and one fate. A wrong guess costs only time.
 	existed uint64
@@ -42,7 +43,7 @@ func (v *view) follow(e *Engine) {
 
 func (v *view) unfollow() error {
 	v.following = false
-	return v.close()
+	return errors.Join(v.close(), v.ascending.close())
 }
 
 func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
@@ -55,10 +56,16 @@ func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
 	switch {
 	case hit:
 		found = len(value) > 0
+	case v.following && v.ascending.suits(key):
+		value, found, err = v.ascending.get(v.latest, key)
+		claim.row = nil
 	case v.following && v.existed&kind == 0:
 		value, found, err = v.probe(key, claim.inTables)
 	default:
 		value, found, err = v.read(key)
+	}
+	if v.following {
+		v.ascending.note(key, found)
 	}
 	if v.existed &^= kind; found {
 		v.existed |= kind
