@@ -40,11 +40,12 @@ type pace struct {
 	next time.Time
 }
 
-// perSecond doubles with each step of bytes in the group, so the group stops growing at a few
-// steps however quickly it is filled. Past ten doublings only the writes in flight are a limit.
+// perSecond rises little up to the three steps at which sweeps begin, so that a first sweep is no burst. It is
+// 16 times gentlePace at five steps, so the group stops growing there however quickly it is filled.
+// Past ten doublings only the writes in flight are a limit.
 func (p *pace) perSecond() float64 {
 	steps := float64(p.written.Load()-p.moved.Load()) / float64(p.step)
-	return gentlePace * math.Exp2(min(max(steps-1, 0), 10))
+	return gentlePace * math.Exp2(min(math.Pow(max(steps-1, 0), 3)/16, 10))
 }
 
 // wait returns when a write of the given cost may be sent.
