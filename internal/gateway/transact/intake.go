@@ -20,13 +20,27 @@ const (
 	lateVote = 250 * time.Millisecond
 )
 
-// intake has, for each key group, the times of the prepares that it has yet to answer, oldest first.
-type intake map[string][]clock.Wall
+// intake has the key groups that have prepares to answer.
+type intake map[string]*awaitedVotes
+
+type awaitedVotes struct {
+	// sent has the times of the unanswered prepares, oldest first.
+	sent []clock.Wall
+	// reached is the time of the latest prepare that has been answered.
+	reached clock.Wall
+}
+
+// late reports whether the group is behind with its prepares. One that a later one has overtaken does not
+// count: it waits for a lock or a retry of its own, and must not hold all the others to maxAwaitedIfLate.
+func (v *awaitedVotes) late(now clock.Wall) bool {
+	next, _ := slices.BinarySearch(v.sent, v.reached)
+	return next < len(v.sent) && now.Sub(v.sent[next]) > lateVote
+}
 
 // busy returns one of groups that can take no more prepares, or nil.
 func (in intake) busy(groups [][]byte, now clock.Wall) []byte {
 	for _, group := range groups {
-		if sent := in[string(group)]; len(sent) >= maxAwaited || len(sent) >= maxAwaitedIfLate && now.Sub(sent[0]) > lateVote {
+		if v := in[string(group)]; v != nil && (len(v.sent) >= maxAwaited || len(v.sent) >= maxAwaitedIfLate && v.late(now)) {
 			return group
 		}
 	}
@@ -35,15 +49,20 @@ func (in intake) busy(groups [][]byte, now clock.Wall) []byte {
 
 func (in intake) sent(groups [][]byte, at clock.Wall) {
 	for _, group := range groups {
-		in[string(group)] = append(in[string(group)], at)
+		v := in[string(group)]
+		if v == nil {
+			v = new(awaitedVotes)
+			in[string(group)] = v
+		}
+		v.sent = append(v.sent, at)
 	}
 }
 
 // answered takes the time that was given to sent.
 func (in intake) answered(group []byte, at clock.Wall) {
-	sent := in[string(group)]
-	if i := slices.Index(sent, at); len(sent) > 1 {
-		in[string(group)] = slices.Delete(sent, i, i+1)
+	v := in[string(group)]
+	if i := slices.Index(v.sent, at); len(v.sent) > 1 {
+		v.sent, v.reached = slices.Delete(v.sent, i, i+1), max(v.reached, at)
 	} else {
 		delete(in, string(group))
 	}

@@ -44,5 +44,10 @@ func TestATransactionForABusyGroupIsRefusedBeforeAnyStep(t *testing.T) {
 	}
 	now = now.Add(lateVote + 1)
 	wantAdmitted(maxAwaitedIfLate-1, "c", "fees")
+	last := len(unanswered) - 1
 	wantAdmitted(maxAwaited, "b", "d")
+
+	// A later vote shows that the group is keeping up, and that the late one is waiting for a reason of its own.
+	unanswered[last](&api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}})
+	wantAdmitted(maxAwaited-maxAwaitedIfLate+1, "e", "fees")
 }
