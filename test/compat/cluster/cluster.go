@@ -49,6 +49,8 @@ func (o Options) firstPort() (int, error) {
 // Cluster is a running cluster of either kind.
 type Cluster struct {
 	Addrs []string
+	// HTTP has the addresses at which leasekeeper's nodes take JSON.
+	HTTP []string
 	// CPU returns the time that its processes have used.
 	CPU func() time.Duration
 	// Stop kills its processes, and leaves their directory.
@@ -81,7 +83,11 @@ func Leasekeeper(ctx context.Context, opts Options) (*Cluster, error) {
 	if err != nil {
 		return nil, errors.Join(err, stop())
 	}
-	return &Cluster{Addrs: nodes.Addrs(), CPU: workload.LabCPU(nodes), Stop: stop, Lab: l}, nil
+	c := &Cluster{Addrs: nodes.Addrs(), CPU: workload.LabCPU(nodes), Stop: stop, Lab: l}
+	for _, node := range nodes.Nodes {
+		c.HTTP = append(c.HTTP, node.HTTP)
+	}
+	return c, nil
 }
 
 // Etcd returns once every member answers a linearizable read. The members have

@@ -48,7 +48,7 @@ type settings struct {
 func main() {
 	var s settings
 	pflag.StringSliceVar(&s.profiles, "profiles", []string{"day", "night"}, "traffic profiles")
-	pflag.StringSliceVar(&s.contenders, "contenders", []string{"etcd", "compat", "native"}, "etcd, or ours through etcd's client (compat), our own (native) or the ledger's service (service)")
+	pflag.StringSliceVar(&s.contenders, "contenders", []string{"etcd", "compat", "native"}, "etcd, or ours through etcd's client (compat), our own (native) or the ledger's service (service, json)")
 	pflag.Float64SliceVar(&s.rates, "rates", nil, "requests a second to try, instead of searching")
 	pflag.Float64Var(&s.from, "from", 4000, "the rate at which the search starts")
 	pflag.IntVar(&s.steps, "steps", 6, "trials of each contender in each of the two searches")

@@ -29,6 +29,7 @@ var contenders = []contender{
 	{"compat", "ours, etcd's client", cluster.Leasekeeper, etcdClient},
 	{"native", "ours, our client", cluster.Leasekeeper, ourClient},
 	{"service", "ours, the service", cluster.Leasekeeper, ledgerService},
+	{"json", "ours, in JSON", cluster.Leasekeeper, jsonLedger},
 }
 
 func contendersNamed(flags []string) ([]contender, error) {
