@@ -70,9 +70,10 @@ type Engine struct {
 	sweeps  sweeps
 	bad     badTables
 	// forgotten says which request IDs may be missing.
-	forgotten forgotten
-	inherited inherited
-	tidiness  tidiness
+	forgotten  forgotten
+	inherited  inherited
+	tidiness   tidiness
+	loadBounds loadBounds
 
 	barrier      barrier
 	writeFailure writeFailure
@@ -109,6 +110,7 @@ func Open(opts Options) (*Engine, error) {
 	opts.FS = barrierFS{opts.FS, &e.barrier}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)
 	e.rows.commits, e.tails = &e.commits, tails{table: tailTable, rows: &e.rows}
+	e.loadBounds.leastBytes, e.options.Experimental.SpanPolicyFunc = opts.MemTableBytes/64, e.loadBounds.separateTables
 	e.flushed <- 0
 	if err := e.open(); err != nil {
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)

@@ -85,6 +85,7 @@ func (w *Writer) Value(space api.Space, key []byte) []byte {
 
 // SaveProgress saves all of st but its descriptor.
 func (w *Writer) SaveProgress(st *replica.State) {
+	w.engine.loadBounds.note(st)
 	w.key, w.value = rangeKey(w.key[:0], st.Desc.ID, progressSuffix), st.AppendProgress(w.value[:0])
 	w.setBoth(w.key, w.value)
 }
