@@ -207,7 +207,9 @@ type IdentifyResponse struct {
 	// The latest epoch that the process or any of its replicas has seen.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// As in DescribeResponse.
-	Members       map[uint32]string `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Members map[uint32]string `protobuf:"bytes,4,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The node's logical clock.
+	Timestamp     int64 `protobuf:"varint,165,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *IdentifyResponse) GetMembers() map[uint32]string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *IdentifyResponse) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 type HoldRequest struct {
@@ -564,6 +573,8 @@ type PinnedRange struct {
 	// Who had last acquired its lease. Both are zero if nobody had.
 	HolderNodeId  uint32 `protobuf:"varint,5,opt,name=holder_node_id,json=holderNodeId,proto3" json:"holder_node_id,omitempty"`
 	HolderProcess uint64 `protobuf:"varint,6,opt,name=holder_process,json=holderProcess,proto3" json:"holder_process,omitempty"`
+	// It has exactly those of the range's changes that are stamped up to this time.
+	Timestamp     int64 `protobuf:"varint,165,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -636,6 +647,13 @@ func (x *PinnedRange) GetHolderNodeId() uint32 {
 func (x *PinnedRange) GetHolderProcess() uint64 {
 	if x != nil {
 		return x.HolderProcess
+	}
+	return 0
+}
+
+func (x *PinnedRange) GetTimestamp() int64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -1353,6 +1371,159 @@ func (*FinishRestoreResponse) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{25}
 }
 
+type NoteBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last time that can be restored. Zero says only that a backup has begun.
+	UnixMilli     int64 `protobuf:"varint,1,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupRequest) Reset() {
+	*x = NoteBackupRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupRequest) ProtoMessage() {}
+
+func (x *NoteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupRequest.ProtoReflect.Descriptor instead.
+func (*NoteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *NoteBackupRequest) GetUnixMilli() int64 {
+	if x != nil {
+		return x.UnixMilli
+	}
+	return 0
+}
+
+type NoteBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoteBackupResponse) Reset() {
+	*x = NoteBackupResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoteBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoteBackupResponse) ProtoMessage() {}
+
+func (x *NoteBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoteBackupResponse.ProtoReflect.Descriptor instead.
+func (*NoteBackupResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{27}
+}
+
+type ForgetBackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetBackupRequest) Reset() {
+	*x = ForgetBackupRequest{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetBackupRequest) ProtoMessage() {}
+
+func (x *ForgetBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetBackupRequest.ProtoReflect.Descriptor instead.
+func (*ForgetBackupRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{28}
+}
+
+type ForgetBackupResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgetBackupResponse) Reset() {
+	*x = ForgetBackupResponse{}
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgetBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgetBackupResponse) ProtoMessage() {}
+
+func (x *ForgetBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_backup_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgetBackupResponse.ProtoReflect.Descriptor instead.
+func (*ForgetBackupResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{29}
+}
+
 var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_backup_proto_rawDesc = "" +
@@ -1372,12 +1543,13 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
-	"\x0fIdentifyRequest\"\xe0\x01\n" +
+	"\x0fIdentifyRequest\"\xff\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x04R\aprocess\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12G\n" +
-	"\amembers\x18\x04 \x03(\v2-.leasekeeper.v1.IdentifyResponse.MembersEntryR\amembers\x1a:\n" +
+	"\amembers\x18\x04 \x03(\v2-.leasekeeper.v1.IdentifyResponse.MembersEntryR\amembers\x12\x1d\n" +
+	"\ttimestamp\x18\xa5\x01 \x01(\x03R\ttimestamp\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x80\x01\n" +
@@ -1394,14 +1566,15 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04skip\x18\x02 \x01(\rR\x04skip\"C\n" +
 	"\x10ListPinsResponse\x12/\n" +
-	"\x04pins\x18\x01 \x03(\v2\x1b.leasekeeper.v1.PinnedRangeR\x04pins\"\xb3\x01\n" +
+	"\x04pins\x18\x01 \x03(\v2\x1b.leasekeeper.v1.PinnedRangeR\x04pins\"\xd2\x01\n" +
 	"\vPinnedRange\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\fR\x03end\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12$\n" +
 	"\x0eholder_node_id\x18\x05 \x01(\rR\fholderNodeId\x12%\n" +
-	"\x0eholder_process\x18\x06 \x01(\x04R\rholderProcess\"+\n" +
+	"\x0eholder_process\x18\x06 \x01(\x04R\rholderProcess\x12\x1d\n" +
+	"\ttimestamp\x18\xa5\x01 \x01(\x03R\ttimestamp\"+\n" +
 	"\x13ListUnmarkedRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"E\n" +
 	"\x14ListUnmarkedResponse\x12-\n" +
@@ -1439,7 +1612,14 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x12\x1f\n" +
 	"\vgaps_marked\x18\x01 \x01(\bR\n" +
 	"gapsMarked\"\x17\n" +
-	"\x15FinishRestoreResponse2\xd5\b\n" +
+	"\x15FinishRestoreResponse\"2\n" +
+	"\x11NoteBackupRequest\x12\x1d\n" +
+	"\n" +
+	"unix_milli\x18\x01 \x01(\x03R\tunixMilli\"\x14\n" +
+	"\x12NoteBackupResponse\"\x15\n" +
+	"\x13ForgetBackupRequest\"\x16\n" +
+	"\x14ForgetBackupResponse2\x85\n" +
+	"\n" +
 	"\x06Backup\x12M\n" +
 	"\bDescribe\x12\x1f.leasekeeper.v1.DescribeRequest\x1a .leasekeeper.v1.DescribeResponse\x12M\n" +
 	"\bIdentify\x12\x1f.leasekeeper.v1.IdentifyRequest\x1a .leasekeeper.v1.IdentifyResponse\x12A\n" +
@@ -1456,7 +1636,10 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"ChangeLoss\x12\x16.leasekeeper.v1.Import\x1a\".leasekeeper.v1.ChangeLossResponse\x12V\n" +
 	"\vFinishShard\x12\".leasekeeper.v1.FinishShardRequest\x1a#.leasekeeper.v1.FinishShardResponse\x12\\\n" +
-	"\rFinishRestore\x12$.leasekeeper.v1.FinishRestoreRequest\x1a%.leasekeeper.v1.FinishRestoreResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\rFinishRestore\x12$.leasekeeper.v1.FinishRestoreRequest\x1a%.leasekeeper.v1.FinishRestoreResponse\x12S\n" +
+	"\n" +
+	"NoteBackup\x12!.leasekeeper.v1.NoteBackupRequest\x1a\".leasekeeper.v1.NoteBackupResponse\x12Y\n" +
+	"\fForgetBackup\x12#.leasekeeper.v1.ForgetBackupRequest\x1a$.leasekeeper.v1.ForgetBackupResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_backup_proto_rawDescOnce sync.Once
@@ -1470,7 +1653,7 @@ func file_leasekeeper_v1_backup_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_backup_proto_rawDescData
 }
 
-var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_leasekeeper_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*DescribeRequest)(nil),       // 0: leasekeeper.v1.DescribeRequest
 	(*DescribeResponse)(nil),      // 1: leasekeeper.v1.DescribeResponse
@@ -1498,22 +1681,26 @@ var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*FinishShardResponse)(nil),   // 23: leasekeeper.v1.FinishShardResponse
 	(*FinishRestoreRequest)(nil),  // 24: leasekeeper.v1.FinishRestoreRequest
 	(*FinishRestoreResponse)(nil), // 25: leasekeeper.v1.FinishRestoreResponse
-	nil,                           // 26: leasekeeper.v1.DescribeResponse.MembersEntry
-	nil,                           // 27: leasekeeper.v1.IdentifyResponse.MembersEntry
-	(*InitRequest)(nil),           // 28: leasekeeper.v1.InitRequest
-	(*RevokedKey)(nil),            // 29: leasekeeper.v1.RevokedKey
-	(*Range)(nil),                 // 30: leasekeeper.v1.Range
-	(*Import)(nil),                // 31: leasekeeper.v1.Import
+	(*NoteBackupRequest)(nil),     // 26: leasekeeper.v1.NoteBackupRequest
+	(*NoteBackupResponse)(nil),    // 27: leasekeeper.v1.NoteBackupResponse
+	(*ForgetBackupRequest)(nil),   // 28: leasekeeper.v1.ForgetBackupRequest
+	(*ForgetBackupResponse)(nil),  // 29: leasekeeper.v1.ForgetBackupResponse
+	nil,                           // 30: leasekeeper.v1.DescribeResponse.MembersEntry
+	nil,                           // 31: leasekeeper.v1.IdentifyResponse.MembersEntry
+	(*InitRequest)(nil),           // 32: leasekeeper.v1.InitRequest
+	(*RevokedKey)(nil),            // 33: leasekeeper.v1.RevokedKey
+	(*Range)(nil),                 // 34: leasekeeper.v1.Range
+	(*Import)(nil),                // 35: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
-	28, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
-	26, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
-	29, // 2: leasekeeper.v1.DescribeResponse.revoked:type_name -> leasekeeper.v1.RevokedKey
-	27, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
+	32, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
+	30, // 1: leasekeeper.v1.DescribeResponse.members:type_name -> leasekeeper.v1.DescribeResponse.MembersEntry
+	33, // 2: leasekeeper.v1.DescribeResponse.revoked:type_name -> leasekeeper.v1.RevokedKey
+	31, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
 	10, // 4: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
-	30, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
-	29, // 6: leasekeeper.v1.FinishShardRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
-	29, // 7: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	34, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
+	33, // 6: leasekeeper.v1.FinishShardRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	33, // 7: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
 	0,  // 8: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
 	2,  // 9: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
 	4,  // 10: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
@@ -1523,27 +1710,31 @@ var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
 	13, // 14: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
 	15, // 15: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
 	15, // 16: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
-	31, // 17: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	35, // 17: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
 	20, // 18: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	31, // 19: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
+	35, // 19: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
 	22, // 20: leasekeeper.v1.Backup.FinishShard:input_type -> leasekeeper.v1.FinishShardRequest
 	24, // 21: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	1,  // 22: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 23: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
-	5,  // 24: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
-	7,  // 25: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
-	9,  // 26: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
-	12, // 27: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
-	14, // 28: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
-	16, // 29: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	17, // 30: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
-	18, // 31: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	21, // 32: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	19, // 33: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
-	23, // 34: leasekeeper.v1.Backup.FinishShard:output_type -> leasekeeper.v1.FinishShardResponse
-	25, // 35: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	22, // [22:36] is the sub-list for method output_type
-	8,  // [8:22] is the sub-list for method input_type
+	26, // 22: leasekeeper.v1.Backup.NoteBackup:input_type -> leasekeeper.v1.NoteBackupRequest
+	28, // 23: leasekeeper.v1.Backup.ForgetBackup:input_type -> leasekeeper.v1.ForgetBackupRequest
+	1,  // 24: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 25: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 26: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 27: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 28: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 29: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 30: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 31: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 32: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 33: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	21, // 34: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	19, // 35: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
+	23, // 36: leasekeeper.v1.Backup.FinishShard:output_type -> leasekeeper.v1.FinishShardResponse
+	25, // 37: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	27, // 38: leasekeeper.v1.Backup.NoteBackup:output_type -> leasekeeper.v1.NoteBackupResponse
+	29, // 39: leasekeeper.v1.Backup.ForgetBackup:output_type -> leasekeeper.v1.ForgetBackupResponse
+	24, // [24:40] is the sub-list for method output_type
+	8,  // [8:24] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1564,7 +1755,7 @@ func file_leasekeeper_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_backup_proto_rawDesc), len(file_leasekeeper_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,6 +33,8 @@ const (
 	Backup_ChangeLoss_FullMethodName    = "/leasekeeper.v1.Backup/ChangeLoss"
 	Backup_FinishShard_FullMethodName   = "/leasekeeper.v1.Backup/FinishShard"
 	Backup_FinishRestore_FullMethodName = "/leasekeeper.v1.Backup/FinishRestore"
+	Backup_NoteBackup_FullMethodName    = "/leasekeeper.v1.Backup/NoteBackup"
+	Backup_ForgetBackup_FullMethodName  = "/leasekeeper.v1.Backup/ForgetBackup"
 )
 
 // BackupClient is the client API for Backup service.
@@ -72,6 +74,10 @@ type BackupClient interface {
 	FinishShard(ctx context.Context, in *FinishShardRequest, opts ...grpc.CallOption) (*FinishShardResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(ctx context.Context, in *FinishRestoreRequest, opts ...grpc.CallOption) (*FinishRestoreResponse, error)
+	// NoteBackup records how far a continuous backup reaches, from which every node reports its age.
+	NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error)
+	// ForgetBackup removes that record.
+	ForgetBackup(ctx context.Context, in *ForgetBackupRequest, opts ...grpc.CallOption) (*ForgetBackupResponse, error)
 }
 
 type backupClient struct {
@@ -240,6 +246,26 @@ func (c *backupClient) FinishRestore(ctx context.Context, in *FinishRestoreReque
 	return out, nil
 }
 
+func (c *backupClient) NoteBackup(ctx context.Context, in *NoteBackupRequest, opts ...grpc.CallOption) (*NoteBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NoteBackupResponse)
+	err := c.cc.Invoke(ctx, Backup_NoteBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ForgetBackup(ctx context.Context, in *ForgetBackupRequest, opts ...grpc.CallOption) (*ForgetBackupResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ForgetBackupResponse)
+	err := c.cc.Invoke(ctx, Backup_ForgetBackup_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -277,6 +303,10 @@ type BackupServer interface {
 	FinishShard(context.Context, *FinishShardRequest) (*FinishShardResponse, error)
 	// FinishRestore opens the cluster to clients.
 	FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error)
+	// NoteBackup records how far a continuous backup reaches, from which every node reports its age.
+	NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error)
+	// ForgetBackup removes that record.
+	ForgetBackup(context.Context, *ForgetBackupRequest) (*ForgetBackupResponse, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -328,6 +358,12 @@ func (UnimplementedBackupServer) FinishShard(context.Context, *FinishShardReques
 }
 func (UnimplementedBackupServer) FinishRestore(context.Context, *FinishRestoreRequest) (*FinishRestoreResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FinishRestore not implemented")
+}
+func (UnimplementedBackupServer) NoteBackup(context.Context, *NoteBackupRequest) (*NoteBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method NoteBackup not implemented")
+}
+func (UnimplementedBackupServer) ForgetBackup(context.Context, *ForgetBackupRequest) (*ForgetBackupResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ForgetBackup not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -588,6 +624,42 @@ func _Backup_FinishRestore_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_NoteBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(NoteBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).NoteBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_NoteBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).NoteBackup(ctx, req.(*NoteBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ForgetBackup_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ForgetBackupRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ForgetBackup(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ForgetBackup_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ForgetBackup(ctx, req.(*ForgetBackupRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -642,6 +714,14 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FinishRestore",
 			Handler:    _Backup_FinishRestore_Handler,
+		},
+		{
+			MethodName: "NoteBackup",
+			Handler:    _Backup_NoteBackup_Handler,
+		},
+		{
+			MethodName: "ForgetBackup",
+			Handler:    _Backup_ForgetBackup_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

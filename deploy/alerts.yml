@@ -228,6 +228,14 @@ groups:
         annotations:
           summary: "The clock of {{ $labels.instance }} is over 250 ms from the cluster's."
 
+      # A node that cannot read the cluster's record overstates the age, so this takes the least.
+      - alert: LeasekeeperBackupBehind
+        expr: min(leasekeeper_backup_age_seconds > 0) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The continuous backup cannot restore the last {{ $value | humanizeDuration }}."
+
       - alert: LeasekeeperSnapshotsStuck
         expr: leasekeeper_snapshots_queued > 0 and increase(leasekeeper_snapshots_sent_total[10m]) == 0
         for: 10m

@@ -508,3 +508,17 @@ tests:
           - exp_labels: {severity: ticket, instance: a}
             exp_annotations: {summary: "Some data on a has not been checked for two days. Run: leasekeeper scrub"}
       - {eval_time: 2m, alertname: LeasekeeperScrubBehind, exp_alerts: *behind}
+
+  - name: the backup falls behind, whatever a node that is cut off or starting says
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_backup_age_seconds{instance="a"}', values: '9 9 9 69 129'}
+      - {series: 'leasekeeper_backup_age_seconds{instance="cut-off"}', values: '9+60x4'}
+      - {series: 'leasekeeper_backup_age_seconds{instance="starting"}', values: '0x4'}
+    alert_rule_test:
+      - {eval_time: 3m, alertname: LeasekeeperBackupBehind, exp_alerts: []}
+      - eval_time: 4m
+        alertname: LeasekeeperBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "The continuous backup cannot restore the last 2m 9s."}

@@ -36,6 +36,8 @@ began. It carries on through splits, moves and failovers.
 If ranges are still down after --max-wait, it names them and fails. With --partial
 it saves the others instead, and records what is missing.
 
+` + followHelp + `
+
 To share the work among N machines, run the command on all of them at once, with
 the same URL and each with its own --shard. The result is one backup.
 
@@ -43,9 +45,10 @@ the same URL and each with its own --shard. The result is one backup.
 		Example: `  leasekeeper backup --addr 127.0.0.1:7001 /backups/monday
   leasekeeper backup s3://books/monday
   leasekeeper backup s3://books/monday --shard 0/8
+  leasekeeper backup s3://books/continuous --follow --keep 168h
   leasekeeper backup --node-rate 10MB /backups/monday
   leasekeeper backup --partial --max-wait 15s /backups/during-the-outage`,
-		Args: arguments(1, 1),
+		Args: arguments(0, 1),
 	}
 	flags := addCopyFlags(cmd, 0, parallelByNodes)
 	flags.addShard(cmd)
@@ -53,7 +56,11 @@ the same URL and each with its own --shard. The result is one backup.
 	cmd.Flags().Var(&nodeRate, "node-rate", "the most to read from each node in a second")
 	partial := cmd.Flags().Bool("partial", false, "leave out the ranges that are still down after --max-wait")
 	explicit(cmd.Flags(), "partial")
+	continuous := addFollowFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := continuous.check(cmd, args); err != nil {
+			return err
+		}
 		opts, err := flags.options(cmd)
 		if err != nil {
 			return err
@@ -67,6 +74,12 @@ the same URL and each with its own --shard. The result is one backup.
 			return err
 		}
 		defer windDownOnHangUp(cmd)()
+		switch {
+		case continuous.forget:
+			return forgetBackup(cmd, opts)
+		case continuous.follow:
+			return continuous.run(cmd, args[0], opts)
+		}
 		began := time.Now()
 		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) {
 			return backup.Take(cmd.Context(), args[0], opts, p)
@@ -166,7 +179,11 @@ func showCopying[T any](cmd *cobra.Command, verb string, work func(*backup.Progr
 		if why := p.Waiting.Load(); why != nil {
 			return "waiting for an instant: " + *why
 		}
-		return fmt.Sprintf("%s %d of %s, %s", verb, p.Ranges.Load(), count(p.Total.Load(), "range"), megabytes(p.Bytes.Load()))
+		unit := "range"
+		if p.InLog.Load() {
+			unit = "log file"
+		}
+		return fmt.Sprintf("%s %d of %s, %s", verb, p.Ranges.Load(), count(p.Total.Load(), unit), megabytes(p.Bytes.Load()))
 	}
 	result, err := meanwhile(cmd, status, func() (T, error) { return work(&p) })
 	if err != nil && cmd.Context().Err() != nil {
@@ -179,10 +196,13 @@ type backupResult struct {
 	Backup string    `json:"backup"`
 	Began  time.Time `json:"began"`
 	// OneInstant is false, and Instant absent, for a backup in format 1.
-	OneInstant bool         `json:"one_instant"`
-	Instant    time.Time    `json:"instant,omitzero"`
-	Missing    []backup.Gap `json:"missing,omitempty"`
-	Lost       []spanRow    `json:"lost,omitempty"`
+	OneInstant bool      `json:"one_instant"`
+	Instant    time.Time `json:"instant,omitzero"`
+	// From and To bound the times that can be restored, which are only the instant.
+	From    time.Time    `json:"from,omitzero"`
+	To      time.Time    `json:"to,omitzero"`
+	Missing []backup.Gap `json:"missing,omitempty"`
+	Lost    []spanRow    `json:"lost,omitempty"`
 	// Cluster is the one that was backed up, or the one that was restored.
 	Cluster  string  `json:"cluster"`
 	Ranges   int     `json:"ranges"`
@@ -197,7 +217,8 @@ type backupResult struct {
 func newBackupResult(m *backup.Manifest, cluster string, began time.Time) backupResult {
 	keys, bytes := m.Size()
 	return backupResult{
-		Backup: m.ID, Began: m.Began, OneInstant: !m.Instant.IsZero(), Instant: m.Instant, Missing: m.Missing, Lost: lostBefore(m),
+		Backup: m.ID, Began: m.Began, OneInstant: !m.Instant.IsZero(), Instant: m.Instant, From: m.Instant, To: m.Instant,
+		Missing: m.Missing, Lost: lostBefore(m),
 		Cluster: cluster, Ranges: len(m.Pieces), Keys: keys, Bytes: bytes, Seconds: time.Since(began).Seconds(),
 	}
 }

@@ -23,12 +23,17 @@ stops, repeat it to go on. A cluster that exists already is never changed.
 Certificates stay revoked if the backup lists them, or if 'cert revoke' has saved
 them in the folder 'revoked' of --certs. Name other admins' folders with --revoked.
 
+A continuous backup is restored as it was --at a time, or else at its last moment.
+If it does not have that time, the last one before it is taken. --check prints the
+times that it has. The log since the base is sorted on this machine, under TMPDIR.
+
 To share the work among N machines, give each its own --shard. Each checks and
 loads only its share, and the last to finish opens the cluster.
 
 ` + locationHelp,
 		Example: `  leasekeeper restore --addr 127.0.0.1:7001 /backups/monday
   leasekeeper restore --addr 10.0.1.1:7001 --nodes 90 s3://books/monday --shard 0/8
+  leasekeeper restore s3://books/continuous --at 2027-01-08T14:30:00Z
   leasekeeper restore --check /backups/monday`,
 		Args: arguments(1, 1),
 	}
@@ -40,7 +45,9 @@ loads only its share, and the last to finish opens the cluster.
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
 	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
 	revoked := cmd.Flags().StringArray("revoked", nil, "also apply the revocations that 'cert revoke' saved in this `DIR` (can be repeated)")
-	explicit(cmd.Flags(), "check", "no-placement", "partial", "mixed-moments")
+	var at momentFlag
+	cmd.Flags().Var(&at, "at", "restore a continuous backup as it was at this time, such as 2027-01-08T14:30:00Z")
+	explicit(cmd.Flags(), "at", "check", "no-placement", "partial", "mixed-moments")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
@@ -50,9 +57,21 @@ loads only its share, and the last to finish opens the cluster.
 		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
 			return backup.Verify(cmd.Context(), args[0], opts, p)
 		})
+		if errors.Is(err, backup.ErrContinuous) {
+			var from *backup.Continuous
+			if from, err = backup.OpenContinuous(cmd.Context(), args[0], opts); err == nil && *check && !at.given {
+				return checkContinuous(cmd, from, opts)
+			} else if err == nil {
+				defer windDownOnHangUp(cmd)()
+				source, err = verifyMoment(cmd, from, at, opts)
+			}
+		} else if err == nil && at.given {
+			err = checkInstant(cmd, source.Manifest, at)
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
+		defer source.Close()
 		printCaveats(cmd, source.Manifest)
 		if *check {
 			result := newBackupResult(source.Manifest, source.Cluster, began)

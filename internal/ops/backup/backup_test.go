@@ -193,4 +193,8 @@ func TestBothNeedAnAdminsCertificate(t *testing.T) {
 	asClient.expect(0, "third", "get", "a")
 	asClient.expect(1, "admin", "backup", dir)
 	c.expect(0, "made backup", "backup", dir)
+	continuous := t.TempDir()
+	asClient.expect(1, "admin", "backup", "--follow", continuous)
+	defer c.follow(continuous)()
+	awaitPresent(t, continuous)
 }

@@ -41,7 +41,7 @@ type cluster struct {
 }
 
 func newCluster(opts Options) *cluster {
-	return &cluster{opts: opts, conns: rpc.NewPool(opts.Security), addrs: map[uint32]string{}, silent: map[string]time.Time{}}
+	return &cluster{opts: opts, id: opts.cluster, conns: rpc.NewPool(opts.Security), addrs: map[uint32]string{}, silent: map[string]time.Time{}}
 }
 
 // attempt is one try at one node. Only a gRPC status can make it be tried again.
@@ -104,6 +104,12 @@ func (c *cluster) known() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return slices.AppendSeq(slices.Clone(c.opts.Addrs), maps.Values(c.addrs))
+}
+
+func (c *cluster) learnAddrs(members map[uint32]string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	maps.Copy(c.addrs, members)
 }
 
 // anywhere offers try every node.

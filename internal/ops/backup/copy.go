@@ -154,7 +154,7 @@ func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, 
 	case !bytes.Equal(piece.Start, m.span.Start) || !bytes.Equal(piece.End, m.span.End):
 		return Piece{}, status.Errorf(codes.DataLoss, "it sent %v", piece.span())
 	}
-	piece.File, piece.Offset = to.number, to.end
+	piece.File, piece.Offset, piece.Time = to.number, to.end, m.time
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.idsBefore = max(in.idsBefore, r.idsBefore)

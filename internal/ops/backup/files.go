@@ -89,7 +89,8 @@ func (f *dataFile) dropUnfinished() (err error) {
 func checkEmpty(ctx context.Context, store objects.Store, allowed ...string) error {
 	entries, err := store.List(ctx)
 	for _, e := range entries {
-		if !e.Folder || e.Name != "lost+found" && !slices.Contains(allowed, e.Name) {
+		// Another shard may be starting in the same place.
+		if harmless := e.Unfinished() || e.Folder && (e.Name == "lost+found" || slices.Contains(allowed, e.Name)); !harmless {
 			return fmt.Errorf("%s already has %q, and nothing is ever written over: choose a new or empty directory", store.Path(""), e.Name)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -52,6 +53,7 @@ type mark struct {
 	id    ranges.ID
 	span  keys.Span
 	index uint64
+	time  clock.Timestamp
 	// sources have pinned it. The instant's lock guards them.
 	sources []*source
 	// needsSecond means that its last source may not be taken alone: another has
@@ -198,7 +200,7 @@ func (in *instant) add(s *source, pin *api.PinnedRange) {
 	case !in.named.Admits(holder):
 		in.spoiled = cmp.Or(in.spoiled, fmt.Errorf("the lease of range %d was with node %d, which had not answered within %v", id, holder.Node, cut.MaxHold))
 	case m == nil:
-		in.found[id] = &mark{id: id, span: keys.Span{Start: pin.Start, End: pin.End}, index: pin.Index, sources: []*source{s}}
+		in.found[id] = &mark{id: id, span: keys.Span{Start: pin.Start, End: pin.End}, index: pin.Index, time: clock.Timestamp(pin.Timestamp), sources: []*source{s}}
 	case m.index != pin.Index:
 		in.spoiled = cmp.Or(in.spoiled, fmt.Errorf("replicas of range %d put its mark after entries %d and %d", id, m.index, pin.Index))
 	default:

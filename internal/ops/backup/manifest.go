@@ -5,6 +5,9 @@
 // has every write that was acknowledged before that one began. Package cut has the rules
 // that make it so. Take coordinates them, and Service is each node's part. A directory
 // is a backup only once it has a manifest, which is written last.
+//
+// A continuous backup adds a log of the feed's changes to such backups. Follow keeps one, and
+// Continuous reads it.
 package backup
 
 import (
@@ -18,6 +21,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
@@ -99,6 +103,8 @@ type Piece struct {
 	// is StoredChecksum. Format 1 has it as it is.
 	Compressed     bool   `json:"compressed"`
 	StoredChecksum uint32 `json:"stored_checksum"`
+	// Time says which of the feed's changes the export has: those that are stamped up to it.
+	Time clock.Timestamp `json:"timestamp,omitempty"`
 }
 
 // Gap is a span of keys whose ranges were down.

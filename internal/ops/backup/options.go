@@ -33,6 +33,9 @@ type Options struct {
 	Partial bool
 	// Shard is this command's share of the work.
 	Shard Shard
+
+	// cluster, if set, is the ID of the only cluster to use.
+	cluster string
 }
 
 // open returns the store at location, which is a directory or a bucket's URL.
@@ -49,6 +52,8 @@ type Progress struct {
 	Ranges, Total atomic.Int64
 	// Bytes counts what has been read before compression, again if a range had to start again.
 	Bytes atomic.Int64
+	// InLog means that Ranges and Total count the segments of a continuous backup's log.
+	InLog atomic.Bool
 	// Waiting says why a backup has no instant yet, and is nil once it has.
 	Waiting atomic.Pointer[string]
 }

@@ -74,7 +74,7 @@ type restorer struct {
 }
 
 func (r restorer) fill(ctx context.Context, v *Verified) error {
-	pieces, seals := v.share, v.seals
+	pieces := v.share
 	places, err := r.places(ctx)
 	if err != nil {
 		return err
@@ -82,12 +82,15 @@ func (r restorer) fill(ctx context.Context, v *Verified) error {
 	room := semaphore.NewWeighted(int64(r.opts.Parallel) * loadBytes)
 	return spread(ctx, r.opts.Parallel*smallPerPlace, len(pieces), r.meter.progress, func(ctx context.Context, _, i int) error {
 		p, share := pieces[i], min(pieces[i].Size, loadBytes)
+		if v.changes != nil {
+			share = min(share+v.changes.Size(i), loadBytes)
+		}
 		if err := room.Acquire(ctx, share); err != nil {
 			return err
 		}
 		defer room.Release(share)
 		after := sort.Search(len(places), func(j int) bool { return bytes.Compare(places[j].span.Start, p.Start) > 0 })
-		if err := r.load(ctx, p, seals[i], r.near(ctx, places[after-1], p.Start)); err != nil {
+		if err := r.load(ctx, v, i, r.near(ctx, places[after-1], p.Start)); err != nil {
 			return fmt.Errorf("restoring range %v: %w", p.span(), err)
 		}
 		return nil
@@ -119,8 +122,9 @@ func (r restorer) finish(ctx context.Context, v *Verified) (unfinished []uint32,
 
 // load sends one batch at a time, so the keys that a range has are always the first
 // of its piece.
-func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(int) ([]string, error)) error {
-	if p.Keys+p.Parts == 0 {
+func (r restorer) load(ctx context.Context, v *Verified, i int, nodes func(int) ([]string, error)) error {
+	p := v.share[i]
+	if p.Keys+p.Parts == 0 && (v.changes == nil || v.changes.Size(i) == 0) {
 		return nil
 	}
 	loaded, err := call(ctx, r.cluster, nodes, api.BackupClient.LastLoaded, &api.LastLoadedRequest{Start: batch.ShortBound(p.Start), End: batch.ShortBound(p.End)})
@@ -133,7 +137,7 @@ func (r restorer) load(ctx context.Context, p Piece, checked seal, nodes func(in
 		return err
 	}
 	var parts [][]byte
-	err = p.read(ctx, r.store, checked.match, r.meter, func(kv *api.KeyValue) error {
+	err = v.read(ctx, i, r.meter, func(kv *api.KeyValue) error {
 		if len(kv.Key) == 0 {
 			parts = append(parts, slices.Clone(kv.Value))
 			return nil

@@ -51,9 +51,10 @@ func (s *Service) Identify(ctx context.Context, _ *api.IdentifyRequest) (*api.Id
 		return nil, err
 	}
 	return wait(func(done func(*api.IdentifyResponse, error)) {
-		members := s.members()
+		server := s.node.Store.Server
+		members, now := s.members(), server.Timestamps.Read(server.Now())
 		s.node.Store.Cuts.Identify(func(p cut.Process, latest cut.Epoch, err error) {
-			done(&api.IdentifyResponse{NodeId: uint32(p.Node), Process: uint64(p.Process), Epoch: uint64(latest), Members: members}, err)
+			done(&api.IdentifyResponse{NodeId: uint32(p.Node), Process: uint64(p.Process), Epoch: uint64(latest), Members: members, Timestamp: int64(now)}, err)
 		})
 	})
 }
@@ -96,7 +97,7 @@ func (s *Service) ListPins(ctx context.Context, req *api.ListPinsRequest) (*api.
 	pins = pins[min(int(req.Skip), len(pins)):]
 	for _, p := range pins[:min(len(pins), pinsPerPage)] {
 		resp.Pins = append(resp.Pins, &api.PinnedRange{
-			RangeId: uint64(p.Desc.ID), Start: p.Desc.Span.Start, End: p.Desc.Span.End, Index: p.Index,
+			RangeId: uint64(p.Desc.ID), Start: p.Desc.Span.Start, End: p.Desc.Span.End, Index: p.Index, Timestamp: int64(p.Time),
 			HolderNodeId: uint32(p.LastHolder.Node), HolderProcess: uint64(p.LastHolder.Process),
 		})
 	}

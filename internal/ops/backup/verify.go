@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -25,6 +26,27 @@ type Verified struct {
 	// share has the shard's pieces, and seals has one for each of those.
 	share []Piece
 	seals []seal
+	// changes is nil, or has what a continuous backup's log does to each of those pieces.
+	changes *backuplog.Overlay
+}
+
+// Close removes any temporary files.
+func (v *Verified) Close() error {
+	if v.changes == nil {
+		return nil
+	}
+	return v.changes.Close()
+}
+
+// read shows visit the keys that are to be restored in the range of the share's numbered piece.
+func (v *Verified) read(ctx context.Context, i int, meter meter, visit backuplog.Visitor) error {
+	copied := func(visit backuplog.Visitor) error {
+		return v.share[i].read(ctx, v.store, v.seals[i].match, meter, visit)
+	}
+	if v.changes == nil {
+		return copied(visit)
+	}
+	return v.changes.Apply(i, copied, visit)
 }
 
 // Verify reads the backup at location, or the share of opts.Shard, and checks that a cluster can be
@@ -35,6 +57,11 @@ func Verify(ctx context.Context, location string, opts Options, progress *Progre
 		return nil, unusable(ctx, err)
 	}
 	v, err := verify(ctx, store, opts, progress)
+	if errors.Is(err, errNoManifest) {
+		if _, err := objects.Get(ctx, store, identityName); err == nil {
+			return nil, unusable(ctx, ErrContinuous)
+		}
+	}
 	return v, unusable(ctx, err)
 }
 
@@ -89,7 +116,7 @@ func (p Piece) read(ctx context.Context, store objects.Store, inspect inspector,
 	}
 	defer f.Close()
 	found, err := decodePiece(ctx, newBlockReader(f, p.Bytes, inspect), p.Compressed, meter, visit)
-	found.File, found.Offset = p.File, p.Offset
+	found.File, found.Offset, found.Time = p.File, p.Offset, p.Time
 	switch {
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return fmt.Errorf("%s is cut short or damaged, in range %v", path, p.span())

@@ -26,6 +26,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	collectSizes(out, &s.Sizes)
 	c.collectTransactions(out)
 	c.collectFeeds(out)
+	c.collectBackup(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}

@@ -48,6 +48,7 @@ type Server struct {
 
 	feeds        atomic.Pointer[func() changes.Status]
 	transactions atomic.Pointer[Transactions]
+	backupReach  atomic.Pointer[time.Time]
 }
 
 // stage has a store, or says why there is none.

@@ -45,8 +45,8 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.Upgrade": {Query: {"Status"}, Command: {"Finalize"}},
 	"leasekeeper.v1.Backup": {
 		Query:       {"Describe", "Identify", "ListPins", "ListUnmarked", "LastLoaded"},
-		Command:     {"FinishShard", "FinishRestore"},
-		Step:        {"Hold", "Resume", "Release", "Export", "Checksum"},
+		Command:     {"FinishShard", "FinishRestore", "ForgetBackup"},
+		Step:        {"Hold", "Resume", "Release", "Export", "Checksum", "NoteBackup"},
 		WritingStep: {"Load", "ChangeLoss"},
 	},
 	"leasekeeper.v1.Recovery": {

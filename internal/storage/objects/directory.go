@@ -15,6 +15,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
+// temporaryPrefix starts the name of a file that Put has yet to finish.
+const temporaryPrefix = ".unfinished-"
+
 // directory is a Store of files.
 type directory struct {
 	path   string
@@ -54,7 +57,7 @@ func putFile(path string, data []byte) error {
 	if err := disk.MakeDir(vfs.Default, dir); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(dir, ".*.tmp")
+	f, err := os.CreateTemp(dir, temporaryPrefix+"*")
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,9 @@ type Entry struct {
 	Modified time.Time
 }
 
+// Unfinished reports whether the entry is no object, but a file that some Put is writing, or was when it was killed.
+func (e Entry) Unfinished() bool { return strings.HasPrefix(e.Name, temporaryPrefix) }
+
 // Limits say how long to wait for storage that is slow or failing.
 type Limits struct {
 	// Timeout is how long a request may make no progress before it is sent again.

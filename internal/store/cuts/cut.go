@@ -74,6 +74,8 @@ type Pin struct {
 	// Index is that of the last entry before the mark.
 	Index      uint64
 	LastHolder cut.Process
+	// Time is at least the timestamp of every entry before the mark, and below that of every later one.
+	Time clock.Timestamp
 }
 
 // Identify reports this process's name, and the latest epoch that it has seen.
@@ -188,7 +190,7 @@ func (c *Cut) Unmarked(done func([]*ranges.Descriptor, error)) {
 func (c *Cut) add(at *replica.State) {
 	holder, _ := at.Desc.Replica(at.Lease.Holder.Replica)
 	pin := &Pin{
-		Export: c.service.loop.Engine.Export(at), Desc: at.Desc, Index: at.Applied.Index,
+		Export: c.service.loop.Engine.Export(at), Desc: at.Desc, Index: at.Applied.Index, Time: at.Time,
 		LastHolder: cut.Process{Node: holder.Node, Process: at.Lease.Holder.Process},
 	}
 	c.mu.Lock()

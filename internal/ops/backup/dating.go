@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+)
+
+// A restore is asked for by the time of day, and the log goes by timestamps. The two usually agree. But if
+// the nodes' clocks were ever a year ahead, timestamps stay a year ahead for good. So a follower compares the
+// nodes' logical clocks with its own clock, and saves with each mark the time at which they passed it.
+
+// readingWait is how long a silent node may hold up a segment.
+const readingWait = 300 * time.Millisecond
+
+// reading says that the nodes' logical clocks had reached a timestamp by some time on this machine.
+type reading struct {
+	timestamp clock.Timestamp
+	unixMilli int64
+}
+
+// readings are in the order in which they were taken.
+type readings []reading
+
+// date returns when the clocks passed t, and forgets the readings that no later timestamp needs.
+// If it cannot be exact it is late, so that a restore to that time has nothing that came after it.
+func (all *readings) date(t clock.Timestamp, now time.Time) (unixMilli int64) {
+	i := slices.IndexFunc(*all, func(r reading) bool { return r.timestamp >= t })
+	if i < 0 {
+		return now.UnixMilli()
+	}
+	after, before := (*all)[i], (*all)[max(i-1, 0)]
+	*all = (*all)[max(i-1, 0):]
+	// These differ only if the clocks leapt or stood still between the two readings.
+	counted := func(from reading) int64 { return from.unixMilli + t.UnixMilli() - from.timestamp.UnixMilli() }
+	return min(max(counted(before), counted(after)), after.unixMilli)
+}
+
+// readClocks takes the median of the nodes that answer, since one that is cut off may have any time.
+func (c *cluster) readClocks(ctx context.Context) (_ reading, answered bool) {
+	ctx, cancel := context.WithTimeout(rpc.ForCluster(ctx, c.id), readingWait)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+		leads  []int64
+	)
+	for _, addr := range slices.Compact(slices.Sorted(slices.Values(c.known()))) {
+		asking.Go(func() {
+			conn, err := c.conns.Conn(addr)
+			if err != nil {
+				return
+			}
+			if resp, err := api.NewBackupClient(conn).Identify(ctx, &api.IdentifyRequest{}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				leads = append(leads, resp.Timestamp-time.Now().UnixMicro())
+			}
+		})
+	}
+	if asking.Wait(); len(leads) == 0 {
+		return reading{}, false
+	}
+	slices.Sort(leads)
+	now := time.Now()
+	return reading{clock.Timestamp(now.UnixMicro() + leads[(len(leads)-1)/2]), now.UnixMilli() + 1}, true
+}

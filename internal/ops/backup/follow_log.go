@@ -1,0 +1,173 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+)
+
+const (
+	// A write can be restored once a segment has a mark that is past it. Marks trail by up to 6.5 s, and a
+	// segment ends at the first mark after segmentEvery. Of the 15 s that may be at risk, over 5 s are left for the upload.
+	segmentEvery = 2 * time.Second
+	// segmentBytes ends a segment sooner. A follower holds one that is filling and one that is being saved.
+	segmentBytes = 32 << 20
+	// longestStepBack is how long the times that can be restored may stand still, because this machine's clock was set back.
+	longestStepBack = time.Minute
+)
+
+var (
+	errLostKeysChanged = errors.New("lost keys were restored or released, which only a base records")
+	errClockSetBack    = errors.New("this machine's clock has been set back")
+	errRivalFollower   = errors.New("another command is following the same shard into this backup")
+)
+
+// saveLog returns nil when ctx ends, or an error that waiting will not cure.
+func (f *follower) saveLog(ctx context.Context) error {
+	// deadCursor is one from which the feed cannot go on.
+	deadCursor := ""
+	for ctx.Err() == nil {
+		last, err := f.lastHeader(ctx, f.opts.Shard.Index)
+		if err == nil {
+			w := &logWriter{follower: f, last: *last}
+			if last.Cursor == deadCursor {
+				w.last.Cursor = ""
+			} else {
+				w.readings = readings{{last.Time, last.UnixMilli}}
+			}
+			err = w.follow(ctx)
+			last.Cursor = cmp.Or(w.last.Cursor, last.Cursor)
+		}
+		switch is := func(target error) bool { return errors.Is(err, target) }; {
+		case ctx.Err() != nil:
+		case is(client.ErrCompacted), is(client.ErrRewritten), is(errLostKeysChanged), is(errClockSetBack):
+			f.opts.Logger.Error("the log has a gap, and later times cannot be restored until there is a new base", "reason", err)
+			deadCursor = last.Cursor
+		case is(errRivalFollower), is(backuplog.ErrDamaged), is(client.ErrOtherCluster), is(client.ErrInvalid), is(client.ErrDenied):
+			return err
+		default:
+			f.opts.Logger.Warn("cannot save the log, and will try again", "error", err)
+			system.Pause(ctx, segmentEvery)
+		}
+	}
+	return nil
+}
+
+// logWriter saves one call of the feed.
+type logWriter struct {
+	*follower
+	// last is the header of the last segment saved. With no cursor, the feed starts at the present.
+	last     backuplog.Header
+	readings readings
+}
+
+// pending is what the feed has delivered since the last segment.
+type pending struct {
+	records []backuplog.Record
+	size    int
+	mark    backuplog.Mark
+}
+
+// follow reads the feed while the last segment is being saved. It saves what it has before it returns why it ended.
+func (w *logWriter) follow(ctx context.Context) error {
+	reading, stopReading := context.WithCancel(ctx)
+	defer stopReading()
+	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSaving()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(w.opts.Timeout, stopSaving) })()
+
+	full, from := make(chan pending), w.last.Mark
+	var readErr, saveErr error
+	go func() {
+		defer close(full)
+		readErr = w.read(reading, from, full)
+	}()
+	for p := range full {
+		if saveErr == nil {
+			saveErr = w.save(saving, p)
+		}
+		if saveErr != nil {
+			stopReading()
+		}
+	}
+	return cmp.Or(saveErr, readErr)
+}
+
+// read divides the feed into segments.
+func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pending) error {
+	next := pending{mark: from}
+	var endedAt time.Time
+	end := func() {
+		if len(next.records) > 0 || next.mark.Cursor != from.Cursor {
+			full <- next
+			next, from, endedAt = pending{mark: next.mark}, next.mark, time.Now()
+		}
+	}
+	defer end()
+	opts := client.FeedOptions{Cursor: from.Cursor, Shard: f.opts.Shard.Index, Shards: f.Shards, Parts: true}
+	for event, err := range client.FollowFunc(f.cluster.runFeed).Feed(ctx, client.Span{}, opts) {
+		switch {
+		case err != nil:
+			return err
+		case event.Mark != nil:
+			next.mark = backuplog.Mark{Cursor: event.Mark.Cursor, Time: clock.Timestamp(event.Mark.Time)}
+			if time.Since(endedAt) >= segmentEvery {
+				end()
+			}
+		case event.Change.LostKeysChanged:
+			return errLostKeysChanged
+		default:
+			next.records = backuplog.AppendRecords(next.records, event.Change)
+			if next.size += event.Change.SizeVT(); next.size >= segmentBytes {
+				end()
+			}
+		}
+	}
+	return nil
+}
+
+func (w *logWriter) save(ctx context.Context, p pending) error {
+	shard := w.opts.Shard.Index
+	h := backuplog.Header{Place: w.place(shard, w.last.Number+1), Mark: p.mark, Previous: w.last.Cursor}
+	h.UnixMilli = w.date(ctx, h.Time)
+	if h.Previous != "" {
+		if w.last.UnixMilli-time.Now().UnixMilli() > longestStepBack.Milliseconds() {
+			return errClockSetBack
+		}
+		// A restore searches by this time, so it stands still while the clock repeats one.
+		h.UnixMilli = max(h.UnixMilli, w.last.UnixMilli)
+	}
+	if h.Previous == "" {
+		if err := w.events().Put(ctx, fmt.Sprintf(restartFormat, shard, h.Number), nil); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	segment, err := backuplog.Encode(h, p.records)
+	if err == nil {
+		err = w.log(shard).Put(ctx, backuplog.Name(h.Number), segment)
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return errRivalFollower
+	} else if err == nil {
+		w.last = h
+	}
+	return err
+}
+
+// date returns the time of a mark. It reads the nodes' clocks about once for each segmentEvery.
+func (w *logWriter) date(ctx context.Context, t clock.Timestamp) (unixMilli int64) {
+	if last := lastOf(w.readings); last.timestamp < t || time.Since(time.UnixMilli(last.unixMilli)) > segmentEvery/2 {
+		if next, answered := w.cluster.readClocks(ctx); answered {
+			w.readings = append(w.readings, next)
+		}
+	}
+	return w.readings.date(t, time.Now())
+}

@@ -1,0 +1,179 @@
+package backup
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+)
+
+// Check reads every base and all the log that follows one, or the share of opts.Shard. It returns the times
+// that can be restored, of which there are some. Unless ctx has ended, its error is ErrUnusable.
+func (c *Continuous) Check(ctx context.Context, opts Options, progress *Progress) ([]Window, error) {
+	s, err := c.survey(ctx)
+	if err == nil {
+		err = s.checkAll(ctx, opts, progress)
+	}
+	if err != nil {
+		return nil, unusable(ctx, err)
+	}
+	return joinWindows(s.reaches), nil
+}
+
+func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress) error {
+	for i, r := range s.reaches {
+		if r.damage != nil {
+			return r.damage
+		}
+		v, err := s.verifyBase(ctx, r.base, opts, progress)
+		if err != nil {
+			return err
+		}
+		if i+1 < len(s.reaches) {
+			// The rest of the log is read with the next base.
+			for shard, anchor := range s.reaches[i+1].base.Anchors {
+				r.ends[shard] = min(r.ends[shard], anchor)
+			}
+		}
+		err = s.eachSegment(ctx, v, r.base.Anchors, r.ends, opts, progress, func(ctx context.Context, h *backuplog.Header, span keys.Span) error {
+			return h.Read(ctx, s.log(h.Shard), span, func(backuplog.Record) error { return nil })
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if len(joinWindows(s.reaches)) == 0 {
+		return errNoWindow
+	}
+	return nil
+}
+
+// VerifyAt is Verify for the last cut at or before a time, which becomes the result's Instant. It
+// reads one base and the log from there. The caller must close the result.
+func (c *Continuous) VerifyAt(ctx context.Context, at time.Time, opts Options, progress *Progress) (*Verified, error) {
+	s, err := c.survey(ctx)
+	if err != nil {
+		return nil, unusable(ctx, err)
+	}
+	v, err := s.verifyAt(ctx, at, opts, progress)
+	return v, unusable(ctx, err)
+}
+
+func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progress *Progress) (*Verified, error) {
+	r, moment, err := choose(s.reaches, at)
+	if err != nil {
+		return nil, err
+	}
+	cut, err := s.cutAt(ctx, r, moment.UnixMilli())
+	if err != nil || cut < r.base.Time {
+		// Only a read that failed can have made the window start too soon.
+		return nil, errors.Join(errors.New("the cut could not be found"), err, r.damage)
+	}
+	ends := make([]int64, s.Shards)
+	for shard := range ends {
+		if ends[shard], _, err = s.firstSegment(ctx, r, shard, func(m backuplog.Mark) bool { return m.Time >= cut }); err != nil {
+			return nil, err
+		}
+	}
+	v, err := s.verifyBase(ctx, r.base, opts, progress)
+	if err != nil {
+		return nil, err
+	}
+	// A cluster that is partly restored takes only a backup of the same ID.
+	v.ID, v.Instant = fmt.Sprintf("%s@%s", v.ID, moment.Format(TimeLayout)), moment
+	// The log does not have request IDs, so this is the latest date that the old cluster can have taken.
+	v.IDsBefore = max(v.IDsBefore, moment.Add(batch.IDLifetime).UnixNano())
+	if v.changes, err = backuplog.NewOverlay(len(v.share)); err != nil {
+		return nil, err
+	}
+	err = s.eachSegment(ctx, v, r.base.Anchors, ends, opts, progress, func(ctx context.Context, h *backuplog.Header, span keys.Span) error {
+		return s.gather(ctx, v, h, span, cut, progress)
+	})
+	if err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	return v, nil
+}
+
+// verifyBase also gives it the latest revoked certificates. Going back in time must not let one in again.
+func (s *survey) verifyBase(ctx context.Context, b base, opts Options, progress *Progress) (*Verified, error) {
+	progress.InLog.Store(false)
+	folder := s.store.Folder(baseName(b.Number))
+	v, err := verify(ctx, folder, opts, progress)
+	switch {
+	case err != nil:
+		return nil, err
+	case v.Cluster != s.Cluster || !v.Began.Equal(b.Began):
+		return nil, fmt.Errorf("%s is from another backup", folder.Path(""))
+	case len(s.catalog.revoked) > 0:
+		var latest []Revoked
+		latest, err = getDocument[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, lastOf(s.catalog.revoked)))
+		v.Revoked = joinRevoked(v.Revoked, latest)
+	}
+	return v, err
+}
+
+// gather adds a segment's records to v, if they come after the copy of their range and not after the cut.
+//
+// It goes by the timestamps of log entries, and not by when transactions committed. Each range is then
+// as it once was, with the records of its open transactions, and the new cluster finishes those.
+func (s *survey) gather(ctx context.Context, v *Verified, h *backuplog.Header, span keys.Span, cut clock.Timestamp, progress *Progress) error {
+	adder, size := v.changes.NewAdder(), 0
+	err := h.Read(ctx, s.log(h.Shard), span, func(r backuplog.Record) error {
+		size += len(r.Key) + len(r.Data)
+		// Ranges never merge, so a deleted span lies within the piece that has its start.
+		i := sort.Search(len(v.share)-1, func(i int) bool { return bytes.Compare(r.Key, v.share[i].End) < 0 })
+		if r.Time <= v.share[i].Time || r.Time > cut {
+			return nil
+		}
+		return adder.Add(i, r)
+	})
+	if progress.Bytes.Add(int64(size)); err != nil {
+		return err
+	}
+	return adder.Flush()
+}
+
+// eachSegment calls read, from several goroutines, for each shard's segments from its anchor to its end.
+// It gives read the keys of v's share. It fails if a segment does not go on from the one before it.
+func (s *survey) eachSegment(ctx context.Context, v *Verified, anchors, ends []int64, opts Options, progress *Progress,
+	read func(context.Context, *backuplog.Header, keys.Span) error,
+) error {
+	if len(v.share) == 0 {
+		return nil
+	}
+	type link struct {
+		backuplog.Place
+		previous, cursor string
+	}
+	var links []link
+	for shard, anchor := range anchors {
+		for number := anchor; number <= ends[shard]; number++ {
+			links = append(links, link{Place: s.place(shard, number)})
+		}
+	}
+	span := v.span()
+	progress.InLog.Store(true)
+	err := spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(links), progress, func(ctx context.Context, _, i int) error {
+		h, err := s.header(ctx, links[i].Shard, links[i].Number)
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		links[i].previous, links[i].cursor = h.Previous, h.Cursor
+		return read(ctx, h, span)
+	})
+	for i := 1; i < len(links) && err == nil; i++ {
+		if l := links[i]; l.Shard == links[i-1].Shard && l.previous != links[i-1].cursor {
+			err = fmt.Errorf("the log has a gap before %s", s.log(l.Shard).Path(backuplog.Name(l.Number)))
+		}
+	}
+	return err
+}

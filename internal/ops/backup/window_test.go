@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+)
+
+func TestWhenAMarkWas(t *testing.T) {
+	const second, year = 1_000_000, 365 * 86400 * 1_000_000
+	for name, c := range map[string]struct {
+		readings readings
+		mark     clock.Timestamp
+		want     int64
+	}{
+		"the clocks agree":           {readings{{10 * second, 10_000}, {20 * second, 20_000}}, 13 * second, 13_000},
+		"timestamps are a year on":   {readings{{year + 10*second, 10_000}, {year + 20*second, 20_000}}, year + 13*second, 13_000},
+		"before the first reading":   {readings{{20 * second, 20_000}}, 13 * second, 13_000},
+		"before a leap":              {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, 13 * second, 13_000},
+		"after a leap":               {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, year + 17*second, 20_000},
+		"around a time of no ticks":  {readings{{10 * second, 10_000}, {20 * second, 80_000}}, 13 * second, 73_000},
+		"no node has answered since": {readings{{10 * second, 10_000}}, 13 * second, 99_000},
+	} {
+		if got := c.readings.date(c.mark, time.UnixMilli(99_000)); got != c.want {
+			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+// sketch is a continuous backup of two shards with no data. Segment N of shard 0 has a mark at second 10 N, and shard 1 is 3 s behind.
+type sketch struct {
+	*Continuous
+	t *testing.T
+}
+
+func (s sketch) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// newSketch has segments 1 to 9, and bases from seconds 15 and 65, each of which took 10 s.
+func newSketch(t *testing.T) sketch {
+	s := sketch{&Continuous{identity{ID: "id", Shards: 2}, storeAt(t, t.TempDir())}, t}
+	for shard := range s.Shards {
+		for number := int64(1); number <= 9; number++ {
+			milli := 10_000*number - 3000*int64(shard)
+			segment, err := backuplog.Encode(backuplog.Header{Place: s.place(shard, number), Mark: backuplog.Mark{Time: clock.Timestamp(1000 * milli), UnixMilli: milli}}, nil)
+			s.check(err)
+			s.check(s.log(shard).Put(t.Context(), backuplog.Name(number), segment))
+		}
+	}
+	for i, second := range []int64{15, 65} {
+		b := base{Number: 2*i + 1, Anchors: []int64{second / 10, second / 10}, Time: clock.Timestamp(second * 1e6), Finished: time.Unix(second+10, 0)}
+		s.check(putDocument(t.Context(), s.events(), fmt.Sprintf(finishedFormat, b.Number), b))
+	}
+	// Base 2 never finished, and base 4 is being taken.
+	for number := 1; number <= 4; number++ {
+		s.check(s.events().Put(t.Context(), fmt.Sprintf(beganFormat, number), nil))
+		s.check(s.store.Folder(baseName(number)).Put(t.Context(), dataName(0), nil))
+	}
+	return s
+}
+
+func TestWhichMomentIsRestored(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(sketch)
+		// want is the outcome for each second that is asked for.
+		want map[int64]string
+	}{
+		"a sound backup": {func(sketch) {}, map[int64]string{
+			14: "nothing as early", 15: "15 from base 1", 70: "70 from base 1", 75: "75 from base 3", 87: "87 from base 3", 500: "87 from base 3",
+		}},
+		"a gap": {func(s sketch) { s.check(s.events().Put(t.Context(), fmt.Sprintf(restartFormat, 1, 5), nil)) }, map[int64]string{
+			37: "37 from base 1", 60: "37 from base 1", 65: "65 from base 3",
+		}},
+		"a missing segment": {func(s sketch) { s.check(s.log(0).Remove(t.Context(), backuplog.Name(4))) }, map[int64]string{
+			30: "30 from base 1", 31: "000000000004 is missing", 65: "65 from base 3", 500: "87 from base 3",
+		}},
+		"a damaged last segment": {func(s sketch) { s.check(os.Truncate(s.log(1).Path(backuplog.Name(9)), 30)) }, map[int64]string{
+			77: "77 from base 3", 78: "with --at 1970-01-01T00:01:17.000Z",
+		}},
+		"a damaged record of a base": {func(s sketch) { s.check(os.Truncate(s.events().Path(fmt.Sprintf(finishedFormat, 3)), 30)) }, map[int64]string{
+			80: "80 from base 1",
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSketch(t)
+			c.change(s)
+			found, err := s.survey(t.Context())
+			s.check(err)
+			for second, want := range c.want {
+				r, moment, err := choose(found.reaches, time.Unix(second, 0))
+				got := fmt.Sprint(err)
+				if err == nil {
+					cut, err := found.cutAt(t.Context(), r, moment.UnixMilli())
+					s.check(err)
+					got = fmt.Sprintf("%g from base %d", float64(cut)/1e6, r.base.Number)
+				}
+				if !strings.Contains(got, want) {
+					t.Errorf("for second %d: got %s, want %s", second, got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestWhatWasSavedWhileAClockWasAheadIsNotTheLastMoment(t *testing.T) {
+	between := func(from, to int64) reach { return reach{Window: Window{time.Unix(from, 0), time.Unix(to, 0)}} }
+	reaches := []reach{between(10, 9020), between(9010, 9020), between(30, 40)}
+	dropFutureTimes(reaches)
+	if r, moment, err := choose(reaches, time.Unix(99999, 0)); err != nil || r != &reaches[2] || moment.Unix() != 40 {
+		t.Errorf("got %v, from %v: %v", moment, r, err)
+	}
+}
+
+func TestACutIsNeverLateAcrossALeap(t *testing.T) {
+	before, after := backuplog.Mark{Time: 10e6, UnixMilli: 10_000}, backuplog.Mark{Time: 9020e6, UnixMilli: 20_000}
+	if got := cutBetween(before, after, 13_000); got != 13e6 {
+		t.Errorf("got %d", got)
+	}
+}
+
+func TestPruningKeepsEveryTimeThatIsWanted(t *testing.T) {
+	for keep, want := range map[time.Duration]string{
+		0:                "second 15, [base-000001 base-000003 base-000004 events log-0 log-1], 9 segments",
+		26 * time.Second: "second 15, [base-000001 base-000003 base-000004 events log-0 log-1], 9 segments",
+		25 * time.Second: "second 65, [base-000003 base-000004 events log-0 log-1], 4 segments",
+	} {
+		s := newSketch(t)
+		events, err := s.readCatalog(t.Context())
+		s.check(err)
+		f := follower{Continuous: s.Continuous, opts: FollowOptions{Keep: keep}}
+		s.check(f.prune(t.Context(), events, time.Unix(100, 0)))
+		found, err := s.survey(t.Context())
+		s.check(err)
+		names, err := listNames(t.Context(), s.store)
+		s.check(err)
+		s.check(found.reaches[0].damage)
+		if got := fmt.Sprintf("second %d, %v, %d segments", found.reaches[0].From.Unix(), names, len(found.listed[1])); got != want {
+			t.Errorf("keeping %v left %s, want %s", keep, got, want)
+		}
+	}
+}
