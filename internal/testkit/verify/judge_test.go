@@ -126,6 +126,12 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			return nil
 		}},
 		{"a restore", func(_ *testing.T, r *round) error { return r.judgeRestored(1, instant.ErrNeverExisted) }},
+		{"any moment", func(_ *testing.T, r *round) error {
+			moment := time.Now()
+			late := ticker{round: r, ticks: []tick{{sent: moment.Add(time.Minute)}}}
+			late.findCut([]bool{true}, moment)
+			return nil
+		}},
 		{"crashes", func(_ *testing.T, r *round) error {
 			if err := os.CopyFS(filepath.Join(r.dir, labDir), fstest.MapFS{"n1.log": {Data: []byte("started\npanic: lease sequence fell\n")}}); err != nil {
 				return err

@@ -75,7 +75,11 @@ func (r *round) play(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	failure := r.failAndRecover(ctx)
+	stopTicks, failure := r.startTicks(ctx)
+	if failure == nil {
+		failure = r.failAndRecover(ctx)
+		stopTicks()
+	}
 	report, err := t.finish()
 	if ctx.Err() != nil {
 		return context.Cause(ctx)

@@ -42,6 +42,7 @@ type tally struct {
 	linearizable, durable, refusals, ledger, exclusive, sound findings
 	repaired, outsiders, backups, transfers                   findings
 	quiet, busy                                               recoveries
+	moments                                                   momentsTally
 	home, answered, clocks                                    timing
 
 	// serializable is about the transactions on plain keys, of which transacted were acknowledged.
@@ -141,6 +142,7 @@ func (t *tally) promises() (all []Promise) {
 	add(t.repaired, t.flips > 0, "damage is never served, and is repaired", "%d wrong bits or bytes", t.flips)
 	add(t.outsiders, t.strangers > 0, "copies, twins and other clusters take no part", "%d strangers", t.strangers)
 	add(t.backups, t.restores > 0, "a restore gives a state that existed", "%d restores, %d dependent steps", t.restores, t.restoredSteps)
+	add(t.moments.findings, t.moments.restores > 0, "a continuous backup restores any moment", "%d restores, %d posts", t.moments.restores, t.moments.posts)
 	add(t.sound, len(t.rounds) > 0, "no node crashes or misjudges its disk", "%d rounds", len(t.rounds))
 	return all
 }

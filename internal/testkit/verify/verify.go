@@ -100,8 +100,10 @@ type run struct {
 	posts  *os.File
 	closed []closedGroup
 	banks  []*bank.Bank
-	saved  atomic.Int32
-	tally  tally
+	// continuous is nil if the run keeps no continuous backup.
+	continuous *continuous
+	saved      atomic.Int32
+	tally      tally
 	// telling orders writes to the story.
 	telling sync.Mutex
 }
@@ -205,10 +207,15 @@ func (r *run) playRounds(ctx context.Context) error {
 		follower, err = r.startFeed(ctx)
 	}
 	defer follower.close()
+	r.continuous = r.startContinuous(ctx)
+	defer r.continuous.close()
 	for err == nil && (r.schedule.rounds < minRounds || r.log.now() < r.opts.Duration) {
 		err = r.playRound(ctx)
 	}
 	if err != nil {
+		return err
+	}
+	if err := r.continuous.finish(ctx); err != nil {
 		return err
 	}
 	r.say("Reading back every group and every post.")
