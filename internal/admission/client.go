@@ -66,7 +66,7 @@ func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Ref
 	}
 	c.memory.requests += t.size
 	t.caller.held[t.class] += t.size
-	t.stand(open)
+	t.stand(open, now)
 	c.queues.add(t, t.class, now)
 	return nil
 }

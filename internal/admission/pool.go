@@ -196,6 +196,9 @@ func (c *Controller) tick() {
 		c.noteLimits(now)
 		w.expiredAt, expired = now, c.queues.expire(now)
 	}
+	if len(expired) > 0 {
+		c.windows.delayedAt = now
+	}
 	k, startable := c.choose()
 	if startable = startable && (k == system || c.gate.open(now)); startable {
 		c.hire()

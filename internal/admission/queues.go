@@ -168,6 +168,7 @@ func (c *Controller) next(now clock.Mono) *Ticket {
 		q.writeFirst, t.delayed = k == read, now.Sub(t.since) > longQueue
 		if t.delayed {
 			c.delays.Add(1)
+			c.windows.delayedAt = now
 		}
 	case longRead, longWrite:
 		q.longWriteFirst, t.hasSlot = k == longRead, true

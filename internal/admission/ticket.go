@@ -159,7 +159,7 @@ func (t *Ticket) Park() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		t.occupy(0, 0)
-		if t.stand(parked); t.client.WindowGrew() {
+		if t.stand(parked, c.gate.roundAt); t.client.WindowGrew() {
 			t.client.owed = true
 			t.client.signal()
 		}
@@ -188,7 +188,7 @@ func (t *Ticket) requeue(k, turn class) {
 		t.caller.held[t.class] -= t.size
 		t.class = k
 		t.caller.held[t.class] += t.size
-		t.stand(open)
+		t.stand(open, now)
 		c.queues.add(t, turn, now)
 		c.dispatch()
 	}
@@ -211,7 +211,10 @@ func (t *Ticket) finish(cost int64) {
 	t.caller.held[t.class] -= t.size
 	now := c.gate.roundAt // which is recent enough, and saves reading the clock
 	c.slow.note(t, now)
-	t.stand(uncounted)
+	if t.standing == open {
+		c.windows.answers.Add(1, max(now, t.since))
+	}
+	t.stand(uncounted, now)
 	cl.callers.leave(t.caller)
 	cl.answers.Add(1, max(now, t.since))
 	if t.window > 0 {

@@ -13,13 +13,18 @@ import (
 // work, and never more than it will soon finish, whatever a request costs. The rest of a backlog
 // waits at the caller, where it costs the node nothing.
 //
+// A distant caller adds the answers of one round trip, since that many are only on their way.
+//
 // A parked request takes no room, since it waits for something other than this node's work.
 const (
-	// WindowTime is above the longest round trip that the defaults allow for, or distance alone
+	// WindowTime is above the longest round trip that the defaults allow for, or replication alone
 	// would fill a window.
 	WindowTime = 200 * time.Millisecond
 	// SpareWindow lets a caller that has been quiet send a burst.
 	SpareWindow = 512
+	// For waryFor after it has had a long queue, a node counts no request as earned. Its callers may all have
+	// backlogs, and each would take the whole of SpareWindow before it heard that the others had.
+	waryFor = 2 * time.Second
 )
 
 // Recent counts events, and forgets them exponentially. At a steady rate it has those of one WindowTime.
@@ -41,17 +46,24 @@ func (r *Recent) Count(now clock.Mono) float64 {
 func (r *Recent) Add(n float64, now clock.Mono) { r.count = r.Count(now) + n }
 
 // windows is what a node knows of all its callers' windows together. It changes only under the
-// controller's lock, and may be read without it.
+// controller's lock, and its atomic counts may be read without it.
 type windows struct {
 	// open counts the requests that take room in a window, and callers those who have any.
-	open, callers atomic.Int64
-	// fullSince is since when open has been above SpareWindow, or zero.
+	open    int
+	callers atomic.Int64
+	// unearned is how far open is above the answers of the last WindowTime. Only those requests use
+	// up SpareWindow, so a node that answers promptly has all of it to offer, however much it serves.
+	unearned atomic.Int64
+	answers  Recent
+	// delayedAt is when a request last left a long queue, or zero.
+	delayedAt clock.Mono
+	// fullSince is since when unearned has been above SpareWindow, or zero.
 	fullSince atomic.Int64
 }
 
 // spare returns each caller's part of SpareWindow: all that is unused, and at least an equal share.
 func (w *windows) spare() int {
-	return int(max(SpareWindow-w.open.Load(), SpareWindow/max(w.callers.Load(), 1), 1))
+	return int(max(SpareWindow-w.unearned.Load(), SpareWindow/max(w.callers.Load(), 1), 1))
 }
 
 // standing says how a ticket counts in its caller's window.
@@ -64,11 +76,12 @@ const (
 )
 
 // stand changes how the ticket counts. A request of the system class never does.
-func (t *Ticket) stand(s standing) {
+func (t *Ticket) stand(s standing, now clock.Mono) {
 	if t.class != system && s != t.standing {
 		t.count(-1)
 		t.standing = s
 		t.count(1)
+		t.client.controller.windows.review(now)
 	}
 }
 
@@ -85,12 +98,23 @@ func (t *Ticket) count(n int) {
 			cl.openCallers += n
 		}
 		cl.open += n
-		switch total := w.open.Add(int64(n)); {
-		case n > 0 && total == SpareWindow+1:
-			w.fullSince.Store(int64(cl.Now()))
-		case n < 0 && total == SpareWindow:
-			w.fullSince.Store(0)
-		}
+		w.open += n
+	}
+}
+
+// review follows a change in the open requests.
+func (w *windows) review(now clock.Mono) {
+	unearned := int64(w.open)
+	if w.delayedAt == 0 || now.Sub(w.delayedAt) > waryFor {
+		unearned = max(unearned-int64(w.answers.Count(now)), 0)
+	}
+	if unearned == w.unearned.Load() {
+		return
+	}
+	if w.unearned.Store(unearned); unearned <= SpareWindow {
+		w.fullSince.Store(0)
+	} else if w.fullSince.Load() == 0 {
+		w.fullSince.Store(int64(now))
 	}
 }
 
@@ -125,7 +149,7 @@ func (cl *Client) Room() (room int, enforced bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// A sender that keeps its window does so by older counts than these, so it is allowed some more.
-	limit := 2*c.windows.spare()*max(cl.openCallers, 1) + int(1.25*cl.answers.Count(now))
+	// A sender that keeps its window does so by older counts than these, and may be far away. So it is allowed twice as much.
+	limit := 2 * (c.windows.spare()*max(cl.openCallers, 1) + int(cl.answers.Count(now)))
 	return max(limit-cl.open, 0), true
 }

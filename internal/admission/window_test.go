@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -63,5 +64,53 @@ func TestWindowsAreEnforcedOnceTheNodeHasStayedFull(t *testing.T) {
 	}
 	if _, enforced := flooding.Room(); enforced {
 		t.Error("a node that has caught up still enforces windows")
+	}
+}
+
+func TestANodeThatAnswersPromptlyOffersAllOfTheSpareWindow(t *testing.T) {
+	// Each of 20 clients has 50 posts in flight at all times.
+	spareAt := func(replication time.Duration) (uint32, bool) {
+		n := newNode(t, 0)
+		clients := make([]*Client, 20)
+		for i := range clients {
+			clients[i] = n.NewClient(nil)
+		}
+		var replicating []*testJob
+		for range 20 {
+			for _, j := range replicating {
+				j.Finish(0)
+			}
+			for _, cl := range clients {
+				n.add(cl, "", post, 50)
+			}
+			replicating = n.start()
+			n.pass(replication)
+		}
+		n.add(clients[0], "", post, 1)
+		n.pass(WindowTime)
+		spare, _ := clients[0].Window()
+		_, enforced := clients[0].Room()
+		return spare, enforced
+	}
+	if spare, enforced := spareAt(WindowTime / 2); spare != SpareWindow || enforced {
+		t.Errorf("with prompt answers the spare window is %d, and enforced is %t", spare, enforced)
+	}
+	if spare, enforced := spareAt(2 * WindowTime); spare != SpareWindow/20 || !enforced {
+		t.Errorf("with slow answers the spare window is %d, and enforced is %t", spare, enforced)
+	}
+}
+
+func TestANodeThatHasJustHadALongQueueOffersOnlyEqualShares(t *testing.T) {
+	n := newNode(t, 0)
+	first, second := n.NewClient(nil), n.NewClient(nil)
+	n.add(first, "", balance, 10*SpareWindow)
+	n.pass(longQueue + 1)
+	for _, j := range n.start() {
+		j.Finish(0)
+	}
+	n.add(first, "", balance, SpareWindow)
+	n.add(second, "", balance, 1)
+	if spare, _ := second.Window(); spare != SpareWindow/2 {
+		t.Errorf("the spare window is %d", spare)
 	}
 }

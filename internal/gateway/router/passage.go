@@ -34,6 +34,9 @@ func (dest *destination) passage(now clock.Mono) (wait time.Duration) {
 
 // notePassage takes a frame, before the stamper does.
 func (dest *destination) notePassage(frame *api.Responses, now clock.Mono) {
+	if asked := dest.stamper.askedAt.Mono; frame.Clock != nil && asked != 0 {
+		dest.windows.noteRoundTrip(now.Sub(asked))
+	}
 	if frame.Clock != nil && dest.stamper.askedAt.Mono > dest.largeAt {
 		dest.largeAt = 0
 	}

@@ -71,7 +71,7 @@ func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *
 	now := monotonic()
 	dest.stamper.breakOff()
 	dest.transit, dest.largeAt = transit{}, 0
-	dest.windows.spare, dest.windows.parked = 0, 0
+	dest.windows.spare, dest.windows.parked, dest.windows.roundTrip = 0, 0, 0
 	if errors.Is(err, errIdle) {
 		// Whatever has been queued since then is still unsent.
 		if dest.open = false; len(dest.queue) > 0 || dest.probe {

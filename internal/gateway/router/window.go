@@ -32,6 +32,8 @@ type windows struct {
 	spare, parked int
 	// flying and held count the destination's attempts in each of those states.
 	flying, held int
+	// roundTrip is the shortest that the stream has shown, or zero.
+	roundTrip time.Duration
 }
 
 // window is one caller's at one destination.
@@ -75,7 +77,16 @@ func (ws *windows) hasRoom(w *window, now clock.Mono) bool {
 	if spare == 0 {
 		spare = admission.SpareWindow
 	}
-	return max(w.flying-ws.parked, 0) < spare+int(math.Round(w.earned.Count(now)))
+	earned := w.earned.Count(now)
+	inTransit := max(earned, 0) * float64(min(ws.roundTrip, admission.WindowTime)) / float64(admission.WindowTime)
+	return max(w.flying-ws.parked, 0) < spare+int(math.Round(earned+inTransit))
+}
+
+// noteRoundTrip takes one that included no request's service.
+func (ws *windows) noteRoundTrip(took time.Duration) {
+	if ws.roundTrip == 0 || took < ws.roundTrip {
+		ws.roundTrip = took
+	}
 }
 
 // move is the only place where an attempt's stage changes, so that the counts follow it.

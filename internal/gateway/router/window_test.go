@@ -204,3 +204,17 @@ func TestEachCallerOfANodeHasItsOwnWindow(t *testing.T) {
 		}
 	})
 }
+
+func TestDistanceWidensAWindowByUpToItsEarnedPart(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]int{0: 110, admission.WindowTime / 2: 160, time.Minute: 210} {
+		ws := windows{spare: 10}
+		ws.noteRoundTrip(roundTrip)
+		ws.noteRoundTrip(2 * roundTrip) // A queue on the way must not count as distance.
+		for ws.own.earned.Add(100, 1); ws.hasRoom(&ws.own, 1); {
+			ws.own.flying++
+		}
+		if ws.own.flying != want {
+			t.Errorf("at a round trip of %v the window is %d, want %d", roundTrip, ws.own.flying, want)
+		}
+	}
+}
