@@ -40,6 +40,13 @@ func (s *Store) Run(ctx context.Context) error {
 // drivenLoop implements driver.Loop.
 type drivenLoop struct{ *Store }
 
+// briefFrameBytes holds a few dozen writes, or about a thousand votes.
+const briefFrameBytes = 32 << 10
+
+func (s drivenLoop) Brief() bool {
+	return s.loop.Clock.Now().Mono < s.loop.Pulse.Next && s.Peers.Frames.Bytes() <= briefFrameBytes
+}
+
 func (s drivenLoop) EndRound(late, idle time.Duration) time.Duration {
 	s.Monitor.EndRound(late, idle)
 	return s.loop.Pulse.Round

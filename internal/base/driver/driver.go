@@ -1,7 +1,7 @@
 // Package driver does a node's ordinary work with as few wake-ups as it can, since waking a thread
 // costs more than serving a request. The driver is one goroutine. In each pass it reads the sockets
-// that it has been lent, stores what the loop has committed, runs the requests that have come,
-// starts a turn of the store's loop if one is due, and answers.
+// that it has been lent, runs the requests that have come, and answers. If a turn of the store's loop
+// is due it then takes that, stores what the turn has committed, and answers those writes.
 //
 // Three rules keep that from costing more than a tick's wait:
 //
@@ -11,6 +11,7 @@
 //   - Each step has a budget, and what is left waits for the next pass or goes to workers.
 //   - A driver that needs most of a core hands its busiest clients back to their own goroutines.
 //     While the node has a standing queue of requests it hands back all, since no thread then sleeps.
+//     If the node goes on to use several cores, it hands back its peers too.
 //
 // Sockets can be lent only on Linux. Elsewhere the driver only keeps the loop's time and runs its commits.
 package driver
@@ -52,8 +53,9 @@ type Driver struct {
 	// running has the watchdog, the turners, the driver, and the former drivers that are finishing a step.
 	running sync.WaitGroup
 	stopped atomic.Bool
-	// restsUntil is zero unless the driver is waiting for an event. Nothing hurries one that sleeps until its next tick.
+	// restsUntil is zero unless the driver is waiting for an event. Only the end of a sync hurries one that sleeps until its next tick.
 	restsUntil instant
+	nap        nap
 	rounds     rounds
 	watchdog   watchdog
 	sources    sources
@@ -74,6 +76,7 @@ type Driver struct {
 	// peers and clients have the sources that are to be read, and answers those that are to be flushed.
 	peers, clients, answers agenda
 	load                    load
+	usage                   usage
 	rhythm                  rhythm
 	threads                 threads
 }
@@ -87,7 +90,7 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	}
 	d.poller, d.requests, d.ended = poller, requests, make(chan error, 1)
 	d.rounds.ctx, d.rounds.loop = ctx, loop
-	d.rounds.turns, d.rounds.commits = make(chan struct{}, 1), make(chan func(), 1)
+	d.rounds.turns, d.rounds.commits = make(chan func(), turners), make(chan func(), 1)
 	d.sources.open(poller)
 	defer context.AfterFunc(ctx, d.prompt)()
 	for range turners {
@@ -134,10 +137,12 @@ type step uint8
 
 const (
 	readStep step = iota
-	commitStep
+	// Requests run before commits, since a write that is answered while any are queued wakes a worker for them.
 	requestsStep
+	answerReadsStep
 	turnStep
-	answerStep
+	commitStep
+	answerWritesStep
 	restStep
 	steps
 )
@@ -151,13 +156,13 @@ func (d *Driver) drive() {
 		switch present {
 		case readStep:
 			d.read()
-		case commitStep:
-			drives = d.runCommit()
 		case requestsStep:
 			drives = d.runRequests()
 		case turnStep:
-			d.startTurn()
-		case answerStep:
+			drives = d.startTurn()
+		case commitStep:
+			drives = d.runCommit()
+		case answerReadsStep, answerWritesStep:
 			d.answer()
 		case restStep:
 			d.rest()

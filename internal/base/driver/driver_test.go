@@ -3,6 +3,7 @@ package driver
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,6 +60,7 @@ func (n *node) Turn() (time.Duration, error) {
 	return time.Hour, n.failure
 }
 
+func (n *node) Brief() bool                               { return rand.N(2) == 0 }
 func (n *node) Woken() bool                               { return len(n.mail) > 0 }
 func (n *node) EndRound(_, _ time.Duration) time.Duration { return 50 * time.Microsecond }
 

@@ -10,9 +10,6 @@ import (
 const (
 	// reviewEvery is how often the driver weighs its load.
 	reviewEvery = 50 * time.Millisecond
-	// A driver that works for more than tooBusy of its time hands clients back, since requests
-	// would begin to queue behind each other. It aims for hasRoom, and takes new ones only below that.
-	tooBusy, hasRoom = 0.75, 0.6
 	// The node's queue stands if it was left with requests after standingShare of at least leastStanding.
 	standingShare, leastStanding = 0.9, 200
 	// longestPass is what the budgets add up to. A longer pass was waiting for a core, which
@@ -50,16 +47,23 @@ func (d *Driver) review(now clock.Mono) {
 	if length < reviewEvery {
 		return
 	}
-	seconds, busy := length.Seconds(), float64(l.worked)/float64(length)
+	seconds, u := length.Seconds(), &d.usage
+	u.add(length, l.worked, processCPU())
 	d.rhythm.review(now, rates{float64(l.frames) / seconds, float64(l.requests) / seconds})
-	excess := l.excess(busy)
-	d.sources.refusesClients.Store(busy > hasRoom || excess > 0)
+	excess := l.excess(u.busy)
+	if u.judge(now, excess); u.withdrawn {
+		excess = 1
+	}
+	d.sources.refusesClients.Store(u.busy > hasRoom || excess > 0)
 	if excess > 0 {
 		for _, s := range busiest(l.clients, excess) {
 			d.counts.handedBack.Add(1)
 			s.shed.Store(true)
 			s.Release()
 		}
+	}
+	if was := d.sources.refusesPeers.Swap(u.withdrawn); u.withdrawn && !was {
+		d.sources.releaseAll()
 	}
 	for _, s := range l.clients {
 		s.weight = 0

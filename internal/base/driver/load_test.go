@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -57,7 +58,7 @@ func TestHowMuchIsHandedBack(t *testing.T) {
 		{"a burst", load{requests: 1000, backlogged: 899}, 0.3, 0},
 		{"a few long requests, which always go to workers", load{requests: 5, backlogged: 5}, 0.1, 0},
 	} {
-		if got := c.load.excess(c.busy); got != c.want {
+		if got := c.load.excess(c.busy); math.Abs(got-c.want) > 1e-9 {
 			t.Errorf("%s: got %v, want %v", c.name, got, c.want)
 		}
 	}

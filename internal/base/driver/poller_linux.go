@@ -3,6 +3,7 @@ package driver
 import (
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -156,9 +157,32 @@ func (p *poller) stopAlarm() {
 	_ = p.alarm.SetReadDeadline(time.Unix(1, 0)) // It fails only once the poller is closed.
 }
 
-// sleepOnThread sleeps without telling Go's scheduler. The signal with which the runtime stops a
-// goroutine ends the sleep, so it holds up no garbage collection.
-func sleepOnThread(length time.Duration) {
+// nap is a sleep of which Go's scheduler is not told. The signal with which the runtime stops a
+// goroutine ends it, so it holds up no garbage collection.
+type nap struct {
+	// ended is a futex, which is 1 from a call to end until a nap has returned.
+	ended atomic.Uint32
+}
+
+// These are FUTEX_WAIT_PRIVATE and FUTEX_WAKE_PRIVATE.
+const futexWait, futexWake = 128, 129
+
+// take may return early, which only brings the next pass forward.
+func (n *nap) take(length time.Duration) {
 	span := unix.NsecToTimespec(int64(length))
-	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&span)), 0, 0) // An early end only brings the next pass forward.
+	_, _, _ = unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&n.ended)), futexWait, 0, uintptr(unsafe.Pointer(&span)), 0, 0)
+	n.ended.Store(0)
+}
+
+// end cuts the present nap short, or else the next.
+func (n *nap) end() {
+	n.ended.Store(1)
+	_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&n.ended)), futexWake, 1) // Only a bad argument makes it fail.
+}
+
+// processCPU returns the CPU time that the process has used.
+func processCPU() time.Duration {
+	var used unix.Timespec
+	_, _, _ = unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_PROCESS_CPUTIME_ID, uintptr(unsafe.Pointer(&used)), 0) // Only a bad argument makes it fail.
+	return time.Duration(used.Nano())
 }

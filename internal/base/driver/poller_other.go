@@ -46,4 +46,9 @@ func (p *poller) awaitAlarm() bool {
 	}
 }
 
-func sleepOnThread(length time.Duration) { time.Sleep(length) }
+type nap struct{}
+
+func (nap) take(length time.Duration) { time.Sleep(length) }
+func (nap) end()                      {}
+
+func processCPU() time.Duration { return 0 }

@@ -18,6 +18,7 @@ func (d *Driver) rouse() {
 func (d *Driver) rest() {
 	now := clock.Monotonic()
 	d.review(now)
+	d.rounds.wantedByDriver.Store(d.rhythm.gathers && d.usage.takesTurns() && d.threads.spare(d.began))
 	next := now
 	switch {
 	case d.peers.behind() || d.clients.behind() || d.answers.behind():
@@ -38,7 +39,7 @@ func (d *Driver) sleep(length time.Duration) {
 	switch d.poller.listen(false); {
 	case length <= 0:
 	case d.threads.spare(d.began):
-		sleepOnThread(length)
+		d.nap.take(length)
 	default:
 		time.Sleep(length)
 	}

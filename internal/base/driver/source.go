@@ -14,7 +14,7 @@ import (
 type Kind uint8
 
 const (
-	// Peer is another node. Peers are read first, and are never handed back for load.
+	// Peer is another node. Peers are read first, and are handed back last.
 	Peer Kind = iota
 	Client
 )
@@ -60,7 +60,7 @@ type Source struct {
 
 // sources is the set of them.
 type sources struct {
-	accepting, refusesClients, anyWoken atomic.Bool
+	accepting, refusesPeers, refusesClients, anyWoken atomic.Bool
 
 	mu     sync.Mutex
 	poller *poller
@@ -72,7 +72,7 @@ var errStopped = errors.New("the driver is not running")
 
 // Accepts reports whether the driver wants another socket of that kind. A nil driver wants none.
 func (d *Driver) Accepts(kind Kind) bool {
-	return pollsSockets && d != nil && d.sources.accepting.Load() && (kind == Peer || !d.sources.refusesClients.Load())
+	return pollsSockets && d != nil && d.sources.accepting.Load() && !d.sources.refusesPeers.Load() && (kind == Peer || !d.sources.refusesClients.Load())
 }
 
 // NewSource returns a source that does nothing until Watch.
@@ -166,9 +166,13 @@ func (all *sources) open(p *poller) {
 }
 
 func (all *sources) close() {
+	all.accepting.Store(false)
+	all.releaseAll()
+}
+
+func (all *sources) releaseAll() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.accepting.Store(false)
 	for _, s := range slices.Collect(maps.Values(all.byFD)) {
 		all.release(s)
 	}

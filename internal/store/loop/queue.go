@@ -29,6 +29,13 @@ func (q *Queue[T]) AddWithin(item T, size, limit int) bool {
 	return true
 }
 
+// Bytes returns the total of the sizes that AddWithin was given for the items that are waiting.
+func (q *Queue[T]) Bytes() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.bytes
+}
+
 // Take empties the queue. The result is good until the next Take.
 func (q *Queue[T]) Take() []T {
 	clear(q.taken)

@@ -39,6 +39,7 @@ func Start(t testing.TB, requests driver.Requests) *driver.Driver {
 type idle struct{}
 
 func (idle) Turn() (time.Duration, error)              { return 100 * time.Millisecond, nil }
+func (idle) Brief() bool                               { return true }
 func (idle) Woken() bool                               { return false }
 func (idle) EndRound(_, _ time.Duration) time.Duration { return time.Millisecond }
 func (idle) RunQueued(int, time.Duration) bool         { return false }
