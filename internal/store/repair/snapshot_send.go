@@ -181,8 +181,7 @@ func (s *Service) finishSnapshot(o *outgoing, began clock.Mono, index uint64, er
 		delete(r.LeaderState.Followers.DamagedUntil, o.to.ID)
 		r.Group.Installed(o.to.ID, index)
 	} else if o.leaderState == nil {
-		r.Keeping.BackoffUntil = 0 // A candidate sent it for the sake of a vote.
-		r.Poke()
+		r.VoterFilled(o.to.ID)
 	}
 }
 

@@ -23,7 +23,7 @@ type proving struct {
 	// inheritedEpoch and beforeOverride are what pendingOverride returned when the replica began to lead.
 	inheritedEpoch uint64
 	beforeOverride replica.Position
-	// replied lists the voters that have answered a pre-vote, since a campaign first failed.
+	// replied lists the voters that have answered a pre-vote or taken a snapshot, since a campaign first failed.
 	replied []ranges.ReplicaID
 }
 
@@ -35,6 +35,18 @@ func (r *Replica) noteReply(from ranges.ReplicaID) {
 	if r.Keeping.Campaigns > 1 && !slices.Contains(r.proving.replied, from) {
 		r.proving.replied = append(r.proving.replied, from)
 	}
+}
+
+// VoterFilled follows the landing of a snapshot that a candidate sent for the sake of a vote. The candidate
+// campaigns again at once. That only repeats a campaign which the voter could not answer, so it does not
+// lengthen the backoff, and the voter no longer counts as ignoring the candidate.
+func (r *Replica) VoterFilled(voter ranges.ReplicaID) {
+	r.noteReply(voter)
+	if r.Keeping.Campaigns > 1 {
+		r.Keeping.Campaigns--
+	}
+	r.Keeping.BackoffUntil = 0
+	r.Poke()
 }
 
 // mayVote reports whether a member's vote can be expected, and would be of use. A straggler's would elect a leader to no purpose.
