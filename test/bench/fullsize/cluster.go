@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
@@ -84,7 +85,13 @@ func (c *cluster) connected(ctx context.Context, run func(context.Context, *clus
 		return err
 	}
 	defer func() { _ = c.kv.Close() }()
-	conn, err := rpc.Dial(c.layout.Nodes[0].Addr, nil, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
+	var security rpc.Security
+	if c.layout.Certs != "" {
+		if security, err = certs.AdminDialing(c.layout.Certs); err != nil {
+			return err
+		}
+	}
+	conn, err := rpc.Dial(c.layout.Nodes[0].Addr, security, grpc.WithDefaultCallOptions(grpc.WaitForReady(true)))
 	if err != nil {
 		return err
 	}
@@ -95,7 +102,7 @@ func (c *cluster) connected(ctx context.Context, run func(context.Context, *clus
 
 // dial replaces the client, which is bound to the cluster that it first reached.
 func (c *cluster) dial(ctx context.Context) error {
-	kv, err := client.Dial(ctx, c.layout.Addrs(), client.Options{})
+	kv, err := client.Dial(ctx, c.layout.Addrs(), client.Options{Certs: c.layout.Certs})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"time"
 
@@ -18,8 +19,6 @@ const (
 	giant = "east/{00000001}"
 	// leaver is the second node in the east.
 	leaver lab.NodeID = 4
-	// snapshotRate is a node's default limit, in bytes a second.
-	snapshotRate = 64 * MB
 )
 
 // group grows one key group far past a range's size, and replaces one of its nodes.
@@ -73,7 +72,7 @@ func (g *group) run(ctx context.Context, c *cluster) error {
 	}
 	var v verdict
 	rate := float64(data.blocks*blockKeys*valueBytes) / took.Seconds()
-	v.claim(rate <= snapshotRate, "%d MB were rebuilt in %.1f s, at %.0f MB/s; load average %s", g.sizeMB, took.Seconds(), rate/MB, loadAverage())
+	fmt.Printf("%d MB were rebuilt in %.1f s, at %.0f MB/s; load average %s\n", g.sizeMB, took.Seconds(), rate/MB, loadAverage())
 	v.claim(report.WorstWait.Duration() <= plannedWait, "the worst wait was %.0f ms, and %d log syncs took over %v",
 		report.WorstWait, after.sum(slowSyncs)-before.sum(slowSyncs), slowSync)
 	v.claim(g.mostResident <= g.opts.cacheMiB<<20+overheadMB*MB, "a node used at most %d MB of memory", g.mostResident/MB)

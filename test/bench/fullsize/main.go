@@ -36,7 +36,7 @@ func main() {
 	f.Float64Var(&opts.rate, "rate", 2000, "ledger requests a second")
 	f.IntVar(&opts.cacheMiB, "cache-mib", 128, "each node's block cache")
 	cobra.CheckErr(cmd.MarkPersistentFlagRequired("binary"))
-	cmd.AddCommand(laggingCommand(opts), groupCommand(opts), steadyCommand(opts), costCommand(opts), largeCommand(opts))
+	cmd.AddCommand(laggingCommand(opts), groupCommand(opts), steadyCommand(opts), costCommand(opts), changesCommand(opts), largeCommand(opts))
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := cmd.ExecuteContext(ctx)

@@ -17,6 +17,7 @@ type metric string
 
 const (
 	resident     metric = "process_resident_memory_bytes"
+	cpuSeconds   metric = "process_cpu_seconds_total"
 	acquisitions metric = "leasekeeper_lease_acquisitions_total"
 	moves        metric = "leasekeeper_lease_moves_total"
 	failedMoves  metric = "leasekeeper_lease_failed_moves_total"
@@ -33,7 +34,7 @@ const (
 
 const slowSync = 200 * time.Millisecond
 
-var allMetrics = []metric{resident, acquisitions, moves, failedMoves, splits, queued, installed, failed, logBytes, caughtUp, slowSyncs}
+var allMetrics = []metric{resident, cpuSeconds, acquisitions, moves, failedMoves, splits, queued, installed, failed, logBytes, caughtUp, slowSyncs}
 
 // reading is the metrics of some nodes at about one instant.
 type reading map[lab.NodeID]map[metric]float64
