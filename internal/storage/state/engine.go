@@ -74,6 +74,7 @@ type Engine struct {
 	inherited  inherited
 	tidiness   tidiness
 	loadBounds loadBounds
+	owners     owners
 
 	barrier      barrier
 	writeFailure writeFailure
@@ -115,6 +116,7 @@ func Open(opts Options) (*Engine, error) {
 	if err := e.open(); err != nil {
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)
 	}
+	e.owners.noteGeneral(e.commits.Load())
 	return e, nil
 }
 
@@ -171,8 +173,13 @@ func (e *Engine) MemTableBytes() int64 { return int64(e.options.MemTableSize) }
 
 // Flush returns once all earlier commits are durable. Callers that arrive during a
 // flush share the next one. While the disk refuses writes, it keeps waiting.
-func (e *Engine) Flush() error {
-	needed := e.commits.Load()
+func (e *Engine) Flush() error { return e.flushThrough(e.commits.Load()) }
+
+// flushThrough returns once so many commits are durable.
+func (e *Engine) flushThrough(needed uint64) error {
+	if e.rows.flushed.Load() >= needed {
+		return nil // There is no need to wait for a flush that is under way.
+	}
 	durable := <-e.flushed
 	defer func() { e.flushed <- durable }()
 	if durable >= needed {

@@ -182,6 +182,7 @@ func (e *Engine) ForgetIDs(now clock.Time) error {
 		if err == nil {
 			err = e.db.DeleteRange(run.first.appendPrefix(nil), run.end.appendPrefix(nil), pebble.NoSync)
 			e.forgotten.touch(run.first)
+			e.owners.noteGeneral(e.commits.Add(1))
 		}
 	}
 	return err

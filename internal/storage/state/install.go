@@ -13,8 +13,8 @@ import (
 var ErrNotInstalled = errors.New("the snapshot was not installed")
 
 // Install atomically replaces whatever is stored in the snapshot's span with its keys,
-// request IDs and state. That is durable on return, and never durable ahead of earlier
-// commits. It touches no key outside the span, even if the range used to have more.
+// request IDs, state and births. That is durable on return, and never durable ahead of an earlier
+// commit that concerns the range or its keys. It touches no key outside the span, even if the range used to have more.
 //
 // Other ranges may commit meanwhile. Nothing else may change the span.
 func (in *Incoming) Install() error {
@@ -46,6 +46,7 @@ func (in *Incoming) installBatch() error {
 	w.fail(eachRecord(in.small, func(key, value []byte) error { return w.batch.Set(key, value, nil) }))
 	w.SaveDescriptor(in.State.Desc)
 	w.SaveProgress(&in.State)
+	w.SaveBirths(in.State.Desc.ID, in.Births)
 	e.installing.RLock()
 	err := w.Commit()
 	e.installing.RUnlock()
@@ -67,10 +68,12 @@ func (in *Incoming) installTables() error {
 		return fmt.Errorf("%w: %w", ErrNotInstalled, err)
 	}
 	// An ingest is durable at once, even if earlier commits are not. And if it
-	// overlaps a memtable, every later commit waits while that is flushed.
-	if err := e.Flush(); err != nil {
+	// overlaps a memtable, every later commit waits while that is flushed. But a new node installs
+	// several ranges a second, and a flush for each would keep it rewriting its base level.
+	if err := e.flushThrough(e.owners.commitsBefore(in.State.Desc, e.commits.Load())); err != nil {
 		return err
 	}
+	e.owners.note(in.State.Desc)
 	e.installing.RLock()
 	defer e.installing.RUnlock()
 	e.rows.suspend()
@@ -107,9 +110,15 @@ func (in *Incoming) stageClearing(c *cursor) error {
 	return nil
 }
 
-// stageState gives the records and their spares a table each, so that neither covers another range's.
+// stageState gives the births, the records and their spares a table each, so that none covers another range's.
 func (in *Incoming) stageState() error {
 	desc := in.State.Desc
+	if err := in.tables.startTable(); err != nil {
+		return err
+	}
+	if err := in.tables.set(birthsKey(desc.ID), in.Births.Append(nil)); err != nil {
+		return err
+	}
 	descriptor, progress := rangeKey(nil, desc.ID, descriptorSuffix), rangeKey(nil, desc.ID, progressSuffix)
 	for _, prefix := range []byte{rangePrefix, sparePrefix} {
 		if err := in.tables.startTable(); err != nil {

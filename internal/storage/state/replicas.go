@@ -42,6 +42,10 @@ func (e *Engine) Load() (states []replica.State, tombstones map[ranges.ID]ranges
 	if err != nil {
 		return nil, nil, fmt.Errorf("loading replicas: %w", err)
 	}
+	for _, st := range states {
+		e.owners.note(st.Desc)
+	}
+	e.owners.markLoaded()
 	return states, tombstones, nil
 }
 

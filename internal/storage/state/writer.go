@@ -92,6 +92,7 @@ func (w *Writer) SaveProgress(st *replica.State) {
 
 // SaveDescriptor saves desc. A new range's progress must be in the same commit.
 func (w *Writer) SaveDescriptor(desc *ranges.Descriptor) {
+	w.engine.owners.note(desc)
 	w.setBoth(rangeKey(nil, desc.ID, descriptorSuffix), replica.EncodeDescriptor(desc))
 }
 
