@@ -90,7 +90,7 @@ current, or after 'node confirm'.`,
 	flags.Var(&cache, "cache", "memory for the state engine's caches (default 3/8 of the machine's or container's)")
 	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 1/12 of --cache, from 32MiB to 256MiB)")
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
-	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default 64MB/s)")
+	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default: as fast as they can go without delaying requests)")
 	flags.Var(&logRetention, "log-retention", "the log that the node keeps for peers that are away (default 1GiB)")
 	flags.DurationVar(&cfg.History.Age, "history", changes.DefaultAge, "how long the node keeps changes for feeds that are behind")
 	flags.Var(&historySize, "history-size", "the most disk space that those changes may take (default a tenth of the disk)")

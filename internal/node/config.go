@@ -7,7 +7,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -62,8 +61,8 @@ type Config struct {
 	// CacheBytes and MemTableBytes size the state engine. Zero suits the memory that
 	// the process may use.
 	CacheBytes, MemTableBytes int64
-	// SnapshotBytesPerSecond limits all the snapshots that the node sends. Zero
-	// is 64 MB/s.
+	// SnapshotBytesPerSecond limits all the snapshots that the node sends. With zero
+	// they go as fast as they can without delaying requests.
 	SnapshotBytesPerSecond int
 	// LogRetentionBytes is the log that the node keeps for peers that are away. Zero is 1 GiB.
 	LogRetentionBytes int64
@@ -90,15 +89,11 @@ type Config struct {
 	WrapLink transport.WrapLink
 }
 
-const (
-	defaultSnapshotRate = 64_000_000
-	minHistoryAge       = 10 * time.Second
-)
+const minHistoryAge = 10 * time.Second
 
 // settle fills in the defaults, and checks all that can be checked before the
 // node touches a port or the disk.
 func (c *Config) settle() error {
-	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, defaultSnapshotRate)
 	if c.Log == nil {
 		c.Log = os.Stderr
 	}

@@ -89,7 +89,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 	m.transport = transport.New(p.endpoint, transport.Config{
 		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard, Party: m.party, ProvedOld: m.provedOld, MisledBy: m.misledBy,
 		Dismissed: m.book.dismissed, TrustsDisks: m.countsUnproved, Advance: p.advance, SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
-		Driver: &m.driver,
+		Driver: &m.driver, Delay: func() time.Duration { return m.store.Repairer.Delay() },
 	})
 	m.store, err = store.New(store.Config{
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },

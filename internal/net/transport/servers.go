@@ -47,7 +47,7 @@ func (e *Endpoint) NewServers(called func(cluster, addr string), clientOpts ...g
 
 // NewServers returns the servers of a cluster member.
 func (t *Transport) NewServers(to Receiver) *Servers {
-	s := t.endpoint.newServers(&peerServer{store: to}, t.checkMember, nil)
+	s := t.endpoint.newServers(&peerServer{store: to, incoming: t.incoming, urgent: t.urgent}, t.checkMember, nil)
 	s.receiver = func(l lane) *frameReceiver {
 		r := &frameReceiver{version: t.endpoint.opts.Version, member: t.checkMember, store: to, heard: t.cfg.Heard}
 		if l == frameLane {

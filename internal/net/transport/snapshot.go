@@ -68,7 +68,7 @@ func (t *Transport) sendSnapshot(ctx context.Context, to ranges.NodeID, snap io.
 	}()
 	w := bufio.NewWriterSize(chunkWriter(func(data []byte) error {
 		stuck.Stop()
-		if err := t.snapshotRate.WaitN(ctx, len(data)); err != nil {
+		if err := t.outgoing.wait(ctx, len(data)); err != nil {
 			return err
 		}
 		stuck.Reset(progressTimeout)
@@ -104,14 +104,15 @@ func (send chunkWriter) Write(data []byte) (n int, err error) {
 // peerServer passes members' snapshots to the store.
 type peerServer struct {
 	peerpb.UnimplementedPeerServer
-	store Receiver
+	store            Receiver
+	incoming, urgent *pacer
 }
 
 func (p *peerServer) Snapshot(stream peerpb.Peer_SnapshotServer) error {
 	stuck := time.NewTimer(progressTimeout)
 	defer stuck.Stop()
 	result := make(chan error, 1)
-	p.store.ReceiveSnapshot(&chunkReader{stream: stream, stuck: stuck}, func(err error) { result <- err })
+	p.store.ReceiveSnapshot(&chunkReader{stream: stream, stuck: stuck, pacer: p.incoming, urgent: p.urgent}, func(err error) { result <- err })
 	// Returning ends the stream, and with it any read that the store is waiting on.
 	select {
 	case err := <-result:
@@ -131,7 +132,12 @@ type chunkReader struct {
 	stuck  *time.Timer
 	chunk  peerpb.Chunk
 	unread []byte
+	// Reading slowly holds the sender back, once it has filled the stream's window.
+	pacer, urgent *pacer
 }
+
+// Expedite is for a snapshot that a range may need for its majority.
+func (r *chunkReader) Expedite() { r.pacer = r.urgent }
 
 func (r *chunkReader) Read(buf []byte) (int, error) {
 	for len(r.unread) == 0 {
@@ -140,6 +146,9 @@ func (r *chunkReader) Read(buf []byte) (int, error) {
 			return 0, err
 		}
 		r.stuck.Reset(progressTimeout)
+		if err := r.pacer.wait(r.stream.Context(), min(len(r.chunk.Data), burstBytes)); err != nil {
+			return 0, err
+		}
 		if err := r.stream.Send(new(peerpb.Done)); err != nil {
 			return 0, err
 		}

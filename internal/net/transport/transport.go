@@ -6,8 +6,8 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/internal/base/driver"
@@ -43,8 +43,10 @@ type Config struct {
 	// Advance is told of a member that is at a later stage than Options.Version. It makes that
 	// stage durable, and then raises the gate. The member's call waits for it.
 	Advance func(version.Stage) error
-	// SnapshotBytesPerSecond is shared by all outgoing snapshots.
+	// SnapshotBytesPerSecond is the most that all outgoing snapshots may share. Zero sets no limit.
 	SnapshotBytesPerSecond int
+	// Delay returns what the node's queues have lately added to a request. Snapshots slow down as it grows.
+	Delay func() time.Duration
 	// Driver, if set, reads the frames of peers. It never reads their heartbeats, which no work may delay.
 	Driver *driver.Driver
 }
@@ -64,8 +66,9 @@ type Transport struct {
 	ctx      context.Context
 	cancel   context.CancelFunc
 
-	snapshots    *rpc.Pool
-	snapshotRate *rate.Limiter
+	snapshots *rpc.Pool
+	// Incoming snapshots that are urgent have a pacer of their own, since the others may be dozens.
+	outgoing, incoming, urgent *pacer
 	// misledBy has the IDs of the peers that are said to have misled this node.
 	misledBy sync.Map
 	// histories has, by ID, the latest that each member has shown in a call that was accepted.
@@ -83,9 +86,9 @@ type Transport struct {
 func New(e *Endpoint, cfg Config) *Transport {
 	t := &Transport{
 		cfg: cfg, endpoint: e,
-		snapshots:    rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
-		snapshotRate: rate.NewLimiter(rate.Limit(cfg.SnapshotBytesPerSecond), burstBytes),
-		senders:      map[destination]*frameSender{},
+		snapshots: rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
+		outgoing:  newPacer(cfg.SnapshotBytesPerSecond, cfg.Delay), incoming: newPacer(0, cfg.Delay), urgent: newPacer(0, cfg.Delay),
+		senders: map[destination]*frameSender{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t

@@ -86,7 +86,7 @@ func start(t testing.TB, cluster string, id ranges.NodeID) *member {
 	}})
 	must(t, err)
 	m.Transport = New(e, Config{
-		Cluster: cluster, Node: id, SnapshotBytesPerSecond: 1 << 30,
+		Cluster: cluster, Node: id, Delay: func() time.Duration { return 0 },
 		Resolve: func(ranges.NodeID) string { return m.peer.Load().addr },
 		Heard:   func(ranges.NodeID, string) {},
 		Party:   func(ranges.NodeID) rules.Party { return *m.party.Load() }, ProvedOld: func(string) { m.old.Store(true) },

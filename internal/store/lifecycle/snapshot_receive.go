@@ -20,6 +20,12 @@ const maxSnapshotsIn = 48
 // errNotNeeded is a success to the sender: the replica is already that far.
 var errNotNeeded = errors.New("the replica has already applied the snapshot's entries")
 
+// pacedReader is a snapshot's stream that shares a limited rate with the others.
+type pacedReader interface {
+	// Expedite keeps it from waiting behind those that are not urgent.
+	Expedite()
+}
+
 // ReceiveSnapshot reads a snapshot from r, and replaces or creates its replica. It
 // reports nil once the replica is durably at least that far.
 func (s *Service) ReceiveSnapshot(r io.Reader, done func(error)) {
@@ -28,6 +34,9 @@ func (s *Service) ReceiveSnapshot(r io.Reader, done func(error)) {
 		in.Step(func() (err error) {
 			if in.Incoming, err = s.loop.Engine.Receive(r); err == nil && s.peers.Published.DiskFull.Load() {
 				in.occupied, _ = s.loop.Engine.Estimate(in.State.Desc) // Tables that cannot be read count as empty.
+			}
+			if paced, ok := r.(pacedReader); ok && err == nil && (in.Urgent || in.State.Desc.System()) {
+				paced.Expedite()
 			}
 			return err
 		}, in.stage)
@@ -204,13 +213,14 @@ func (in *Incoming) revives() bool {
 
 // StartInstall replaces the keys with what has been staged, if that is still allowed, and then calls Finish.
 func (in *Incoming) StartInstall() {
-	s, desc := in.service, in.State.Desc
+	s := in.service
 	if err := in.check(); err != nil {
 		in.Finish(err)
 		return
 	}
 	in.makeRoom()
-	s.applier.Edit(desc, func(w *state.Writer) { w.SaveBirths(desc.ID, in.Births) })
+	// Any edit releases the tasks that wait behind a stop, which must not land on top of the snapshot.
+	s.applier.Edit(in.State.Desc, func(*state.Writer) {})
 
 	// The old replica's log must be durable before Raft is opened on it again, and
 	// tasks for the keys' earlier owners must not land on top of the snapshot.

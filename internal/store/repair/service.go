@@ -13,7 +13,7 @@ import (
 )
 
 // Service finds and mends damage in a node's stored data, and sends snapshots. The loop owns it,
-// apart from Compare, Measure and ReportDamage.
+// apart from Compare, Delay, Measure and ReportDamage.
 type Service struct {
 	loop      *loop.Loop
 	peers     *peer.Set
@@ -22,6 +22,7 @@ type Service struct {
 	lifecycle *lifecycle.Service
 
 	snapshots snapshots
+	delay     delayGauge
 	backfill  backfill
 	losses    lossWatch
 	Borrowers Borrowers
@@ -89,6 +90,7 @@ func (r *Upkeep) Close() {
 
 // TendRepairs runs on each tick.
 func (s *Service) TendRepairs() {
+	s.gaugeDelay()
 	s.tendHolds()
 	s.replicas.CheckFollowers()
 	s.tendDamaged()

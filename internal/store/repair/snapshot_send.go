@@ -95,6 +95,7 @@ func (r *Upkeep) WantSnapshot(id ranges.ReplicaID) {
 // StartSnapshots sends system ranges first, then those closest to losing their
 // majority. One that fails is queued again by the next check of its follower.
 func (s *Service) StartSnapshots() {
+	s.delay.longestSync = max(s.delay.longestSync, s.loop.Pulse.SyncTook)
 	q := &s.snapshots
 	if !q.stirred {
 		return
