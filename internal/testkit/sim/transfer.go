@@ -47,10 +47,22 @@ func (p *process) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func
 		if p.losingSnapshots&groupsOf(snap.State.Desc) != 0 || h.loss < 1 && p.chance(h.loss) {
 			t.stream.Truncate(p.random.IntN(t.stream.Len()))
 		}
-		took := h.perKilobyte * time.Duration(t.stream.Len()) / 1024
-		p.after(took+transferTimeout, func() { t.answer(errConnection) })
-		p.after(took, func() { t.carry(p.machine, target, firstResend, t.arrive) })
+		t.send(target, t.stream.Len())
 	})
+}
+
+// send puts the last so many bytes on the link. It looks at the link's speed every second, since a
+// connection speeds up again when a throttle is lifted.
+func (t *transfer) send(target *machine, left int) {
+	p := t.sender
+	perKilobyte := p.network.route(p.machine, target).perKilobyte
+	took := perKilobyte * time.Duration(left) / 1024
+	if took > time.Second {
+		p.after(time.Second, func() { t.send(target, left-int(1024*time.Second/perKilobyte)) })
+		return
+	}
+	p.after(took+transferTimeout, func() { t.answer(errConnection) })
+	p.after(took, func() { t.carry(p.machine, target, firstResend, t.arrive) })
 }
 
 // carry calls arrived once a packet has got through.
