@@ -141,7 +141,7 @@ func (p *process) found(promised *peerpb.Plan) (ranges.NodeID, *bootstrap.Plan, 
 	if !planned {
 		return 0, nil, fmt.Errorf("the plan of cluster %s leaves this directory out", plan.Cluster())
 	}
-	engine, err := p.openEngine()
+	engine, err := p.openEngine(nil)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -78,7 +78,7 @@ func (n network) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(
 func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Marker) (*member, error) {
 	m := &member{process: p, id: p.dir.Identity(), lobby: lobby, marker: held, probe: health.NewServer()}
 	var err error
-	if m.engine, err = p.openEngine(); err != nil {
+	if m.engine, err = p.openEngine(m.driver.ExpectWait); err != nil {
 		return nil, err
 	}
 	// The router, the tracker and the directory each call the others, but not yet.

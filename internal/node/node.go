@@ -280,13 +280,13 @@ func (p *process) load(view *membership.View, lobby *lobby, held *marker.Marker)
 	return p.newMember(view, lobby, held)
 }
 
-func (p *process) openEngine() (*state.Engine, error) {
+func (p *process) openEngine(beforeColdRead func()) (*state.Engine, error) {
 	usage, err := p.cfg.FS.GetDiskUsage(p.cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
 	return state.Open(state.Options{
 		FS: p.cfg.FS, Dir: p.dir.StatePath(), CacheBytes: p.cfg.CacheBytes, MemTableBytes: p.cfg.memTableBytes(usage.TotalBytes),
-		MaxOpenFiles: p.limits.tables, SpareBytes: logReserve(usage.TotalBytes), Logger: p.log, Fatal: p.engineFailed,
+		MaxOpenFiles: p.limits.tables, SpareBytes: logReserve(usage.TotalBytes), Logger: p.log, Fatal: p.engineFailed, BeforeColdRead: beforeColdRead,
 	})
 }

@@ -96,6 +96,10 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	for range turners {
 		d.running.Go(d.turner)
 	}
+	stopped := make(chan struct{})
+	defer close(stopped)
+	d.watchdog.warnings = make(chan struct{}, 1)
+	d.running.Go(func() { d.heedWarnings(stopped) })
 	d.running.Go(d.watch)
 	d.running.Go(d.drive)
 	err = <-d.ended

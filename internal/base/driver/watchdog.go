@@ -18,6 +18,8 @@ type watchdog struct {
 	risked atomic.Uint64
 	// rang means that the alarm has rung since it was last set.
 	rang atomic.Bool
+	// warnings carries the calls to ExpectWait.
+	warnings chan struct{}
 
 	// The rest belongs to the present driver.
 
@@ -62,11 +64,39 @@ func (d *Driver) cancelAlarm() {
 func (d *Driver) watch() {
 	for w := &d.watchdog; d.poller.awaitAlarm(); {
 		w.rang.Store(true)
-		if w.risked.Swap(0) != 0 {
-			d.counts.reliefs.Add(1)
-			// The old driver may have been about to run these.
-			d.requests.Start()
-			d.running.Go(d.drive)
+		d.relieve()
+	}
+}
+
+// relieve starts a new driver, if the present one is inside risk.
+func (d *Driver) relieve() {
+	if d.watchdog.risked.Swap(0) != 0 {
+		d.counts.reliefs.Add(1)
+		// The old driver may have been about to run these.
+		d.requests.Start()
+		d.running.Go(d.drive)
+	}
+}
+
+// ExpectWait says that the caller is about to wait for the disk. If the driver is running requests, it may
+// be that caller, and so is relieved without waiting for the alarm. A false warning costs one wake-up.
+func (d *Driver) ExpectWait() {
+	if d.inRequests.Load() && d.watchdog.risked.Load() != 0 {
+		select {
+		case d.watchdog.warnings <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// heedWarnings runs until stopped is closed.
+func (d *Driver) heedWarnings(stopped <-chan struct{}) {
+	for {
+		select {
+		case <-d.watchdog.warnings:
+			d.relieve()
+		case <-stopped:
+			return
 		}
 	}
 }

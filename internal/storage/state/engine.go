@@ -47,6 +47,8 @@ type Options struct {
 	// MaxOpenFiles is how many tables may be open at once. Zero is 16,000, which is every
 	// table of 500 GiB.
 	MaxOpenFiles int
+	// BeforeColdRead, if set, is called by a goroutine that will probably wait for the disk. It must not block.
+	BeforeColdRead func()
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Fatal is told of a failure after which the engine cannot tell what is on its disk, and

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -66,6 +67,9 @@ func pebbleOptions(opts Options, corrupt func(pebble.DataCorruptionInfo), failur
 			// The default ends the process.
 			DataCorruption: corrupt,
 		},
+	}
+	if opts.BeforeColdRead != nil {
+		o.FS = warningFS{o.FS, opts.BeforeColdRead, new(atomic.Int32)}
 	}
 	if opts.SpareBytes > 0 {
 		o.FS = &sparingFS{FS: o.FS, spare: opts.SpareBytes}
