@@ -24,6 +24,8 @@ const (
 	// progressTimeout frees a snapshot's slot, at both ends, when the other end or
 	// the network has stopped. It also bounds the install, which moves no data.
 	progressTimeout = 15 * time.Second
+	// answerEvery spaces the receiver's signs of progress, each of which costs a packet and wakes the sender.
+	answerEvery = 100 * time.Millisecond
 )
 
 var errNoProgress = errors.New("the snapshot has stopped making progress")
@@ -128,10 +130,11 @@ func (p *peerServer) Snapshot(stream peerpb.Peer_SnapshotServer) error {
 }
 
 type chunkReader struct {
-	stream peerpb.Peer_SnapshotServer
-	stuck  *time.Timer
-	chunk  peerpb.Chunk
-	unread []byte
+	stream     peerpb.Peer_SnapshotServer
+	stuck      *time.Timer
+	chunk      peerpb.Chunk
+	unread     []byte
+	answeredAt time.Time
 	// Reading slowly holds the sender back, once it has filled the stream's window.
 	pacer, urgent *pacer
 }
@@ -149,8 +152,11 @@ func (r *chunkReader) Read(buf []byte) (int, error) {
 		if err := r.pacer.wait(r.stream.Context(), min(len(r.chunk.Data), burstBytes)); err != nil {
 			return 0, err
 		}
-		if err := r.stream.Send(new(peerpb.Done)); err != nil {
-			return 0, err
+		if time.Since(r.answeredAt) >= answerEvery {
+			r.answeredAt = time.Now()
+			if err := r.stream.Send(new(peerpb.Done)); err != nil {
+				return 0, err
+			}
 		}
 		r.unread = r.chunk.Data
 	}
