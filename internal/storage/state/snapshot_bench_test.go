@@ -29,8 +29,10 @@ func BenchmarkSnapshots(b *testing.B) {
 				states[i] = sender.create(ranges.ID(i+2), merchant(i), merchant(i+1))
 				sender.write(states[i], request(id(now, i), put(merchant(i), "")))
 				for k := range c.kib {
+					// A post leaves an entry, and a small record of its ID.
 					_, _ = random.Read(value)
-					sender.w.Put(0, fmt.Appendf(nil, "%s/%08d", merchant(i), k), value, 1)
+					sender.w.Put(0, fmt.Appendf(nil, "%s/e/%08d", merchant(i), k), value[128:], 1)
+					sender.w.Put(0, fmt.Appendf(nil, "%s/id/%x", merchant(i), value[:8]), value[8:36], 1)
 					must(b, sender.w.Commit())
 				}
 			}
