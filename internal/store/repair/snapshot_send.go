@@ -18,9 +18,10 @@ import (
 const (
 	maxSnapshotsOut    = 12
 	maxSnapshotsToPeer = 4
-	// Until one has reached a peer within quickSnapshot, they go there singly. Several
-	// on a slow link all finish late, and bury the urgent ones that come after them.
-	quickSnapshot = 2 * time.Second
+	// Until one has reached a peer quickly, they go there singly. Several on a slow link all finish
+	// late, and bury the urgent ones that come after them. A quick one takes less than
+	// quickSnapshot beyond the time for its bytes at quickRate a second.
+	quickSnapshot, quickRate = 2 * time.Second, 16e6
 	// hugeRange is more than a range that can split has by default.
 	hugeRange = 128 << 20
 )
@@ -162,13 +163,18 @@ func (s *Service) sendSnapshot(o *outgoing) {
 	})
 }
 
+// quickTime returns the time within which a snapshot of so many bytes shows that its link has room for more.
+func quickTime(bytes int64) time.Duration {
+	return quickSnapshot + time.Duration(float64(bytes)/quickRate*float64(time.Second))
+}
+
 // finishSnapshot takes the fate of one that was to bring its replica to the given entry.
 func (s *Service) finishSnapshot(o *outgoing, began clock.Mono, index uint64, err error) {
 	q, r := &s.snapshots, o.replica
 	q.sending, q.stirred = slices.DeleteFunc(q.sending, func(other *outgoing) bool { return other == o }), true
 	q.forsake(o)
 	if l := s.peers.Links.Find(o.to.Node); l != nil && !r.State.Desc.System() {
-		l.QuickSnapshots = err == nil && s.loop.Now.Mono.Sub(began) < quickSnapshot
+		l.QuickSnapshots = err == nil && s.loop.Now.Mono.Sub(began) < quickTime(r.State.Size)
 	}
 	if err != nil {
 		r.settleHold(o, 0)
