@@ -26,6 +26,8 @@ const (
 	// The rate is revised every reviseEvery, by one of these factors.
 	reviseEvery        = 100 * time.Millisecond
 	rateRise, rateFall = 1.1, 0.8
+	// A shorter wait is carried over to the next chunk, since waking up costs more than moving one.
+	leastSleep = 2 * time.Millisecond
 	// A spell ends when nothing has moved for spellGap.
 	spellGap = 10 * time.Second
 )
@@ -68,8 +70,18 @@ func newPacer(most int, delay func() time.Duration) *pacer {
 
 // wait returns when so many more bytes may move. They must be at most burstBytes.
 func (p *pacer) wait(ctx context.Context, bytes int) error {
-	p.count(bytes, time.Now())
-	return p.limiter.WaitN(ctx, bytes)
+	now := time.Now()
+	p.count(bytes, now)
+	owed := p.limiter.ReserveN(now, bytes).DelayFrom(now)
+	if owed < leastSleep {
+		return nil
+	}
+	select {
+	case <-time.After(owed):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (p *pacer) count(bytes int, now time.Time) {
@@ -80,7 +92,7 @@ func (p *pacer) count(bytes int, now time.Time) {
 		if elapsed < spellGap {
 			limit = nextRate(float64(p.limiter.Limit()), float64(p.moved)/elapsed.Seconds(), p.delay())
 		}
-		p.limiter.SetLimit(rate.Limit(min(limit, p.most)))
+		p.limiter.SetLimitAt(now, rate.Limit(min(limit, p.most)))
 		p.moved, p.revisedAt = 0, now
 	}
 	p.moved += bytes
