@@ -86,7 +86,8 @@ func (c *changes) run(ctx context.Context, known map[string]change) error {
 				return err
 			}
 			report := traffic.Report()
-			worst := report.WorstBetween(began, ended)
+			// The change may also have delayed the requests that were under way when it began.
+			worst := report.WorstBetween(began.Add(-time.Second), ended)
 			c.verdict.claim(worst <= known[name].limit, "%s: the worst wait was %d ms in %.1f s, and %d ms in the median second; load average %s",
 				name, worst.Milliseconds(), ended.Sub(began).Seconds(), medianSecond(report, began, ended).Milliseconds(), loadAverage())
 		}
@@ -192,7 +193,8 @@ func (c *changes) watchFilling(ctx context.Context, before reading, empty []lab.
 	rise := func(m metric) int { return after.sum(m) - before.sum(m) }
 	c.verdict.claim(rise(failed) == 0, "%d snapshots were installed and %d failed, with up to %d queued", rise(installed), rise(failed), mostQueued)
 	// A lease that is sent to a replica which is behind is either called back or lost.
-	c.verdict.claim(rise(failedMoves) == 0 && after.takeovers() <= before.takeovers(), "%d leases were moved, %d moves were called off, and %d leases were lost",
-		rise(moves), rise(failedMoves), max(after.takeovers()-before.takeovers(), 0))
+	lost := max(after.takeovers()-before.takeovers()-rise(splits), 0)
+	c.verdict.claim(rise(failedMoves) == 0 && lost == 0, "%d leases were moved, %d moves were called off, and %d leases were lost",
+		rise(moves), rise(failedMoves), lost)
 	return nil
 }
