@@ -137,3 +137,17 @@ func TestSocketsComeBackWhenTheyEndOrTheDriverDoes(t *testing.T) {
 		t.Error("a driver that has stopped accepts sockets")
 	}
 }
+
+func TestAWarningRelievesTheDriverWithoutTheAlarm(t *testing.T) {
+	n, disk, reading := startNode(t), make(chan struct{}), make(chan struct{})
+	defer close(disk)
+	c := n.connect(t, Client)
+	n.poller.stopAlarm()
+	c.send(func() {
+		n.ExpectWait()
+		close(reading)
+		<-disk
+	})
+	receive(t, reading, "the request")
+	c.call()
+}
