@@ -63,8 +63,8 @@ func (s *Set) gaugeCapacity() {
 // chooseHeirs has the planner revise the heirs of the node's leases, and renews the busiest of those that get new ones.
 func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
-	for _, e := range s.Index.Current {
-		if r := e.Replica; r.Holding() {
+	for r := range s.roster.ledBy(s.Loop.Node) {
+		if r.Holding() {
 			if t := r.LeaderState; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
 				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
 			}

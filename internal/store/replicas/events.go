@@ -34,8 +34,14 @@ func (s *Set) Vetted() {
 
 // PeersChanged implements peer.Replicas.
 func (s *Set) PeersChanged(changes []peer.Change) {
-	for _, e := range s.Index.Current {
-		e.Replica.hear(changes)
+	concerned := []ranges.NodeID{s.Loop.Node, unsettled}
+	for _, c := range changes {
+		if c.Turned {
+			concerned = append(concerned, c.Node)
+		}
+	}
+	for r := range s.roster.ledBy(concerned...) {
+		r.hear(changes)
 	}
 }
 
@@ -96,9 +102,9 @@ func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
 
 // StreakChanged implements peer.Replicas.
 func (s *Set) StreakChanged() {
-	for _, e := range s.Index.Current {
-		if e.Replica.Holding() {
-			e.Replica.Poke()
+	for r := range s.roster.ledBy(s.Loop.Node) {
+		if r.Holding() {
+			r.Poke()
 		}
 	}
 }

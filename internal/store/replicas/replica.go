@@ -228,6 +228,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 	if led || !r.awaitLeader() {
 		r.Poke()
 	}
+	r.enlist()
 }
 
 // Apply implements consensus.Owner. It settles the entry's fate at once, and

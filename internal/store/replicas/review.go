@@ -38,6 +38,8 @@ type decided struct {
 type Keeping struct {
 	slot   keeper.Slot
 	Reason keeper.Reason
+	// rosterIndex is its place in the set's roster.
+	rosterIndex int
 	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
 	firstInLine ranges.ReplicaID
 	// Campaigns counts those since a leader was last known, and BackoffUntil is the
@@ -155,6 +157,7 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 		d.Action, d.Next = keeper.Wait, r.postpone(d, awaited)
 	}
 	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
+	r.enlist()
 	if r.LeaderState == nil && r.Keeping.Campaigns == 0 {
 		r.Keeping.firstInLine = d.Target.ID
 	}

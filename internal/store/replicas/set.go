@@ -30,8 +30,9 @@ type Set struct {
 	// LogDamaged is told when some of a replica's applied entries cannot be read back.
 	LogDamaged func(r *Replica, damage error)
 
-	byID  map[ranges.ID]*Replica
-	Index Index
+	byID   map[ranges.ID]*Replica
+	Index  Index
+	roster roster
 	// placement is the loop's, and publishedPlacement is for other goroutines.
 	placement          *placement.Table
 	publishedPlacement atomic.Pointer[placement.Table]
@@ -115,6 +116,7 @@ func (s *Set) Open(st replica.State) (*Replica, error) {
 	s.byID[st.Desc.ID] = r
 	s.Peers.Claims.Sent = s.Peers.Claims.Sent || st.Roll != proof.Roll{}
 	s.Index.add(r)
+	s.roster.add(r)
 	s.Peers.Share(st.Desc, +1)
 	r.Set.Lifecycle.NoteEpoch(r)
 	r.Poke()
@@ -131,6 +133,7 @@ func (s *Set) Close(r *Replica) {
 	r.Closed = true
 	delete(s.byID, r.State.Desc.ID)
 	s.Index.remove(r)
+	s.roster.remove(r)
 	s.Peers.Share(r.State.Desc, -1)
 	s.schedule.agenda.Set(r, clock.Never)
 }

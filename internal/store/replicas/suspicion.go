@@ -31,8 +31,7 @@ func (s *Set) watchLeaders() {
 
 func (s *Set) prepareToReplace(leader *peer.Link) {
 	relays := s.Loop.Version.Allows(version.RelayedEntries)
-	for _, e := range s.Index.Current {
-		r := e.Replica
+	for r := range s.roster.ledBy(leader.Node, unsettled) {
 		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
 		}
