@@ -62,6 +62,8 @@ type Peer struct {
 	QuickQuiet time.Duration
 	// Clogged means that the peer is to blame for work that does not get through. The caller sets it.
 	Clogged bool
+	// Starved means that this node is so short of CPU that a long round trip says nothing of the link. The caller sets it.
+	Starved bool
 
 	// echoed and progressed are the latest frames to bring each half of a heartbeat.
 	echoed, progressed passage
@@ -128,7 +130,7 @@ func (p *Peer) Hear(h *Header, at clock.Mono, self ranges.ProcessID) bool {
 		if at.Sub(h.Echo) < staleEcho {
 			p.echoed = passage{h.Sent, at, h.Flags&Quick != 0}
 		}
-		if p.RoundTrip < UsableTrip {
+		if p.RoundTrip < UsableTrip || p.Starved {
 			p.usableAt = at
 		}
 		if p.RoundTrip >= slowRoundTrip {

@@ -71,7 +71,7 @@ func (s *Set) gaugeLag() {
 	}
 	g.lasting += (min(g.Latest, maxExtension/2) - g.lasting) / 8
 	for _, l := range s.Links {
-		l.TimeoutExtension = g.TimeoutExtension()
+		l.TimeoutExtension, l.Starved = g.TimeoutExtension(), s.loop.ShortOfCPU() && g.lasting >= usualLag
 		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
 		l.Out.gap = min(min(l.lag(), g.lasting)/4, health.Tick/2)
 	}
