@@ -29,6 +29,8 @@ const (
 type Lag struct {
 	// lasting follows latest over about a second, so that one hiccup hardly shows.
 	Latest, lasting time.Duration
+	// Starved means that the node lags while it is short of CPU.
+	Starved bool
 }
 
 // TimeoutExtension is added to each time that the node gives another to answer. A node to
@@ -70,8 +72,9 @@ func (s *Set) gaugeLag() {
 		g.Latest = lags[(len(lags)-1)/2]
 	}
 	g.lasting += (min(g.Latest, maxExtension/2) - g.lasting) / 8
+	g.Starved = s.loop.ShortOfCPU() && g.lasting >= usualLag
 	for _, l := range s.Links {
-		l.TimeoutExtension, l.Starved = g.TimeoutExtension(), s.loop.ShortOfCPU() && g.lasting >= usualLag
+		l.TimeoutExtension, l.Starved = g.TimeoutExtension(), g.Starved
 		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
 		l.Out.gap = min(min(l.lag(), g.lasting)/4, health.Tick/2)
 	}
