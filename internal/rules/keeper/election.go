@@ -60,7 +60,9 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	}
 	ahead, first := rank(r, nodes)
 	if ahead > 0 {
-		vacant = vacant.Add(storm / 4) // The first in line is more likely to be busy than unable.
+		// The first in line is more likely to be busy than unable, above all while it is still starting other campaigns.
+		working := nodes(first.Node).CampaignedAt.Add(SplitVoteTime)
+		vacant = min(max(working, vacant.Add(storm/4)), vacant.Add(2*storm))
 	}
 	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * stagger); now < turn {
 		return Decision{Reason: reason, Target: first, Next: turn}

@@ -137,6 +137,8 @@ type Node struct {
 	Work health.Work
 	// FairShare is the mean number of leases on the nodes with which this one shares them, those that are away included.
 	FairShare float64
+	// CampaignedAt is when a peer last asked for a vote, in any range.
+	CampaignedAt clock.Mono
 }
 
 // Nodes looks a node up.

@@ -48,6 +48,8 @@ type Link struct {
 	wantedAt clock.Mono
 	// BehindAt is when it was last found lagging in a range that this node leads.
 	BehindAt clock.Mono
+	// CampaignedAt is when it last asked for a vote, in any range.
+	CampaignedAt clock.Mono
 	// returnedAt is when it last stopped being silent.
 	returnedAt clock.Mono
 	// bestTrip is the round trip with no queue on the way.

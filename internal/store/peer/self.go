@@ -171,7 +171,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	}
 	return keeper.Node{
 		Condition: l.Condition(), Quiet: l.Quiet(now), TimeoutExtension: l.Excused(now),
-		Work: s.Planner.WorkOf(&l.Balance), FairShare: l.Balance.FairShare,
+		Work: s.Planner.WorkOf(&l.Balance), FairShare: l.Balance.FairShare, CampaignedAt: l.CampaignedAt,
 	}
 }
 

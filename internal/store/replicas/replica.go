@@ -146,6 +146,9 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	if m.Kind == consensus.PreVoteReply {
 		r.noteReply(m.From)
 	}
+	if m.Kind == consensus.Vote {
+		from.CampaignedAt = s.Loop.Now.Mono
+	}
 	r.receiveTakeover(m)
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term &&
