@@ -162,6 +162,8 @@ type model struct {
 	attempts []func()
 	inFlight []message
 	now      time.Duration
+	// contradiction is set once two attempts of one call have had answers that cannot both be true.
+	contradiction error
 }
 
 func newModel(seed uint64, fault modelFault) *model {
@@ -197,14 +199,24 @@ func (m *model) call() {
 	m.books.Begin(op, m.now)
 	id := &api.RequestID{UnixMilli: modelUnixMilli, Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(op.Number))}
 	attempt := func() {
-		m.newDriver().Run(&api.Request{Id: id, Batch: m.books.Batch(op)}, func(resp *api.Response) {
-			if op.Outcome == books.Unknown {
-				m.books.End(op, resp, m.now)
-			}
-		})
+		m.newDriver().Run(&api.Request{Id: id, Batch: m.books.Batch(op)}, func(resp *api.Response) { m.answer(op, resp) })
 	}
 	m.attempts = append(m.attempts, attempt)
 	attempt()
+}
+
+// answer gives the judge a call's first definite answer. Every later one must agree on whether a transfer committed.
+func (m *model) answer(op *books.Op, resp *api.Response) {
+	if op.Outcome == books.Unknown {
+		m.books.End(op, resp, m.now)
+		return
+	}
+	repeat := *op
+	repeat.Outcome, repeat.Legs = books.Unknown, slices.Clone(op.Legs)
+	m.books.End(&repeat, resp, m.now)
+	if op.Kind == books.Transfer && repeat.Outcome != books.Unknown && (repeat.Outcome == books.Done) != (op.Outcome == books.Done) {
+		m.contradiction = fmt.Errorf("two attempts of one transfer were told different things: %+v, and then %+v", *op, repeat)
+	}
 }
 
 func (m *model) rangeOf(req *api.Request) *modelRange {
@@ -296,6 +308,9 @@ func (m *model) walk() error {
 	}
 	if err := m.settle(); err != nil {
 		return err
+	}
+	if m.contradiction != nil {
+		return m.contradiction
 	}
 	stored := make([][]*api.KeyValue, len(m.ranges))
 	for i, r := range m.ranges {
