@@ -166,8 +166,6 @@ func (s market) step(m Merchant, call func(l *Ledger, stop func()) error) *stepp
 			stop()
 		}
 	})
-	// With a clock that is fast, a call needs no second read when the store's clock jumps, which keeps the orders few.
-	l.now = func() time.Time { return time.Unix(0, s.stopped.Load()).Add(time.Hour) }
 	go func() { p.err = call(l, stop); p.waiting <- false }()
 	p.running = <-p.waiting
 	return p
