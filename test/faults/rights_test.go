@@ -5,6 +5,7 @@ package faults
 import (
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -93,8 +94,16 @@ func TestARevocationOutlastsACrashAndARestore(t *testing.T) {
 	backup := filepath.Join(t.TempDir(), "backup")
 	c.awaitSuccess(t, c.Certs, "status", "--check")
 	c.says(t, true, "", c.Certs, "backup", backup)
+	inBackup := must(filepath.Glob(filepath.Join(c.Certs, "revoked", "*")))(t)
+	if len(inBackup) == 0 {
+		t.Fatal("the first revocation was not saved beside the admin's certificate")
+	}
 	later := c.newClientCerts(t, "later")
 	c.says(t, true, "is now revoked", c.Certs, "cert", "revoke", filepath.Join(later, "client.crt"))
+	// The restore must take the first revocation from the backup, and the later one from the admin's folder.
+	for _, path := range inBackup {
+		check(t, os.Remove(path))
+	}
 	c.loseEverything(t)
 	c.says(t, true, "", c.Certs, "restore", backup, "--nodes", fmt.Sprint(len(c.Nodes)))
 	checkShutOut(c.Addrs()...)
