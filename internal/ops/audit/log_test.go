@@ -236,6 +236,27 @@ func TestSustainedDeletesEraseNoEarlierRecordAndAreAllCounted(t *testing.T) {
 	})
 }
 
+// JSON doubles the length of these keys.
+func TestABurstOfDeletesWithLongKeysErasesNoOtherCallersRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, vfs.NewMem())
+		must(0, l.Commit(t.Context(), deletion("other", 0)))
+		const burst = 1000
+		for i := range burst {
+			r := deletion("flooder", i)
+			r.Detail += strings.Repeat(`"`, 380)
+			must(0, l.Commit(t.Context(), r))
+		}
+		got, total := read(l, SpanDelete)
+		if len(got) > burst/2 {
+			t.Fatalf("the burst has not filled the log, which lists %d records", len(got))
+		}
+		if first := got[0]; first.Who != "other" || first.Detail != "span 0" || total != burst+1 {
+			t.Errorf("the log begins with %v, and counts %d deletes", first, total)
+		}
+	})
+}
+
 func TestAPowerCutAtAnyStepOfArchivingCountsEachRecordOnce(t *testing.T) {
 	mem, acknowledged := vfs.NewCrashableMem(), uint64(0)
 	open := func(fs vfs.FS) *files { return newFiles(Config{FS: fs, Dir: "/audit", FileBytes: 600}, SpanDelete) }
