@@ -2,7 +2,7 @@
 //
 // The test still runs and prints its result. The mark excuses that assertion alone,
 // so a lost write or a wrong answer in the same test still fails it.
-// Each bug's name must stand under "Known issues" in the README, which this package's test checks.
+// Each bug's name must be listed in docs/known-issues.md, which this package's test checks.
 package known
 
 import "testing"

@@ -18,7 +18,7 @@ func TestAnExpectedFailureDoesNotFailTheTest(t *testing.T) {
 	}
 }
 
-func TestTheREADMENamesExactlyTheMarkedBugs(t *testing.T) {
+func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 	root := os.DirFS("../../..")
 	names := func(path, pattern string, into map[string]bool) error {
 		text, err := fs.ReadFile(root, path)
@@ -37,7 +37,7 @@ func TestTheREADMENamesExactlyTheMarkedBugs(t *testing.T) {
 		}
 		return names(path, `known\.Failure\(\w+, "([^"]+)"`, marked)
 	})
-	if err := errors.Join(err, names("README.md", "(?m)^\\| `([a-z-]+)` \\|", listed)); err != nil {
+	if err := errors.Join(err, names("docs/known-issues.md", "(?m)^\\| `([a-z-]+)` \\|", listed)); err != nil {
 		t.Fatal(err)
 	}
 	if !maps.Equal(listed, marked) {
