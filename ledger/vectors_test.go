@@ -17,10 +17,10 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// documented returns the fenced blocks of one language from the specification.
+// documented returns the fenced blocks of one language from the specification's test vectors.
 func documented(t *testing.T, language string) (blocks []string) {
 	t.Helper()
-	page, err := os.ReadFile("../docs/ledger-format.md")
+	page, err := os.ReadFile("testdata/vectors.md")
 	check(t, err)
 	for _, match := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(page, -1) {
 		blocks = append(blocks, string(match[1]))

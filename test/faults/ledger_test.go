@@ -147,7 +147,7 @@ func TestAPostWrittenFromTheDocsAppliesOnce(t *testing.T) {
 	c := newClusterOf(t, 5, 3)
 	conn := must(grpc.NewClient(c.Addrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
 	defer conn.Close()
-	page := must(os.ReadFile("../../docs/ledger-format.md"))(t)
+	page := must(os.ReadFile("../../ledger/testdata/vectors.md"))(t)
 	send := func(name string) *api.BatchResult {
 		vector := regexp.MustCompile(`(?s)\*\*` + name + "\\*\\*.*?```textproto\n(.*?)```").FindSubmatch(page)
 		req := &api.Request{Batch: new(api.Batch)}
