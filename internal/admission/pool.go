@@ -208,6 +208,9 @@ func (c *Controller) tick() {
 	}
 	c.mu.Unlock()
 	for _, t := range expired {
+		if !t.class.long() {
+			c.delays.Add(1)
+		}
 		t.job.Refuse(t.expiry())
 	}
 }

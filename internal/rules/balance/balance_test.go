@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
@@ -126,7 +127,7 @@ func TestCapacity(t *testing.T) {
 		{"a node that only follows has room too", Usage{Followed: 10_000, Used: 1 + overhead, Spare: 1}, 10_000},
 		{"nothing is spare", Usage{Served: 6000, Followed: 4000, Used: 2}, 6000},
 		{"an idle node", Usage{Served: 1, Used: 0.1, Spare: 1}, 20_001},
-		{"an idle node on a busy machine", Usage{Served: 1, Used: 0.1}, leastCapacity},
+		{"an idle node on a busy machine", Usage{Served: 1, Used: 0.1}, health.LeastCapacity},
 	} {
 		var g Gauge
 		if g.Add(c.usage, Every); math.Abs(float64(g.Capacity()-c.want)) > 1 {

@@ -3,6 +3,8 @@ package balance
 import (
 	"math"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 const (
@@ -12,9 +14,6 @@ const (
 	// leastWork is the least work, in tasks a second, that a node's CPU time is divided by. An idle node
 	// spends its time on heartbeats and renewals, which say nothing of what a request costs.
 	leastWork = 1000
-	// leastCapacity is what a node can serve even if other processes leave no core idle, since the
-	// system would take time from them. It keeps a quiet cluster on a busy machine to its policies.
-	leastCapacity = 2500
 
 	// While a node's work stays within the share steady of its average, a change in its use of CPU is
 	// probably a compaction or a garbage collection. It is then averaged over longMemory, so that it moves no lease.
@@ -35,6 +34,8 @@ type Usage struct {
 type Gauge struct {
 	// These are averages. busy is the share that its work took of the cores that it could have had for that.
 	served, followed, busy float64
+	// latestBusy is that share in the last interval alone.
+	latestBusy float64
 }
 
 // Add takes the usage in the time that has elapsed since the last.
@@ -45,14 +46,14 @@ func (g *Gauge) Add(u Usage, elapsed time.Duration) {
 	working := max(u.Used-overhead, u.Used/2)
 	busy := working / (working + u.Spare)
 	if g.busy == 0 {
-		*g = Gauge{u.Served, u.Followed, busy}
+		*g = Gauge{u.Served, u.Followed, busy, busy}
 		return
 	}
 	memory := shortMemory
 	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
 		memory = longMemory
 	}
-	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory)}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), busy}
 }
 
 // Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.
@@ -63,5 +64,5 @@ func (g *Gauge) Capacity() int {
 		return 0
 	}
 	room := max(g.served+g.followed, leastWork) * (1 - g.busy) / g.busy
-	return max(int(g.served+room), leastCapacity)
+	return max(int(g.served+room), health.LeastCapacity)
 }

@@ -29,7 +29,8 @@ type Planner struct {
 	// peers are those of the last Survey.
 	peers []*Peer
 	// dueAt is when the next plan is.
-	dueAt clock.Mono
+	dueAt    clock.Mono
+	overload overload
 }
 
 // Peer is what a Planner keeps about a node with which its own shares ranges.
@@ -76,6 +77,9 @@ func (p *Planner) Own() health.Work {
 func (p *Planner) ReportTo(peer *Peer) health.Work {
 	work := p.Own()
 	work.Bequest, work.Inheritance = peer.bequest, peer.inheritance
+	if p.Overloaded() {
+		work.Capacity = max(work.Load, 1) // So that it is nobody's heir.
+	}
 	return work
 }
 

@@ -22,6 +22,13 @@ type Forecast struct {
 	Inheritance int
 }
 
+// LeastCapacity is what a node expects to serve even if other processes leave no core idle, since the
+// system would take time from them. It keeps a quiet cluster on a busy machine to its policies.
+const LeastCapacity = 2500
+
+// Starved reports whether the node has measured no room, so that its capacity is only assumed.
+func (w Work) Starved() bool { return w.Capacity <= LeastCapacity }
+
 // Utilization returns the share of the node's capacity that it would use with so much more load.
 // It is zero if the capacity is not known.
 func (w Work) Utilization(more float64) float64 {

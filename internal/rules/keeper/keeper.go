@@ -133,6 +133,10 @@ type Node struct {
 	Leaving, Stalled bool
 	// Ailing means that it is Leaving only because its disk is slow.
 	Ailing bool
+	// Shedding means that it cannot keep up, and should give away the leases that others have room for.
+	Shedding bool
+	// Willing means that a peer says that it would take more leases.
+	Willing bool
 	// Work counts the moves that this node has started as made.
 	Work health.Work
 	// FairShare is the mean number of leases on the nodes with which this one shares them, those that are away included.

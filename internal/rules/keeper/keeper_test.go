@@ -142,6 +142,7 @@ func TestHolderAtHome(t *testing.T) {
 		{"an outgoing voter", func(s *scene) { s.recast(1, api.Role_ROLE_OUTGOING) }, Move, Leaving, 2},
 		{"three leases apart", func(s *scene) { s.nodes[1].Work.Leases = 3 }, Wait, AtHome, 0},
 		{"four apart", func(s *scene) { s.nodes[1].Work.Leases = 4 }, Move, Balancing, 2},
+		{"the other is starved", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Capacity = 99, health.LeastCapacity }, Wait, AtHome, 0},
 		{"not yet settled", func(s *scene) { s.nodes[1].Work.Leases, s.AcquiredAt = 99, s.AcquiredAt+1 }, Wait, AtHome, 0},
 		{"balance never leaves home", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 99, 99 }, Wait, AtHome, 0},
 		{"nor moves a system range", func(s *scene) { s.nodes[1].Work.Leases, s.Desc.Space = 99, api.Space_SPACE_SYSTEM }, Wait, AtHome, 0},
@@ -155,6 +156,29 @@ func TestHolderAtHome(t *testing.T) {
 			s.load(2000, 2000, 6001, 6001, 6000)
 			s.nodes[1].Leaving = true
 		}, Move, Leaving, 4},
+	})
+}
+
+func TestHolderThatCannotKeepUp(t *testing.T) {
+	shedding := func(ofRange int, ofNodes ...int) func(*scene) {
+		return func(s *scene) { s.load(ofRange, ofNodes...); s.nodes[1].Shedding = true }
+	}
+	checkDecisions(t, 1, 1, []decisionCase{
+		{"a starved node looks idle, and still gives the lease to its neighbour", shedding(0, 300, 2000, 2000, 2000, 2000), Move, Shedding, 2},
+		{"or to the next region if the neighbour is full", shedding(1, 300, 9000, 2000, 3000, 2000), Move, Shedding, 3},
+		{"or to nobody if all are", shedding(1, 300, 9000, 9000, 9000, 9000), Wait, AtHome, 0},
+		{"a node with a hot range gives its light ones to its neighbour", shedding(1, 9000, 2000, 2000, 2000, 2000), Move, Shedding, 2},
+		{"but not to another region", shedding(1, 9000, 8500, 2000, 2000, 2000), Wait, AtHome, 0},
+		{"it keeps the hot one", shedding(5000, 9000, 2000, 2000, 2000, 2000), Wait, AtHome, 0},
+		{"unless its neighbour is a far better machine", func(s *scene) {
+			shedding(5000, 5000, 2000)(s)
+			s.nodes[1].Work.Capacity = 4000
+		}, Move, Shedding, 2},
+		{"its own lag makes a willing neighbour seem slow", func(s *scene) {
+			shedding(1, 300, 2000)(s)
+			s.nodes[2].Condition, s.nodes[2].Willing = health.Healthy, true
+		}, Move, Shedding, 2},
+		{"idle peers have not shown what they can do", shedding(1, 4000), Wait, AtHome, 0},
 	})
 }
 

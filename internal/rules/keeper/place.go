@@ -27,11 +27,11 @@ const (
 	// Full is the most that a node is given while another has room. The rest of its capacity
 	// works off the requests that have waited for the lease.
 	Full = 0.8
-	// A node that is busy could not serve twice its load. Only such a node gives leases away for
+	// A node that is Busy could not serve twice its load. Only such a node gives leases away for
 	// their load, and only to one that is less utilized by wideGap.
-	busy, wideGap = 0.5, 0.2
+	Busy, wideGap = 0.5, 0.2
 	// Up to easy, a node takes leases to even out their numbers, whatever the giver's load. Above that it may
-	// pass the giver by narrowGap. The distance from busy and wideGap keeps the two kinds of move from undoing each other.
+	// pass the giver by narrowGap. The distance from Busy and wideGap keeps the two kinds of move from undoing each other.
 	easy, narrowGap = 0.35, 0.05
 )
 
@@ -59,21 +59,23 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 	var best Decision
 	for _, member := range r.Desc.Replicas {
 		node := nodes(member.Node)
-		if member.ID == r.Self.ID || !MayHold(member) || node.Condition != health.Fit {
+		if member.ID == r.Self.ID || !MayHold(member) || !receptive(self, node) {
 			continue
 		}
 		var reason Reason
 		switch there := Preference(r.Preferred, member.Region); {
 		case leaving:
 			reason = Leaving
-		case there < here && node.Work.Utilization(float64(r.Load)) > busy && shortHanded(r, nodes, there):
+		case there < here && node.Work.Utilization(float64(r.Load)) > Busy && shortHanded(r, nodes, there):
 			if stay.Reason == NoFitTarget {
 				stay.Reason = NoRoom
 			}
 			continue
 		case there < here:
 			reason = GoingHome
-		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && (relieves(self.Work, node.Work, r.Load) || evensOut(self, node, r.Load)):
+		case self.Shedding && unburdens(self.Work, node.Work, r.Load, there > here):
+			reason = Shedding
+		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && balances(self, node, r.Load):
 			reason = Balancing
 		default:
 			continue
@@ -90,6 +92,12 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return stay
 	}
 	return best
+}
+
+// receptive reports whether a peer may be given leases. Every peer seems slow to a node that cannot
+// keep up, so such a node takes their own word for it.
+func receptive(self, peer Node) bool {
+	return peer.Condition == health.Fit || self.Shedding && peer.Condition == health.Healthy && peer.Willing
 }
 
 // MayHold reports whether a lease may be sent to the replica.
@@ -118,11 +126,35 @@ func compareTargets(r *Range, nodes Nodes, a, b ranges.Replica) int {
 	)
 }
 
+// balances reports whether a range is worth moving within its region. A starved node looks idle once it has
+// lost its leases, so it is given none by a node that is far better off.
+func balances(from, to Node, load int) bool {
+	if to.Work.Starved() && from.Work.Capacity > 2*health.LeastCapacity {
+		return false
+	}
+	return relieves(from.Work, to.Work, load) || evensOut(from, to, load)
+}
+
 // relieves reports whether a range is worth moving for its load. Every move holds up its range's
 // callers, so a node gives away only ranges that are busier than its average one.
 func relieves(from, to health.Work, load int) bool {
-	return from.Utilization(0) > busy && from.Utilization(0)-to.Utilization(0) > wideGap &&
+	return from.Utilization(0) > Busy && from.Utilization(0)-to.Utilization(0) > wideGap &&
 		load*from.Leases >= from.Load && !overshoots(from, to, load)
+}
+
+// unburdens reports whether a node that cannot keep up should give a range to another, which may be in a worse region.
+// The cause is either the machine, which should lose any lease, or the traffic, which would only follow the leases.
+func unburdens(from, to health.Work, load int, abroad bool) bool {
+	switch {
+	case to.Utilization(float64(load)) > Full:
+		return false
+	case 2*load > from.Load && load >= to.Load:
+		// One hot range has the node to itself, unless a far better machine is as near to its callers.
+		return !abroad && to.Capacity > 2*from.Capacity && to.Load > 0
+	default:
+		// The capacity of a receiver that has next to no load is a guess.
+		return load < to.Load && (!abroad || from.Load < 2*to.Load)
+	}
 }
 
 // overshoots reports whether the move would leave the receiver the more utilized of the two.

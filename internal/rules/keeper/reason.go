@@ -14,6 +14,7 @@ const (
 	GoingHome     Reason = "sending the lease to a preferred region"
 	Leaving       Reason = "giving the lease away: the node is draining, full, slow or off time, or the replica is being removed"
 	Balancing     Reason = "balancing leases"
+	Shedding      Reason = "giving the lease away: the node cannot keep up with its requests"
 	Ordered       Reason = "moving the lease on command"
 
 	// A leader's, while it has no lease.

@@ -26,6 +26,7 @@ func (s *Service) PublishStatus() {
 	}
 	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()
 	status.Delays, status.Refusals = s.loop.Admission.Delays(), s.loop.Admission.RefusalsByReason()
+	status.Overloaded = s.peers.Planner.Overloaded()
 	s.loop.Admission.LogSlowRequests(s.loop.Logger, now)
 	s.lifecycle.Describe(status)
 	s.repairer.Describe(status)

@@ -93,7 +93,7 @@ func (s *Set) ExamineSelf() {
 	if s.crowded() || s.Hooks.Strain() >= health.Busy {
 		me.restUntil = now.Add(restFor)
 	}
-	me.willing = me.Vetted && !leaving && !me.Disk.Slow(now) && now >= me.restUntil
+	me.willing = me.Vetted && !leaving && !me.Disk.Slow(now) && now >= me.restUntil && !s.Planner.Overloaded()
 }
 
 // compareClocks sets this node's wall clock against those of the peers that it hears.
@@ -162,7 +162,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	if id == s.loop.Node {
 		return keeper.Node{
 			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.TimeoutExtension(), Stalled: s.SyncOverdue(now) >= StalledSync,
-			Leaving: me.leaving, Ailing: me.ailing, Work: s.Planner.Own(),
+			Leaving: me.leaving, Ailing: me.ailing, Shedding: s.Planner.Shedding(), Work: s.Planner.Own(),
 		}
 	}
 	l := s.Links.Find(id)
@@ -172,6 +172,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	return keeper.Node{
 		Condition: l.Condition(), Quiet: l.Quiet(now), TimeoutExtension: l.Excused(now),
 		Work: s.Planner.WorkOf(&l.Balance), FairShare: l.Balance.FairShare, CampaignedAt: l.CampaignedAt,
+		Willing: l.Latest.Flags&health.Willing != 0,
 	}
 }
 

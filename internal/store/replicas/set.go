@@ -70,7 +70,7 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 func (s *Set) StartTick() {
 	s.balance()
 	s.schedule.budget.Refill(s.Peers.Self.Leases)
-	if !s.Peers.Node(s.Loop.Node).Leaving {
+	if self := s.Peers.Node(s.Loop.Node); !self.Leaving && !self.Shedding {
 		// Each move is an election, and a region's worth at full speed can lag a cluster until it loses its leases.
 		s.schedule.budget.Moves = s.Peers.Self.Lag.Ration(s.schedule.budget.Moves)
 	}

@@ -35,6 +35,8 @@ type Status struct {
 	WriteFailure error
 	// DiskSlow, ClockAstray, Degraded and Clogged each make the node give its leases away.
 	DiskSlow, ClockAstray, Degraded, Clogged bool
+	// Overloaded means that it has lately been unable to keep up while most of its peers could, and takes no leases.
+	Overloaded bool
 	// ClockOffset is its wall clock less the cluster's time.
 	ClockOffset time.Duration
 
