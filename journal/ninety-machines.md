@@ -13,3 +13,47 @@ loaded nodes. That leaves three questions which only more machines can answer:
    capacity, the client's cache of entries and calmer balancing cure those at full size?
 
 The smallest cluster that answers them is the customer's: 90 nodes, with 24 more machines for the load.
+
+## Method
+
+There were 120,000 ranges that began empty, nine million merchants, TLS, default settings, and round trips of 30, 75 and 45 ms.
+Each region's eight load machines shared out its merchants, with one client each and a timeout of 10 s. So all of a hot merchant's
+requests went through one client. Every machine recorded its node's metrics, its idle time and its stolen time once a second.
+
+These machines are harder on the store than real ones. Their traffic goes through tunnels, which took about 1.1 of the four cores
+at 400,000 requests a second. At any moment, the hosts withheld two to three cores from one or more of them. Processors differ by
+up to a factor of two. Each figure is from one run, and no answer was wrong in any.
+
+## The first run
+
+This build had windows, heirs by capacity and the driver. `init` had every lease at home in 13 s.
+
+| Load and fault | Worst wait | Failed | 0.2, on another day's machines |
+|---|---|---|---|
+| 400,000 `day` a second, no fault, 60 s | 8.0 s | 0 | 0.76 s |
+| East's hottest node killed | 1.0 s | 0 | 1.36 s |
+| Central's hottest node paused for 6 s | 0.66 s | 0 | 1.1 s |
+| A node in west killed | 0.71 s | 0 | 0.75 s |
+| The holder of a system range killed | 0.65 s | 0 | |
+| East's nodes cut off for 22 s, and their return | 10 s, the timeout | 3 | 10 s, and 256 failed |
+| 200,000 `night` a second, 26 s, with a kill | 10 s | 33,709 of 5.2 million | 0.34 s with no fault |
+| 800,000 `day` a second, no fault, 36 s | 11 s | 129,505 of 28.8 million | |
+
+**The failovers were the smaller problem.** We had expected the takeover to set the worst wait. The long waits had two other causes.
+
+- **A starved machine kept its leases.** The longest waits with no fault, and the failures on `night`, came from a few machines
+  that had lost two cores or more to their hosts. One answered no write for 14 s and moved none of its 1,321 leases, while the
+  median machine had 1.7 cores idle. Another had lost its leases, but still used 1.3 cores and campaigned 50 to 150 times a second.
+  The hosts of 0.2's run withheld at most 1.3 cores, so the two runs do not compare the builds. See [shedding](shedding.md).
+- **The hottest merchants' clients built backlogs of 5 to 10 s**, while their holders had 0.6 to 1.0 core idle. Nearly all the
+  failures at 800,000 were those of two clients. Their writes took 95 to 190 ms to replicate, where others took 40.
+
+**The first question's premise was wrong.** A node's leases go to about seven successors, and not 29, because each node shares its
+ranges with few others. A usual takeover was 250 ms of detection, 67 of election, up to 39 for promises to run out, 60 to commit
+and up to 27 to apply. In the first kill, a fifth of the ranges waited 359 ms more for their turn, because their first choice
+noticed the failure only after 548 ms. A region's leases were back in about 1.1 s, after 62,000 campaigns for 40,000 leases.
+
+**Balancing has settled.** About 460 leases moved in the first minute, where 0.2 moved 7,400.
+
+**A request was hardly cheaper than 0.2's:** 203 µs against 215. The median node used 0.9 core for 4,444 requests a second, and
+1.25 to 1.7 for twice that, rising as compactions began. So up to half of the cost at the customer's load does not depend on the load.
