@@ -66,6 +66,8 @@ type Engine struct {
 	log     *slog.Logger
 	rows    rowCache
 	tails   tails
+	filters tableFilters
+	flushes flushWatch
 	exports exports
 	horizon horizon
 	losses  losses
@@ -114,8 +116,11 @@ func Open(opts Options) (*Engine, error) {
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)
 	e.rows.commits, e.tails = &e.commits, tails{table: tailTable, rows: &e.rows}
 	e.loadBounds.leastBytes, e.options.Experimental.SpanPolicyFunc = opts.MemTableBytes/64, e.loadBounds.separateTables
+	e.filters.engine, e.filters.maxBytes = e, opts.CacheBytes/filterShare
+	e.options.Cache, e.options.EventListener.FlushEnd = pebble.NewCache(e.options.CacheSize), e.flushes.flushed
 	e.flushed <- 0
 	if err := e.open(); err != nil {
+		e.options.Cache.Unref()
 		return nil, fmt.Errorf("opening the state in %s: %w", opts.Dir, err)
 	}
 	e.owners.noteGeneral(e.commits.Load())
@@ -166,7 +171,12 @@ func (e *Engine) commit(b *pebble.Batch) error {
 		return nil
 	}
 	defer e.commits.Add(1)
-	return b.Commit(pebble.NoSync)
+	earlier := e.commits.Load()
+	if err := b.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	e.flushes.committed(b, earlier)
+	return nil
 }
 
 // MemTableBytes returns the size of a write buffer. Flushing one that is far from full
@@ -192,7 +202,7 @@ func (e *Engine) flushThrough(needed uint64) error {
 		return fmt.Errorf("flushing the state: %w", err)
 	}
 	durable = covered
-	e.rows.flushed.Store(covered)
+	e.rows.noteFlushed(covered)
 	return nil
 }
 
@@ -200,5 +210,6 @@ func (e *Engine) flushThrough(needed uint64) error {
 func (e *Engine) Close() error {
 	e.exports.closeAll()
 	e.bad.stopWatching()
+	defer e.options.Cache.Unref()
 	return e.db.Close()
 }

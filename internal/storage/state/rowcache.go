@@ -54,6 +54,13 @@ func (c *rowCache) buffered(mark commitMark) bool {
 	return int32(mark-commitMark(c.flushed.Load())) > 0
 }
 
+// noteFlushed records that at least so many commits are in tables.
+func (c *rowCache) noteFlushed(commits uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flushed.Store(max(c.flushed.Load(), commits))
+}
+
 func (c *rowCache) mark() commitMark { return commitMark(c.commits.Load()) }
 
 // spanChanges lists the latest changes to whole spans. Each voids only the rows of its own

@@ -19,6 +19,9 @@ import (
 // the guess that lookups succeed. Most of a write's lookups are for new keys.
 var iterOptions = pebble.IterOptions{UseL6Filters: true}
 
+// filterPolicy gives each table a Bloom filter with ten bits a key, which passes one missing key in a hundred.
+const filterPolicy = bloom.FilterPolicy(10)
+
 // flushesPerCompaction is how many flushes share one rewrite of the base level. Pebble's
 // default is two. Each that waits is one more table for a scan to read.
 const flushesPerCompaction = 8
@@ -92,7 +95,7 @@ func pebbleOptions(opts Options, corrupt func(pebble.DataCorruptionInfo), failur
 	o.Levels[0].BlockSize = blockBytes
 	// Large enough for one index block a table, which saves a lookup in each level.
 	o.Levels[0].IndexBlockSize = 256 << 10
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	o.Levels[0].FilterPolicy = filterPolicy
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	o.EnsureDefaults()
 	return o

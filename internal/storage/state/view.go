@@ -23,6 +23,8 @@ type view struct {
 	// existed has a bit for each length of key, which says whether the last such key was found.
 	// Keys of one kind tend to have one length and one fate. A wrong guess costs only time.
 	existed uint64
+	// filters are the engine's while the view is following.
+	filters *tableFilters
 	// rows, if set, is asked first. The view must then show the latest commit.
 	rows  *rowCache
 	tail  tailUse
@@ -38,7 +40,7 @@ type view struct {
 // follow makes the view show e's latest commit, and makes lookups that find nothing cheap.
 // The caller must call unfollow.
 func (v *view) follow(e *Engine) {
-	v.cursor, v.latest, v.rows, v.following = cursor{}, e.db, &e.rows, true
+	v.cursor, v.latest, v.rows, v.filters, v.following = cursor{}, e.db, &e.rows, &e.filters, true
 }
 
 func (v *view) unfollow() error {
@@ -82,6 +84,9 @@ func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
 // A cursor is used again only if nothing has been committed or flushed since it was opened.
 // Otherwise it could miss a record, and a row would learn that.
 func (v *view) probe(key []byte, inTables bool) (value []byte, found bool, err error) {
+	if inTables && v.filters.exclude(key) {
+		return nil, false, nil
+	}
 	now := probing{v.rows.commits.Load(), v.rows.flushed.Load(), inTables}
 	if v.it == nil || now != v.probing {
 		if err := v.close(); err != nil {
@@ -95,7 +100,10 @@ func (v *view) probe(key []byte, inTables bool) (value []byte, found bool, err e
 		}
 		v.cursor, v.probing = cursor{it: it}, now
 	}
-	return v.get(key)
+	if value, found, err = v.get(key); !found && key[0] == dataPrefix {
+		v.filters.missed()
+	}
+	return value, found, err
 }
 
 // probing is what a cursor for probes was opened on.
