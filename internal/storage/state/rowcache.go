@@ -12,13 +12,13 @@ import (
 
 const (
 	// One part in rowShare of the cache is rows. They are on Go's heap, where the collector
-	// allows garbage in proportion, so there are at most maxRows. That is five for each
+	// allows garbage in proportion, so there are at most maxRows. That is four for each
 	// merchant that a full node serves.
-	rowShare, maxRows = 16, 1 << 19
+	rowShare, maxRows = 16, 64 << 20 / rowBytes
 	// recentSpans is how many changes to spans a row can go unused for, and still answer.
 	recentSpans = 256
-	// A row fills two cache lines, and rowRoom of it is for a key and its record.
-	rowBytes = 128
+	// rowRoom of a row is for a key and its record. A busy merchant's balance takes about 110 bytes.
+	rowBytes = 160
 	rowRoom  = rowBytes - 32
 )
 

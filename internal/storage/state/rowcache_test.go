@@ -234,3 +234,15 @@ func TestRowsAndScansAgreeUnderConcurrentWrites(t *testing.T) {
 	}
 	readers.Wait()
 }
+
+func TestARowHoldsABusyMerchantsBalance(t *testing.T) {
+	const key, head = "central/{00000067~load/{00000067}/balance", "-153996388027100 12345678 1799438769960 9259258500 1234 1234"
+	n := newNode(t)
+	st := n.create(1, "", "")
+	n.w.Put(0, []byte(key), []byte(head), 1<<30)
+	must(t, n.w.Commit())
+	n.value(st, key)
+	if _, hit, _ := n.rows.get(dataKey(nil, 0, []byte(key)), nil); !hit {
+		t.Error("each read of it goes to Pebble")
+	}
+}
