@@ -158,11 +158,30 @@ func (c *changes) addNodes(ctx context.Context) error {
 	return c.watchFilling(ctx, before, added, func(_ context.Context, idle time.Duration) (bool, error) { return idle > settledAfter, nil })
 }
 
+// filling is the size of a node's state over time.
+type filling []sizeAt
+
+type sizeAt struct {
+	at    time.Time
+	bytes int
+}
+
+// steadyRate returns the bytes a second from a quarter to three quarters of the final size. The start
+// and the last few snapshots take seconds, which is much of this run and nothing of a full node's.
+func (f filling) steadyRate() float64 {
+	reached := func(quarters int) sizeAt {
+		return f[slices.IndexFunc(f, func(s sizeAt) bool { return 4*s.bytes >= quarters*f[len(f)-1].bytes })]
+	}
+	from, to := reached(1), reached(3)
+	return float64(to.bytes-from.bytes) / to.at.Sub(from.at).Seconds()
+}
+
 // watchFilling reports on the snapshots that fill some empty nodes. done is asked, once the first has been
 // queued, with the time since any was last seen.
 func (c *changes) watchFilling(ctx context.Context, before reading, empty []lab.NodeID, done func(context.Context, time.Duration) (bool, error)) error {
 	var first, last time.Time
 	var mostQueued int
+	growth := map[lab.NodeID]filling{}
 	err := until(ctx, "the nodes have their replicas", 100*time.Millisecond, func(ctx context.Context) (bool, error) {
 		r, err := c.read(ctx, empty...)
 		if r.sum(queued) > 0 {
@@ -170,6 +189,13 @@ func (c *changes) watchFilling(ctx context.Context, before reading, empty []lab.
 		}
 		if err != nil || first.IsZero() {
 			return false, err
+		}
+		for _, id := range empty {
+			stored, err := diskBytes(filepath.Join(c.layout.Nodes[id-1].Dir, "state"))
+			if err != nil {
+				return false, err
+			}
+			growth[id] = append(growth[id], sizeAt{time.Now(), stored})
 		}
 		return done(ctx, time.Since(last))
 	})
@@ -182,13 +208,9 @@ func (c *changes) watchFilling(ctx context.Context, before reading, empty []lab.
 	}
 	took := last.Sub(first).Seconds()
 	for _, id := range empty {
-		n := c.layout.Nodes[id-1]
-		stored, err := diskBytes(filepath.Join(n.Dir, "state"))
-		if err != nil {
-			return err
-		}
-		fmt.Printf("node %d took in %d MB in %.1f s, at %.0f MB/s, which is %.0f minutes for a full node; it used %.1f s of CPU and %.0f MB of memory\n",
-			id, stored/MB, took, float64(stored)/took/MB, fullNodeBytes/float64(stored)*took/60, after[id][cpuSeconds], after[id][resident]/MB)
+		stored, steady := growth[id][len(growth[id])-1].bytes, growth[id].steadyRate()
+		fmt.Printf("node %d took in %d MB in %.1f s, with %.1f s of CPU and %.0f MB of memory\n", id, stored/MB, took, after[id][cpuSeconds], after[id][resident]/MB)
+		fmt.Printf("the middle half came at %.0f MB/s, which is %.0f minutes for a full node\n", steady/MB, fullNodeBytes/steady/60)
 	}
 	rise := func(m metric) int { return after.sum(m) - before.sum(m) }
 	c.verdict.claim(rise(failed) == 0, "%d snapshots were installed and %d failed, with up to %d queued", rise(installed), rise(failed), mostQueued)
