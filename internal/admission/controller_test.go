@@ -347,3 +347,12 @@ func TestWorkersThatWaitOnTheDiskAreReplaced(t *testing.T) {
 	close(disk)
 	slow.Wait()
 }
+
+func TestARestoresWritesNeedNotRest(t *testing.T) {
+	const now = clock.Mono(1)
+	w := longWindow{quickestAt: now, restoring: true}
+	w.finished(1<<20, time.Second, now)
+	if !w.hasRoom(restoreWindow-1, now) || w.hasRoom(restoreWindow, now) {
+		t.Error("after a slow write, a restore's window is not its least")
+	}
+}

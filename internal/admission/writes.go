@@ -15,6 +15,8 @@ const (
 	// One that is slow even in the smallest window is followed by a rest of restFactor times
 	// the excess. maxLongRest lets the next start before it would be refused.
 	restFactor, maxLongRest = 3, 400 * time.Millisecond
+	// restoreWindow lets a holder load 16 MB a second even if each commit takes a quarter of a second.
+	restoreWindow = 4 << 20
 )
 
 // longWindow bounds the bytes of a node's long writes in flight, by the delay that they cause.
@@ -25,10 +27,14 @@ type longWindow struct {
 	quickest   time.Duration
 	quickestAt clock.Mono
 	restUntil  clock.Mono
+	restoring  bool
 }
 
 // hasRoom reports whether a long write may start beside so many bytes of others.
 func (w *longWindow) hasRoom(inFlight int64, now clock.Mono) bool {
+	if w.restoring {
+		return inFlight < max(w.size(), restoreWindow)
+	}
 	return inFlight < w.size() && now >= w.restUntil
 }
 
@@ -49,4 +55,12 @@ func (w *longWindow) finished(bytes int64, took time.Duration, now clock.Mono) {
 		rest := min(restFactor*excess, maxLongRest) * time.Duration(min(bytes, minLongWindow)) / minLongWindow
 		w.restUntil = max(w.restUntil, now.Add(rest))
 	}
+}
+
+// SetRestoring says whether the cluster is being restored. It then refuses every client, so long
+// writes delay nobody, and need not rest. They still wait while this node or its peers have a backlog.
+func (c *Controller) SetRestoring(restoring bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queues.long.restoring = restoring
 }

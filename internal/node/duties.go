@@ -30,6 +30,7 @@ func (m *member) obeyView(ctx, stop context.Context) {
 		self, _ := view.Node(m.id.Node)
 		m.store.Replicas.SetPlacement(view.Rules.Table)
 		m.engine.SetRestoring(view.Rules.Restore.Unfinished)
+		m.store.Server.Admission().SetRestoring(view.Rules.Restore.Unfinished)
 		m.store.Peers.SetDraining(self.Draining || self.Decommissioning || stopping == nil)
 		select {
 		case <-outdated:
