@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -33,6 +35,8 @@ type bucket struct {
 	// prefix has no slash at either end, and is empty for the whole bucket.
 	prefix string
 	limits Limits
+	// reached is set once any request has succeeded.
+	reached *atomic.Bool
 }
 
 func openBucket(location string, limits Limits) (Store, error) {
@@ -46,7 +50,7 @@ func openBucket(location string, limits Limits) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return bucket{client, name, prefix, limits}, nil
+	return bucket{client, name, prefix, limits, new(atomic.Bool)}, nil
 }
 
 func (b bucket) key(name string) string  { return path.Join(b.prefix, name) }
@@ -120,7 +124,8 @@ func (a *attempt) end() {
 
 // retry repeats a request until it succeeds, is refused for good, or has failed for too long.
 func (b bucket) retry(ctx context.Context, op, name string, request func(*attempt) error) error {
-	deadline, limit := time.Now().Add(b.limits.MaxWait), b.limits.Timeout
+	began := time.Now()
+	deadline, limit := began.Add(b.limits.MaxWait), b.limits.Timeout
 	for pause := firstPause; ; pause = min(2*pause, longestPause) {
 		a := newAttempt(ctx, limit)
 		err := request(a)
@@ -129,9 +134,13 @@ func (b bucket) retry(ctx context.Context, op, name string, request func(*attemp
 			a.end()
 		}
 		if err == nil {
+			b.reached.Store(true)
 			return nil
 		}
-		if err = cmp.Or(stopped, err); ctx.Err() != nil || isFinal(err) || time.Now().After(deadline) {
+		// A server that has never been reached is more likely misnamed than down.
+		dial, _ := errors.AsType[*net.OpError](err)
+		misnamed := stopped == nil && dial != nil && dial.Op == "dial" && !b.reached.Load() && time.Since(began) > b.limits.Timeout
+		if err = cmp.Or(stopped, err); ctx.Err() != nil || misnamed || isFinal(err) || time.Now().After(deadline) {
 			return &fs.PathError{Op: op, Path: b.Path(name), Err: explain(err)}
 		}
 		if errors.Is(err, ErrHung) {

@@ -13,12 +13,14 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/internal/storage/objects"
+	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/s3test"
 )
 
@@ -229,5 +231,14 @@ func TestBadSettingsAreRefusedBeforeAnyRequest(t *testing.T) {
 				t.Errorf("got %v, want %q", err, c.want)
 			}
 		})
+	}
+}
+
+func TestAWrongEndpointIsNotWaitedForLong(t *testing.T) {
+	// The port stays reserved, and nothing listens on it.
+	s3test.Isolate(t, fmt.Sprint("http://127.0.0.1:", must(lab.FreePort(t.Context(), 1))(t)))
+	_, err := must(objects.At(s3test.URL, objects.Limits{Timeout: 200 * time.Millisecond, MaxWait: time.Hour}))(t).List(t.Context())
+	if !errors.Is(err, syscall.ECONNREFUSED) {
+		t.Errorf("got %v", err)
 	}
 }
