@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -44,6 +46,8 @@ type baseTaker struct {
 	pruned    int
 	pause     time.Duration
 	notBefore time.Time
+	// dueAt has the last segment of each shard when the next base fell due, and is nil until then.
+	dueAt []int64
 	// waiting thins out a message.
 	waiting rate.Sometimes
 }
@@ -75,18 +79,46 @@ func (t *baseTaker) tend(ctx context.Context) error {
 	return nil
 }
 
-// take does nothing until every shard has begun its log.
-func (t *baseTaker) take(ctx context.Context, number int) error {
-	b := base{Number: number}
-	for shard := range t.Shards {
-		numbers, err := t.segments(ctx, shard)
-		if len(numbers) == 0 {
-			t.waiting.Do(func() {
-				t.opts.Logger.Info("the first base waits until every shard has begun its log", "shard", Shard{shard, t.Shards})
-			})
-			return err
+// lastSegments returns the number of each shard's last segment, or zero.
+func (c *Continuous) lastSegments(ctx context.Context) ([]int64, error) {
+	last := make([]int64, c.Shards)
+	for shard := range last {
+		numbers, err := c.segments(ctx, shard)
+		if err != nil {
+			return nil, err
 		}
-		b.Anchors = append(b.Anchors, lastOf(numbers))
+		last[shard] = lastOf(numbers)
+	}
+	return last, nil
+}
+
+// anchors returns nil until every shard has saved a segment since the base fell due. A shard that has
+// been away may find that its log cannot go on, and the hours spent on the base would then be wasted.
+func (t *baseTaker) anchors(ctx context.Context) (_ []int64, err error) {
+	if t.dueAt == nil {
+		if t.dueAt, err = t.lastSegments(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for shard, number := range t.dueAt {
+		if _, err := t.header(ctx, shard, number+1); errors.Is(err, fs.ErrNotExist) {
+			t.waiting.Do(func() {
+				t.opts.Logger.Info("a base is due, and waits for a shard to save some of its log", "shard", Shard{shard, t.Shards})
+			})
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	t.dueAt = nil
+	return t.lastSegments(ctx)
+}
+
+// take does nothing if it is too soon.
+func (t *baseTaker) take(ctx context.Context, number int) (err error) {
+	b := base{Number: number}
+	if b.Anchors, err = t.anchors(ctx); b.Anchors == nil {
+		return err
 	}
 	// A shard that has recorded a gap, and has yet to save the segment after it, would make this base useless.
 	if events, err := t.readCatalog(ctx); err != nil || !events.unbrokenSince(b) {

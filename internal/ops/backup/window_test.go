@@ -2,6 +2,7 @@ package backup
 
 import (
 	"fmt"
+	"log/slog"
 	"os"
 	"strings"
 	"testing"
@@ -45,15 +46,19 @@ func (s sketch) check(err error) {
 	}
 }
 
+func (s sketch) save(shard int, number int64) {
+	milli := 10_000*number - 3000*int64(shard)
+	segment, err := backuplog.Encode(backuplog.Header{Place: s.place(shard, number), Mark: backuplog.Mark{Time: clock.Timestamp(1000 * milli), UnixMilli: milli}}, nil)
+	s.check(err)
+	s.check(s.log(shard).Put(s.t.Context(), backuplog.Name(number), segment))
+}
+
 // newSketch has segments 1 to 9, and bases from seconds 15 and 65, each of which took 10 s.
 func newSketch(t *testing.T) sketch {
 	s := sketch{&Continuous{identity{ID: "id", Shards: 2}, storeAt(t, t.TempDir())}, t}
 	for shard := range s.Shards {
 		for number := int64(1); number <= 9; number++ {
-			milli := 10_000*number - 3000*int64(shard)
-			segment, err := backuplog.Encode(backuplog.Header{Place: s.place(shard, number), Mark: backuplog.Mark{Time: clock.Timestamp(1000 * milli), UnixMilli: milli}}, nil)
-			s.check(err)
-			s.check(s.log(shard).Put(t.Context(), backuplog.Name(number), segment))
+			s.save(shard, number)
 		}
 	}
 	for i, second := range []int64{15, 65} {
@@ -147,4 +152,22 @@ func TestPruningKeepsEveryTimeThatIsWanted(t *testing.T) {
 			t.Errorf("keeping %v left %s, want %s", keep, got, want)
 		}
 	}
+}
+
+func TestABaseWaitsUntilEveryShardsLogIsGrowing(t *testing.T) {
+	s := newSketch(t)
+	taker := baseTaker{follower: &follower{Continuous: s.Continuous, opts: FollowOptions{Logger: slog.New(slog.DiscardHandler)}}}
+	expect := func(want string) {
+		t.Helper()
+		if got, err := taker.anchors(t.Context()); fmt.Sprint(got) != want || err != nil {
+			t.Errorf("got %v, want %s: %v", got, want, err)
+		}
+	}
+	expect("[]")
+	s.save(0, 10)
+	s.save(0, 11)
+	expect("[]")
+	s.save(1, 10)
+	expect("[11 10]")
+	expect("[]")
 }
