@@ -20,8 +20,8 @@ type view struct {
 	following bool
 	probing   probing
 	ascending ascending
-	// existed has a bit for each length of key, which says whether the last such key was found.
-	// Keys of one kind tend to have one length and one fate. A wrong guess costs only time.
+	// existed has a bit for each kind of key, which says whether the last such key was found.
+	// Keys of one kind tend to have one fate. A wrong guess costs only time.
 	existed uint64
 	// filters are the engine's while the view is following.
 	filters *tableFilters
@@ -54,7 +54,7 @@ func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
 	}
 	value, hit, claim := v.rows.get(key, v.value[:0])
 	v.value = value
-	kind := uint64(1) << (len(key) % 64)
+	kind := uint64(1) << kindOf(key)
 	switch {
 	case hit:
 		found = len(value) > 0
@@ -76,6 +76,15 @@ func (v *view) lookUp(key []byte) (value []byte, found bool, err error) {
 		claim.fill(key, value)
 	}
 	return value, found, err
+}
+
+// kindOf tells kinds of keys apart by the first letters after their group, as in "/id/" and "/balance". Length
+// would not do there, since some ID has any given one. It serves for a key that is its own group.
+func kindOf(key []byte) uint {
+	if name := key[len(keys.ThroughBrace(key)):]; len(name) >= 2 {
+		return uint(name[0]+name[1]) % 32
+	}
+	return 32 + uint(len(key))%32
 }
 
 // probe looks up a key that is probably missing, in the latest commit. Pebble's Get would
