@@ -22,6 +22,9 @@ const (
 	// purgePause lets posters learn of a round before its purge could turn them away. With no
 	// pause, rounds can follow each other faster than a distant post can look and then write.
 	purgePause = 300 * time.Millisecond
+	// A sweep pauses this many times as long, since its copies may have left a backlog. A purge must wait for each
+	// transfer that was sent before the round, and holds up all later transfers meanwhile.
+	sweepPauses = 4
 )
 
 // move is one pass of archiving.
@@ -197,7 +200,11 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 		return err
 	}
 	v.rounds.set(v.m, round)
-	paused := time.After(v.pause)
+	pause := v.pause
+	if v.pace != nil {
+		pause *= sweepPauses
+	}
+	paused := time.After(pause)
 	if err := v.listRefusals(ctx, refused); err != nil {
 		return err
 	}
