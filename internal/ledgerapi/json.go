@@ -45,7 +45,9 @@ func JSON(s *Service, arrive Arrive, intercept grpc.UnaryServerInterceptor) http
 			path:    "/" + api.Ledger_ServiceDesc.ServiceName + "/" + method.MethodName,
 			service: s, handler: method.Handler, arrive: arrive, intercept: intercept,
 		}
-		m.protocol = connect.NewUnaryHandlerSimple(m.path, m.call, connect.WithCodec(jsonCodec{}), connect.WithReadMaxBytes(maxJSONBytes))
+		// Most HTTP clients offer gzip unasked, and compressing their answers would take a fifth of the node's CPU.
+		m.protocol = connect.NewUnaryHandlerSimple(m.path, m.call,
+			connect.WithCodec(jsonCodec{}), connect.WithReadMaxBytes(maxJSONBytes), connect.WithCompression("gzip", nil, nil))
 		mux.Handle("POST "+m.path, m)
 	}
 	return mux
