@@ -151,8 +151,9 @@ func TestHotGroupMovesNoLightLeases(t *testing.T) {
 	for i := range perRegion {
 		read(fmt.Sprintf("east/{%08d-light}", (2*i+1)*c.Merchants/(6*perRegion)), 250*time.Millisecond)
 	}
-	for range 100 {
-		read(leftHalf, 10*time.Millisecond)
+	// Each reader has a key of its own in the group, since a client sends identical reads as one.
+	for i := range 100 {
+		read(fmt.Sprint(leftHalf, i), 10*time.Millisecond)
 	}
 	c.hold(t, 12*time.Second)
 	if moves := c.figure(t, "lease_moves_total", east...) - before; moves > 0 {
