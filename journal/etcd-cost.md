@@ -62,7 +62,7 @@ the rounds have begun. Rounds now stop when a write leaves 128 KiB of replies be
 | Rounds that never stop, 6548f53 | 4,301, 4,308 | 333, 669 |
 | Rounds that stop | 4,149, 4,267 | 26, 17 |
 
-## Still open: a backlog drains slowly
+## A backlog drained slowly
 
 In one run at 42,000 a second the host withheld CPU, and waits then grew to 9 s while nodes and client had cores to spare. Stopping
 the load generator for 0.8 s brings that about at will. The p99 of posts was then 11.0 and 6.5 s, and 5.7 s with no rounds. Allowing

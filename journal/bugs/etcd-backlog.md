@@ -1,6 +1,6 @@
 # A backlog drains slowly through etcd's Go client
 
-**Found by** the [comparison with etcd](../etcd-cost.md), by a model. **Still open.**
+**Found by** the [comparison with etcd](../etcd-cost.md), by a model.
 
 **How it shows.** At 42,000 calls a second, the sender is stopped for a moment. Waits then outlast the stop, and lists can be refused.
 
@@ -14,6 +14,6 @@ The p99 of posts, with `bin/versus --profiles day --contenders compat --rates 42
 | 0.8 s, three runs | 0.9 to 1.9 s | 0.8 s |
 | 2 s, six runs | 3.2 to 11.3 s, and three runs had failed requests | 2.3 to 2.9 s, and none had |
 
-**Why it is open.** The window is the client's, and a server may not send past it. No change to the node was tried. `docs/etcd.md` gives the setting.
+**Fix.** The window is the client's, but the client sizes it by pings that the node answers. The node now [answers them 100 ms late](../sizing-pings.md).
 
-**Test.** `TestABacklogDrainsAsFastWithGRPCsDefaultWindow` in `internal/gateway/etcdkv`, marked as `etcd-backlog`. 200 replies take about 1.1 s, and 25 ms with the setting.
+**Test.** `TestABacklogDrainsAsFastWithGRPCsDefaultWindow` in `internal/gateway/etcdkv`, on a simulated clock. Without the fix, 200 replies take 525 ms, against 11 ms with fixed windows of 16 MiB. The table above was not measured again.
