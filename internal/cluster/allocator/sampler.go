@@ -42,7 +42,7 @@ func (s *Sampler) Observe(req *api.Request) {
 	if wanted == nil || req.GetSpace() != wanted.desc.Space {
 		return
 	}
-	if shape, err := batch.Check(req); err == nil && shape.In(wanted.desc.Span) && !(wanted.readsOnly && shape.Writes) {
+	if shape, err := batch.Check(req); err == nil && shape.In(wanted.desc.Span) && (!wanted.readsOnly || !shape.Writes) {
 		select {
 		case wanted.groups <- slices.Clone(keys.Group(shape.Key)):
 		default:
