@@ -15,11 +15,13 @@ func TestAWriteThatGoesThroughKeysInOrderSeesEachAsItIs(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var ops []*api.Op
 		var want []int64
+		// Few deletes leave runs of stored keys, and many leave gaps.
+		deletes := rapid.SampledFrom([]int{1, 8}).Draw(t, "deletes in ten")
 		for i := range 60 {
-			key := fmt.Sprintf("g}%02d", i)
-			switch rapid.IntRange(0, 9).Draw(t, "action") {
-			case 9:
-			case 8:
+			key := fmt.Sprintf("g}%0100d", i) // It is too long for the row cache.
+			switch action := rapid.IntRange(0, 9).Draw(t, "action"); {
+			case action == 9:
+			case action < deletes:
 				ops, want = append(ops, &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(key)}}}), append(want, min(model[key], 1))
 				delete(model, key)
 			default:
