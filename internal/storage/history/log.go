@@ -20,15 +20,16 @@ import (
 )
 
 const (
-	// blockBytes is the size of a block, unless it has a single larger record.
-	blockBytes = 64 << 10
+	// blockBytes is the size of a block, unless it has a single larger record. Writes of a quarter
+	// of that cost the kernel about a third more for each byte.
+	blockBytes = 256 << 10
 	// tailBytes of blocks stay in memory once they are written, so that a feed which keeps up
-	// reads no file. That is a quarter of a second on a node at its peak.
-	tailBytes = 2 << 20
+	// reads no file. That is half a second on a node at its peak.
+	tailBytes = 4 << 20
 	// maxMemory bounds the blocks that wait for a slow disk. Further records are dropped.
 	maxMemory = 64 << 20
 	// maxSpareBlocks covers what a busy node appends between two writes.
-	maxSpareBlocks = 32
+	maxSpareBlocks = 8
 )
 
 // Log is safe for concurrent use. Only the methods that say so wait on the disk.

@@ -19,7 +19,7 @@ const (
 	// recordBytes is about what a record or a change takes beside its effects.
 	recordBytes = 96
 	// sessionBytes is about the memory of a session, and pieceBytes that of a subscription without its keys.
-	sessionBytes, pieceBytes = 256 << 10, 160
+	sessionBytes, pieceBytes = 384 << 10, 160
 )
 
 // Session answers one Pull call. One goroutine uses it.
