@@ -1652,6 +1652,113 @@ func (*VoidResponse) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
+type TrialBalanceRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only merchants whose keys start with this, such as "east/".
+	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrialBalanceRequest) Reset() {
+	*x = TrialBalanceRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrialBalanceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrialBalanceRequest) ProtoMessage() {}
+
+func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrialBalanceRequest.ProtoReflect.Descriptor instead.
+func (*TrialBalanceRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *TrialBalanceRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+type TrialBalanceResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each currency's sum in decimal, which may need over 64 bits. The empty currency is for accounts that have none.
+	Totals   map[string]string `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Accounts int64             `protobuf:"varint,2,opt,name=accounts,proto3" json:"accounts,omitempty"`
+	// The cut. A feed that resumes from its cursor has every entry that committed later.
+	Mark          *LedgerMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrialBalanceResponse) Reset() {
+	*x = TrialBalanceResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrialBalanceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrialBalanceResponse) ProtoMessage() {}
+
+func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrialBalanceResponse.ProtoReflect.Descriptor instead.
+func (*TrialBalanceResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *TrialBalanceResponse) GetTotals() map[string]string {
+	if x != nil {
+		return x.Totals
+	}
+	return nil
+}
+
+func (x *TrialBalanceResponse) GetAccounts() int64 {
+	if x != nil {
+		return x.Accounts
+	}
+	return 0
+}
+
+func (x *TrialBalanceResponse) GetMark() *LedgerMark {
+	if x != nil {
+		return x.Mark
+	}
+	return nil
+}
+
 type LedgerFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only merchants whose keys start with this, such as "east/".
@@ -1671,7 +1778,7 @@ type LedgerFeedRequest struct {
 
 func (x *LedgerFeedRequest) Reset() {
 	*x = LedgerFeedRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1790,7 @@ func (x *LedgerFeedRequest) String() string {
 func (*LedgerFeedRequest) ProtoMessage() {}
 
 func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1803,7 @@ func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedRequest.ProtoReflect.Descriptor instead.
 func (*LedgerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerFeedRequest) GetPrefix() string {
@@ -1749,7 +1856,7 @@ type LedgerFeedResponse struct {
 
 func (x *LedgerFeedResponse) Reset() {
 	*x = LedgerFeedResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1868,7 @@ func (x *LedgerFeedResponse) String() string {
 func (*LedgerFeedResponse) ProtoMessage() {}
 
 func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1881,7 @@ func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedResponse.ProtoReflect.Descriptor instead.
 func (*LedgerFeedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LedgerFeedResponse) GetEntries() []*PostedEntry {
@@ -1810,7 +1917,7 @@ type PostedEntry struct {
 
 func (x *PostedEntry) Reset() {
 	*x = PostedEntry{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1929,7 @@ func (x *PostedEntry) String() string {
 func (*PostedEntry) ProtoMessage() {}
 
 func (x *PostedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1942,7 @@ func (x *PostedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostedEntry.ProtoReflect.Descriptor instead.
 func (*PostedEntry) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PostedEntry) GetMerchant() *Merchant {
@@ -1872,7 +1979,7 @@ type LedgerMark struct {
 
 func (x *LedgerMark) Reset() {
 	*x = LedgerMark{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +1991,7 @@ func (x *LedgerMark) String() string {
 func (*LedgerMark) ProtoMessage() {}
 
 func (x *LedgerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2004,7 @@ func (x *LedgerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMark.ProtoReflect.Descriptor instead.
 func (*LedgerMark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LedgerMark) GetCursor() string {
@@ -1935,7 +2042,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2054,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2067,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -1995,7 +2102,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2114,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2127,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -2047,7 +2154,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2059,7 +2166,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2072,7 +2179,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -2208,7 +2315,16 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\vVoidRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\tR\x04hold\"\x0e\n" +
-	"\fVoidResponse\"\x97\x01\n" +
+	"\fVoidResponse\"-\n" +
+	"\x13TrialBalanceRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\xe7\x01\n" +
+	"\x14TrialBalanceResponse\x12H\n" +
+	"\x06totals\x18\x01 \x03(\v20.leasekeeper.v1.TrialBalanceResponse.TotalsEntryR\x06totals\x12\x1a\n" +
+	"\baccounts\x18\x02 \x01(\x03R\baccounts\x12.\n" +
+	"\x04mark\x18\x03 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x1a9\n" +
+	"\vTotalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
 	"\x11LedgerFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
@@ -2239,7 +2355,8 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance2\xd1\t\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance2\xac\n" +
+	"\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
@@ -2256,7 +2373,8 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12Y\n" +
 	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
-	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12O\n" +
+	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12Y\n" +
+	"\fTrialBalance\x12#.leasekeeper.v1.TrialBalanceRequest\x1a$.leasekeeper.v1.TrialBalanceResponse\x12O\n" +
 	"\x04Feed\x12!.leasekeeper.v1.LedgerFeedRequest\x1a\".leasekeeper.v1.LedgerFeedResponse0\x01B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -2271,7 +2389,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -2299,13 +2417,16 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*CaptureRequest)(nil),         // 23: leasekeeper.v1.CaptureRequest
 	(*VoidRequest)(nil),            // 24: leasekeeper.v1.VoidRequest
 	(*VoidResponse)(nil),           // 25: leasekeeper.v1.VoidResponse
-	(*LedgerFeedRequest)(nil),      // 26: leasekeeper.v1.LedgerFeedRequest
-	(*LedgerFeedResponse)(nil),     // 27: leasekeeper.v1.LedgerFeedResponse
-	(*PostedEntry)(nil),            // 28: leasekeeper.v1.PostedEntry
-	(*LedgerMark)(nil),             // 29: leasekeeper.v1.LedgerMark
-	(*ListAccountsRequest)(nil),    // 30: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 31: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 32: leasekeeper.v1.ReconcileResponse
+	(*TrialBalanceRequest)(nil),    // 26: leasekeeper.v1.TrialBalanceRequest
+	(*TrialBalanceResponse)(nil),   // 27: leasekeeper.v1.TrialBalanceResponse
+	(*LedgerFeedRequest)(nil),      // 28: leasekeeper.v1.LedgerFeedRequest
+	(*LedgerFeedResponse)(nil),     // 29: leasekeeper.v1.LedgerFeedResponse
+	(*PostedEntry)(nil),            // 30: leasekeeper.v1.PostedEntry
+	(*LedgerMark)(nil),             // 31: leasekeeper.v1.LedgerMark
+	(*ListAccountsRequest)(nil),    // 32: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 33: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 34: leasekeeper.v1.ReconcileResponse
+	nil,                            // 35: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -2329,48 +2450,52 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 18: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	15, // 19: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	0,  // 20: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	28, // 21: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
-	29, // 22: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	0,  // 23: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
-	14, // 24: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 25: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	2,  // 26: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 27: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 28: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 29: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 30: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 31: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 32: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	21, // 33: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	23, // 34: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	24, // 35: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	18, // 36: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	19, // 37: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	19, // 38: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	30, // 39: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	19, // 40: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	26, // 41: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 42: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 43: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 44: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 45: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 46: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 47: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 48: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	22, // 49: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	17, // 50: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	25, // 51: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	20, // 52: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	20, // 53: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	20, // 54: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	31, // 55: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	32, // 56: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	27, // 57: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	42, // [42:58] is the sub-list for method output_type
-	26, // [26:42] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	35, // 21: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	31, // 22: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	30, // 23: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	31, // 24: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	0,  // 25: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	14, // 26: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 27: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	2,  // 28: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 29: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 30: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 31: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 32: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 33: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 34: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	21, // 35: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	23, // 36: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	24, // 37: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	18, // 38: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	19, // 39: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	19, // 40: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	32, // 41: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	19, // 42: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	26, // 43: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	28, // 44: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 45: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 46: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 47: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 48: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 49: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 50: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 51: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	22, // 52: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	17, // 53: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	25, // 54: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	20, // 55: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	20, // 56: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	20, // 57: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	33, // 58: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	34, // 59: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	27, // 60: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	29, // 61: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	45, // [45:62] is the sub-list for method output_type
+	28, // [28:45] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -2393,7 +2518,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

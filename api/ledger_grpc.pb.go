@@ -34,6 +34,7 @@ const (
 	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
 	Ledger_ListAccounts_FullMethodName = "/leasekeeper.v1.Ledger/ListAccounts"
 	Ledger_Reconcile_FullMethodName    = "/leasekeeper.v1.Ledger/Reconcile"
+	Ledger_TrialBalance_FullMethodName = "/leasekeeper.v1.Ledger/TrialBalance"
 	Ledger_Feed_FullMethodName         = "/leasekeeper.v1.Ledger/Feed"
 )
 
@@ -101,6 +102,9 @@ type LedgerClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error)
+	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
+	// It reads every account, so it can take minutes.
+	TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error)
 	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -265,6 +269,16 @@ func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts .
 	return out, nil
 }
 
+func (c *ledgerClient) TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TrialBalanceResponse)
+	err := c.cc.Invoke(ctx, Ledger_TrialBalance_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Feed_FullMethodName, cOpts...)
@@ -348,6 +362,9 @@ type LedgerServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error)
+	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
+	// It reads every account, so it can take minutes.
+	TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error)
 	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -406,6 +423,9 @@ func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequ
 }
 func (UnimplementedLedgerServer) Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reconcile not implemented")
+}
+func (UnimplementedLedgerServer) TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TrialBalance not implemented")
 }
 func (UnimplementedLedgerServer) Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error {
 	return status.Error(codes.Unimplemented, "method Feed not implemented")
@@ -701,6 +721,24 @@ func _Ledger_Reconcile_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_TrialBalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TrialBalanceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).TrialBalance(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_TrialBalance_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).TrialBalance(ctx, req.(*TrialBalanceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(LedgerFeedRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -778,6 +816,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Reconcile",
 			Handler:    _Ledger_Reconcile_Handler,
+		},
+		{
+			MethodName: "TrialBalance",
+			Handler:    _Ledger_TrialBalance_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

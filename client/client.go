@@ -78,6 +78,7 @@ type Client struct {
 	stop context.CancelFunc
 	// through is set by Through in place of the connections and routes. Dial leaves it nil.
 	through DoFunc
+	feeds   FollowFunc
 	// overtaking is set in the copy that Overtaking returns.
 	overtaking bool
 }

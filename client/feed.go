@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
@@ -84,7 +85,9 @@ func (c *Client) Feed(ctx context.Context, span Span, opts FeedOptions) iter.Seq
 }
 
 func (c *Client) follow(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
-	if c.through != nil {
+	if c.feeds != nil {
+		return c.feeds(ctx, req, deliver)
+	} else if c.through != nil {
 		return status.Error(codes.InvalidArgument, "a client that was made by Through has no feeds")
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -110,6 +113,11 @@ func (c *Client) pull(ctx context.Context, _ ranges.NodeID, addr string) (api.Fe
 // FollowFunc is the Follow call of a node's Feed service. It gives each response to deliver, and
 // returns the call's status or deliver's error.
 type FollowFunc func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error
+
+// Through is the function of that name, for a Requester that is a Feeder too.
+func (run FollowFunc) Through(do DoFunc) Requester {
+	return &Client{through: do, feeds: run, timeout: router.DefaultTimeout}
+}
 
 var errLoopEnded = errors.New("the caller has left the feed's loop")
 

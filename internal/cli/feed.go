@@ -117,7 +117,11 @@ func (p feedPrinter) print(line fmt.Stringer) error {
 
 func (p feedPrinter) mark(cursor string, timestamp, unixMilli int64) error {
 	p.stalled.Reset(stalledAfter)
-	return p.print(markLine{cursor, timestamp, time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z")})
+	return p.print(markLine{cursor, timestamp, markTime(unixMilli)})
+}
+
+func markTime(unixMilli int64) string {
+	return time.UnixMilli(unixMilli).UTC().Format("2006-01-02T15:04:05.000Z")
 }
 
 type markLine struct {

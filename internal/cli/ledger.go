@@ -29,6 +29,7 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerFeedCommand(),
 		newLedgerImportCommand(),
 		newLedgerReconcileCommand(),
+		newLedgerTrialBalanceCommand(),
 		newLedgerCloseCommand(),
 	)
 	cmd.Long = cmd.Short + `.

@@ -37,15 +37,12 @@ committed by a mark have all the legs of a transfer or none.` + feedHelp,
 		Args: arguments(0, 0),
 	}
 	options := addFeedFlags(cmd)
-	prefix := cmd.Flags().String("prefix", "", "only the accounts of a region, such as east/, or one account, such as east/42")
+	prefix := addAccountPrefixFlag(cmd)
 	cluster := addLedgerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		opts, err := options()
 		if err != nil {
 			return err
-		}
-		if m, err := ledger.ParseMerchant(*prefix); err == nil {
-			*prefix = m.String()
 		}
 		security, err := certs.CallerDialing(cluster.certs, certs.Client)
 		if err != nil {
@@ -54,7 +51,7 @@ committed by a mark have all the legs of a transfer or none.` + feedHelp,
 		f := ledgerFeed{
 			conn: &ledgerConn{cluster: cluster, pool: rpc.NewPool(security)}, out: newFeedPrinter(cmd), printed: map[string]printedEntry{},
 			request: &api.LedgerFeedRequest{
-				Prefix: *prefix, Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
+				Prefix: prefix(), Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
 			},
 		}
 		defer f.conn.pool.Close()
@@ -62,6 +59,17 @@ committed by a mark have all the legs of a transfer or none.` + feedHelp,
 		return f.run(cmd.Context())
 	}
 	return cmd
+}
+
+// addAccountPrefixFlag returns the function that gives --prefix as a prefix of keys.
+func addAccountPrefixFlag(cmd *cobra.Command) func() string {
+	prefix := cmd.Flags().String("prefix", "", "only the accounts of a region, such as east/, or one account, such as east/42")
+	return func() string {
+		if m, err := ledger.ParseMerchant(*prefix); err == nil {
+			return m.String()
+		}
+		return *prefix
+	}
 }
 
 // ledgerFeed follows the Ledger service's feed at one node after another.

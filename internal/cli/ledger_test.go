@@ -65,7 +65,7 @@ func serveLedger(t *testing.T) *ledgerRange {
 	}
 	t.Cleanup(func() { _ = engine.Close() })
 	r := &ledgerRange{engine: engine, at: replica.State{Desc: &ranges.Descriptor{ID: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1}}}}}
-	serveNode(t, func(s *grpc.Server, _ string) { ledgerapi.Register(s, ledgerapi.New("", r.do)) })
+	serveNode(t, func(s *grpc.Server, _ string) { ledgerapi.Register(s, ledgerapi.New("", r.do, nil)) })
 	runSteps(t, step{args: "ledger open east/1 --currency EUR", out: "east/1 is open, with a balance of 0 EUR\n"})
 	return r
 }

@@ -23,7 +23,7 @@ func (s *Service) Feed(req *api.LedgerFeedRequest, stream api.Ledger_FeedServer)
 	resp := new(api.LedgerFeedResponse)
 	var sendErr error
 	batching := func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
-		return s.Follow(ctx, req, func(changes *api.FeedResponse) error {
+		return s.follow(ctx, req, func(changes *api.FeedResponse) error {
 			if err := deliver(changes); err != nil || len(changes.Changes) > 0 && resp.Mark == nil && len(resp.Entries)+len(resp.Damage) == 0 {
 				return err
 			}
@@ -46,7 +46,7 @@ func (s *Service) Feed(req *api.LedgerFeedRequest, stream api.Ledger_FeedServer)
 		case event.Damage != nil:
 			resp.Damage = append(resp.Damage, strings.ToValidUTF8(event.Damage.Error(), "?"))
 		default:
-			resp.Mark = &api.LedgerMark{Cursor: event.Mark.Cursor, Time: event.Mark.Time, UnixMilli: event.Mark.UnixMilli}
+			resp.Mark = mark(event.Mark)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ package ledgerapi
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -27,16 +28,16 @@ const (
 // Service implements api.LedgerServer.
 type Service struct {
 	api.UnimplementedLedgerServer
-	// Follow is the node's Feed service for users. It must be set before Feed is called.
-	Follow client.FollowFunc
-
-	cluster string
-	books   *ledger.Ledger
+	follow client.FollowFunc
+	// trialBalances counts those under way.
+	trialBalances atomic.Int64
+	cluster       string
+	books         *ledger.Ledger
 }
 
-// New returns the service of a node in the given cluster. do is its KV service for users.
-func New(cluster string, do client.DoFunc) *Service {
-	return &Service{cluster: cluster, books: ledger.New(client.Through(do))}
+// New returns the service of a node in the given cluster. do and follow are its KV and Feed services for users.
+func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
+	return &Service{cluster: cluster, follow: follow, books: ledger.New(follow.Through(do))}
 }
 
 // serve is run for a call about one merchant.

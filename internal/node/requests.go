@@ -36,8 +36,7 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, f
 	etcdkv.Register(counting(etcdkv.Overloaded), kv, etcdkv.Follow(follow), controller, etcdWrites, id.Cluster, id.Node)
 	books := ledgerapi.New(id.Cluster, func(ctx context.Context, req *api.Request) (*api.Response, error) {
 		return kv.Do(guard.ForLedger(ctx), req)
-	})
-	books.Follow = follow
+	}, follow)
 	ledgerapi.Register(counting(ledgerapi.Overloaded), books)
 	return books
 }

@@ -201,7 +201,7 @@ func tableOfCalls() map[string][]attempt {
 	}
 	add(v1+"Feed", "Follow", append(eastAndWest(readers, func(r string) proto.Message { return feedOf(r) }), attempt{operators, &api.FeedRequest{Parts: true}})...)
 	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
-	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile Feed", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
+	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile Feed TrialBalance", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
 		for method := range strings.FieldsSeq(methods) {
 			request := methodOf("/" + v1 + "Ledger/" + method).Input()
 			add(v1+"Ledger", method, eastAndWest(allowed, func(r string) proto.Message { return naming(newMessage(request), r) })...)

@@ -29,7 +29,7 @@ var (
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
-		"Merchant.region", "ListAccountsRequest.prefix", "LedgerFeedRequest.prefix",
+		"Merchant.region", "ListAccountsRequest.prefix", "LedgerFeedRequest.prefix", "TrialBalanceRequest.prefix",
 		// A cursor is only a time, and a session refuses a subscription that is outside its feed's span.
 		"FeedRequest.cursor", "LedgerFeedRequest.cursor", "Subscription.start", "Subscription.end",
 		// These count only under a node's seal.
@@ -139,7 +139,7 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
 				expect(clientWith(Grant{Read, "m/"}), "m/5", keyFields[name] == Read)
 				expect(clientWith(Grant{LedgerWrite, ""}), "m/5", false)
-			case name == "Merchant.region", name == "ListAccountsRequest.prefix", name == "LedgerFeedRequest.prefix":
+			case name == "Merchant.region", strings.HasSuffix(name, "Request.prefix"):
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z", false)
 				expect(clientWith(Grant{LedgerRead, "m/"}), "m/", class == ReadsLedger)

@@ -1,0 +1,80 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/big"
+	"strings"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// TrialBalance is the sum of some accounts' balances at one cut.
+type TrialBalance struct {
+	// Totals is by currency. The empty one is for accounts that have none.
+	Totals map[string]*big.Int
+	// Accounts may include some that were opened after the cut, which add nothing.
+	Accounts int64
+	// Mark is the cut. A feed that resumes from its cursor has every entry that committed later.
+	Mark *client.Mark
+}
+
+// TrialBalance adds up the accounts whose keys start with prefix, such as "east/", while posts and
+// transfers go on. The cut has every entry that was acknowledged before the call, and all the legs
+// of a transfer or none. So if only transfers have moved a currency, and no account is left out, its total is zero.
+//
+// It makes one to five reads for each account, and needs about 20 bytes of memory for each. It also
+// needs a feed, and fails with client.ErrCompacted if it takes longer than nodes keep changes.
+func (l *Ledger) TrialBalance(ctx context.Context, prefix string) (TrialBalance, error) {
+	if _, inside, _ := strings.Cut(prefix, "}"); inside != "" {
+		return TrialBalance{}, fmt.Errorf("%w: the prefix %.100q has only a part of an account", ErrInvalid, prefix)
+	}
+	// The reads start after the cut's mark, so each head has every entry that had committed by then.
+	cut, err := l.markNow(ctx, prefix)
+	if err != nil {
+		return TrialBalance{}, err
+	}
+	heads, err := l.readHeads(ctx, client.Prefix(prefix))
+	if err == nil {
+		err = l.takeOffLaterEntries(ctx, prefix, cut, heads)
+	}
+	if err != nil {
+		return TrialBalance{}, err
+	}
+	result := TrialBalance{Totals: map[string]*big.Int{}, Accounts: heads.count, Mark: cut}
+	for currency, i := range heads.currencies {
+		result.Totals[currency] = heads.totals[i]
+	}
+	return result, nil
+}
+
+var errFeedEnded = errors.New("the feed ended with no error")
+
+func (l *Ledger) markNow(ctx context.Context, prefix string) (*client.Mark, error) {
+	for event, err := range l.Feed(ctx, prefix, client.FeedOptions{}) {
+		return event.Mark, err
+	}
+	return nil, errFeedEnded
+}
+
+// takeOffLaterEntries subtracts the entries that committed after the cut, and before their heads were read.
+func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, cut *client.Mark, heads *headCensus) error {
+	end, err := l.markNow(ctx, prefix)
+	if err != nil {
+		return err
+	}
+	for event, err := range l.Feed(ctx, prefix, client.FeedOptions{Cursor: cut.Cursor}) {
+		switch e := event.Entry; {
+		case err != nil:
+			return err
+		case event.Damage != nil:
+			return event.Damage
+		case event.Mark.GetTime() >= end.Time:
+			return nil
+		case e != nil && e.CommitTime > cut.Time:
+			heads.takeOff(e)
+		}
+	}
+	return errFeedEnded
+}
