@@ -105,7 +105,7 @@ type LedgerClient interface {
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error)
-	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
+	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
 	Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error)
@@ -365,7 +365,7 @@ type LedgerServer interface {
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error)
-	// Feed sends every entry as it is posted, and about two marks a second. It never ends by itself,
+	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
 	Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error

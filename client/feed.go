@@ -67,7 +67,8 @@ type Feeder interface {
 	Feed(ctx context.Context, span Span, opts FeedOptions) iter.Seq2[FeedEvent, error]
 }
 
-// Feed yields every committed change to the keys in span, and about two marks a second.
+// Feed yields every committed change to the keys in span, and marks. Those come up to twice a second,
+// and at least every 6.5 s while every range has a leaseholder.
 //
 // The changes to each key group come in order, and one feed never repeats any. A feed that
 // resumes from a mark's cursor has every change whose Timestamp is above the mark's Time,

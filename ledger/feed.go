@@ -29,7 +29,7 @@ type FeedEvent struct {
 }
 
 // Feed yields every entry that is posted to the merchants whose keys start with prefix, such as
-// "east/", and about two marks a second. Each merchant's entries come in order, with no gap, and
+// "east/", and a mark every few seconds. Each merchant's entries come in order, with no gap, and
 // archiving does not show. The entries that have committed by a mark have all the legs of a transfer or none.
 //
 // It needs New to have been given a client.Feeder. Client.Feed explains cursors, shards and the errors.

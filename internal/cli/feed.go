@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 	"time"
 
@@ -89,6 +90,9 @@ func addFeedFlags(cmd *cobra.Command) func() (client.FeedOptions, error) {
 		if shard.Index < 0 || shard.Index >= shard.Count {
 			return opts, usagef(cmd, "there is no shard %v: they are 0/%d to %d/%[2]d", &shard, shard.Count, shard.Count-1)
 		}
+		if shard.Count > math.MaxInt32 {
+			return opts, usagef(cmd, "there can be at most %d shards", math.MaxInt32)
+		}
 		opts.Shard, opts.Shards = shard.Index, shard.Count
 		return opts, nil
 	}
@@ -103,7 +107,7 @@ type feedPrinter struct {
 
 func newFeedPrinter(cmd *cobra.Command) feedPrinter {
 	return feedPrinter{cmd, wantsJSON(cmd), time.AfterFunc(stalledAfter, func() {
-		cmd.PrintErrf("There has been no mark for %v. The feed is catching up, or is waiting for a range: 'leasekeeper status' shows what is down.\n", stalledAfter)
+		cmd.PrintErrf("There has been no mark for %v. The feed is catching up, or is waiting for a node or a range: 'leasekeeper status' shows what is down.\n", stalledAfter)
 	})}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/ledgerapi/sheet"
 	"tallybrook.example/leasekeeper/internal/net/certs"
@@ -88,8 +89,9 @@ type printedEntry struct{ seq, commitTime int64 }
 func (f *ledgerFeed) run(ctx context.Context) error {
 	for running := true; running; running = system.Pause(ctx, feedRetryPause) {
 		node, err := f.conn.choose(ctx, true)
-		if err != nil && node.cluster == "" && ctx.Err() == nil {
-			return err // No node has ever answered, so the address is probably wrong.
+		// If no node has ever answered, the address is probably wrong.
+		if err != nil && ctx.Err() == nil && (node.cluster == "" || follow.CertificateRefused(err)) {
+			return err
 		} else if err != nil {
 			continue
 		}

@@ -2,6 +2,7 @@ package follow
 
 import (
 	"errors"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -28,3 +29,10 @@ func Status(err error) error {
 
 // Kind returns the error of package feed that a status stands for, or nil.
 func Kind(code codes.Code) error { return kinds[code] }
+
+// CertificateRefused reports whether a node would not take the caller's certificate, as once that is
+// revoked or has expired. gRPC keeps only the text of a handshake's error.
+func CertificateRefused(err error) bool {
+	_, alert, found := strings.Cut(err.Error(), "remote error: tls: ")
+	return found && strings.Contains(alert, "certificate")
+}

@@ -51,6 +51,8 @@ type follower struct {
 	work   sync.WaitGroup
 	// served means that some node has answered, so the cluster has feeds.
 	served bool
+	// refusedBy has the nodes that have refused the caller's certificate since any node last answered.
+	refusedBy map[ranges.NodeID]bool
 	// nodes brings the answer to a request for the list of nodes. The next may be made at locateAt.
 	nodes       chan *api.LocateResponse
 	locateAt    clock.Mono
@@ -66,7 +68,7 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	}
 	f := &follower{
 		Cluster: cluster, request: req, tracker: tracker, deliver: deliver, keepaliveAt: now().Add(keepaliveEvery),
-		calls: map[ranges.NodeID]*call{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
+		calls: map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -189,7 +191,7 @@ func (f *follower) takeEvents(ctx context.Context, e event) error {
 
 func (f *follower) take(ctx context.Context, e event) error {
 	if e.err != nil {
-		if err := f.final(e.err); err != nil {
+		if err := f.final(e.node, e.err); err != nil {
 			return err
 		}
 		delete(f.calls, e.node)
@@ -198,6 +200,7 @@ func (f *follower) take(ctx context.Context, e event) error {
 		return nil
 	}
 	f.served = true
+	clear(f.refusedBy)
 	if f.tracker.Receive(e.node, e.response); len(e.response.Changes) == 0 {
 		return nil
 	}
@@ -209,10 +212,15 @@ func (f *follower) take(ctx context.Context, e event) error {
 }
 
 // final returns the error that ends the feed, if every other node would end a call in the same way.
-func (f *follower) final(err error) error {
+func (f *follower) final(node ranges.NodeID, err error) error {
 	switch code := status.Code(err); {
 	case code == codes.InvalidArgument, code == codes.PermissionDenied, code == codes.DataLoss:
 		return err
+	case CertificateRefused(err):
+		// One node alone may have the wrong authority.
+		if f.refusedBy[node] = true; 2*len(f.refusedBy) > len(f.addrs) {
+			return status.Errorf(codes.PermissionDenied, "permission denied: most nodes refuse the certificate, which may have expired or been revoked: %v", err)
+		}
 	case code == codes.Unimplemented && !f.served:
 		// A node of release 0.2 does not say why. Once any has served the feed, the others are about to.
 		return status.Error(code, (&version.TooEarlyError{Feature: version.Feeds, Active: version.Oldest}).Error())

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 	"tallybrook.example/leasekeeper/internal/store/serve"
@@ -41,6 +43,9 @@ type Service struct {
 	writing    bool
 	closesLeft int
 
+	// squeezed thins the warnings of a disk that stays nearly full.
+	squeezed rate.Sometimes
+
 	sessions, memory atomic.Int64
 	sent             atomic.Uint64
 }
@@ -50,7 +55,7 @@ func New(l *loop.Loop, server *serve.Server, set *replicas.Set) *Service {
 	// A restart applies the Raft log again only from the engine's last flush, and the receiver of a
 	// snapshot never applies what is in it. So the history of those writes has to be durable by then.
 	l.Engine.SetBarrier(l.History.Sync)
-	return &Service{loop: l, server: server, replicas: set}
+	return &Service{loop: l, server: server, replicas: set, squeezed: rate.Sometimes{Interval: 10 * time.Minute}}
 }
 
 // Tick runs on the loop.
@@ -92,6 +97,12 @@ type Retention struct {
 // spare is how much more of the disk history may take, and is negative if it must give some back.
 func (s *Service) Trim(keep Retention, diskBytes, spare int64) {
 	size, _ := s.loop.History.Usage()
+	if spare < 0 && size > 0 {
+		s.squeezed.Do(func() {
+			s.loop.Logger.Warn("the disk is nearly full, so the node is deleting its history of changes early: a feed that is behind may be unable to resume",
+				"history_bytes", size, "kept_bytes", max(size+spare, 0))
+		})
+	}
 	s.loop.History.Trim(s.loop.Clock.Now().Mono, cmp.Or(keep.Age, DefaultAge), min(cmp.Or(keep.Bytes, diskBytes/diskShare), size+spare))
 }
 
