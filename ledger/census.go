@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/big"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -89,7 +90,6 @@ func (r headReader) read(ctx context.Context, rest client.Span) error {
 		if err != nil {
 			return err
 		}
-		var last Merchant
 		for i, kv := range page.KeyValues {
 			if string(kv.Key) < rest.Start {
 				continue
@@ -101,13 +101,12 @@ func (r headReader) read(ctx context.Context, rest client.Span) error {
 			if err := r.count(ctx, m, page.KeyValues[i:]); err != nil {
 				return err
 			}
-			last = m
 		}
 		if page.Rest == nil {
 			return nil
 		}
 		rest.Start = max(rest.Start, page.Rest.Start)
-		if half, worthwhile := secondHalf(rest, last); worthwhile && r.readers.TryGo(func() error { return r.read(ctx, half) }) {
+		if half, worthwhile := secondHalf(rest); worthwhile && r.readers.TryGo(func() error { return r.read(ctx, half) }) {
 			rest.End = half.Start
 		}
 	}
@@ -138,16 +137,23 @@ func (r headReader) count(ctx context.Context, m Merchant, kvs []*client.KeyValu
 	return err
 }
 
-// secondHalf divides the numbers that follow last's in its region, as far as rest has them.
-func secondHalf(rest client.Span, last Merchant) (_ client.Span, worthwhile bool) {
+// firstNumber matches a key up to the first merchant's number in it.
+var firstNumber = regexp.MustCompile(`^([^}]+?/\{)(\d{8})`)
+
+// secondHalf divides rest by the first merchant's number in its start. That may be in the name of a region.
+func secondHalf(rest client.Span) (_ client.Span, worthwhile bool) {
+	match := firstNumber.FindStringSubmatch(rest.Start)
+	if match == nil {
+		return client.Span{}, false
+	}
+	first, _ := strconv.ParseUint(match[2], 10, 32) // It is eight digits.
 	end := uint64(MaxMerchant)
-	if digits, sameRegion := strings.CutPrefix(rest.End, last.Region+"/{"); sameRegion {
+	if digits, sameRegion := strings.CutPrefix(rest.End, match[1]); sameRegion {
 		// The end of a prefix, such as east/{0001, may have too few digits.
 		if number, err := strconv.ParseUint((digits + "00000000")[:merchantDigits], 10, 32); err == nil {
 			end = number
 		}
 	}
-	middle := Merchant{Region: last.Region, Number: uint32((uint64(last.Number) + end) / 2)}
-	half := client.Span{Start: string(middle.keys()), End: rest.End}
-	return half, last.Region != "" && middle.Number >= last.Number+leastShare && rest.Start < half.Start && (half.End == "" || half.Start < half.End)
+	half := client.Span{Start: string(appendPadded([]byte(match[1]), int64(first+end)/2, merchantDigits)), End: rest.End}
+	return half, end >= first+2*leastShare && (half.End == "" || half.Start < half.End)
 }
