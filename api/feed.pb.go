@@ -256,8 +256,11 @@ type Change struct {
 	Parts        []*PartChange `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	// An operator has restored or released lost keys of the range, or marked some as lost.
 	LostKeysChanged bool `protobuf:"varint,9,opt,name=lost_keys_changed,json=lostKeysChanged,proto3" json:"lost_keys_changed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// It is a part of a transaction that had committed by the feed's cursor, or by its first mark if
+	// it had none. The other parts may not come. Apply it to a copy of the keys, and never count it.
+	BeforeStart   bool `protobuf:"varint,10,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -349,6 +352,13 @@ func (x *Change) GetParts() []*PartChange {
 func (x *Change) GetLostKeysChanged() bool {
 	if x != nil {
 		return x.LostKeysChanged
+	}
+	return false
+}
+
+func (x *Change) GetBeforeStart() bool {
+	if x != nil {
+		return x.BeforeStart
 	}
 	return false
 }
@@ -948,7 +958,7 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\trevisions\x18\b \x01(\bR\trevisions\"n\n" +
 	"\fFeedResponse\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.leasekeeper.v1.ChangeR\achanges\x12,\n" +
-	"\x04mark\x18\x02 \x01(\v2\x18.leasekeeper.v1.FeedMarkR\x04mark\"\xee\x02\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.leasekeeper.v1.FeedMarkR\x04mark\"\x91\x03\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
@@ -959,7 +969,9 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\adeletes\x18\x06 \x03(\fR\adeletes\x12<\n" +
 	"\rdeleted_spans\x18\a \x03(\v2\x17.leasekeeper.v1.KeySpanR\fdeletedSpans\x120\n" +
 	"\x05parts\x18\b \x03(\v2\x1a.leasekeeper.v1.PartChangeR\x05parts\x12*\n" +
-	"\x11lost_keys_changed\x18\t \x01(\bR\x0flostKeysChanged\"J\n" +
+	"\x11lost_keys_changed\x18\t \x01(\bR\x0flostKeysChanged\x12!\n" +
+	"\fbefore_start\x18\n" +
+	" \x01(\bR\vbeforeStart\"J\n" +
 	"\n" +
 	"PartChange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +

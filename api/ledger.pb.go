@@ -1763,8 +1763,8 @@ type LedgerFeedRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only merchants whose keys start with this, such as "east/".
 	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	// The cursor of a mark. With none, the feed starts now, with a mark. A feed that resumes may
-	// repeat entries, which have the same merchant and seq as before.
+	// The cursor of a mark. With none, the feed starts now, with a mark. It has exactly the entries
+	// that commit after that mark, so it repeats any of those that came before the mark.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// If shards is above 1, merchants are divided among that many feeds, and this is the one
 	// with the given number, from 0.
@@ -1844,7 +1844,7 @@ func (x *LedgerFeedRequest) GetMaxLagMillis() uint32 {
 // An empty LedgerFeedResponse shows that the feed is catching up.
 type LedgerFeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each merchant's entries come in order, with no gap.
+	// Each merchant's entries come in order. No seq is skipped, unless its entry committed before the feed's start.
 	Entries []*PostedEntry `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// If set, it follows the entries.
 	Mark *LedgerMark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`

@@ -73,7 +73,8 @@ type Feeder interface {
 // The changes to each key group come in order, and one feed never repeats any. A feed that
 // resumes from a mark's cursor has every change whose Timestamp is above the mark's Time,
 // so it may repeat some. To count each change once, store those whose CommitTime is at most
-// a mark's Time together with its cursor, and ignore those that are not above the stored Time.
+// a mark's Time together with its cursor. Leave out any that has BeforeStart set: its transaction
+// had committed when the feed began, and it comes only to keep a copy of the keys right.
 //
 // It goes on through failures, splits and moves. While some of the keys have no leaseholder, the
 // other keys' changes keep coming and marks do not. The loop may take as long as it likes, so long as

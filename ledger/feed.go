@@ -28,13 +28,16 @@ type FeedEvent struct {
 	Damage *DamageError
 }
 
-// Feed yields every entry that is posted to the merchants whose keys start with prefix, such as
-// "east/", and a mark every few seconds. Each merchant's entries come in order, with no gap, and
-// archiving does not show. The entries that have committed by a mark have all the legs of a transfer or none.
+// Feed yields the entries of the merchants whose keys start with prefix, such as "east/", and a mark
+// every few seconds. It has exactly the entries that commit after its cursor, or after its first mark if
+// it has none. Those that have committed by any later mark have all the legs of a transfer or none.
+// Archiving does not show.
+//
+// Each merchant's entries come in the order of their numbers. Transfers that run at the same time can
+// commit in another order. So at a mark, add up the amounts and do not take the last entry's balance.
+// For the same reason a feed may skip a number just as it starts, but only that of an entry from before its start.
 //
 // It needs New to have been given a client.Feeder. Client.Feed explains cursors, shards and the errors.
-// Transfers can commit in another order than their entries' numbers, so at a mark add up
-// the amounts, and do not take the last entry's balance.
 func (l *Ledger) Feed(ctx context.Context, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
 	feeder, _ := l.kv.(client.Feeder)
 	return FeedFrom(ctx, feeder, prefix, opts)
@@ -51,8 +54,10 @@ func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts cli
 			if event.Change == nil && !yield(FeedEvent{Mark: event.Mark}, err) {
 				return
 			}
-			if event.Change.GetLostKeysChanged() {
-				continue // An operator has put back entries that were posted long ago.
+			// The other legs of a transfer from before the start may not come. And lost keys that an
+			// operator puts back were posted long ago.
+			if event.Change.GetBeforeStart() || event.Change.GetLostKeysChanged() {
+				continue
 			}
 			for _, kv := range event.Change.GetPuts() {
 				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && !yield(m.posted(kv, event.Change.CommitTime), nil) {

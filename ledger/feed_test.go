@@ -22,6 +22,7 @@ func TestAFeedHasOnlyNewEntries(t *testing.T) {
 			{Puts: put("east/{00000042}/id/x/{00000001}/e/000000000001", "1 2 digest", 1)},
 			{Puts: put("east/{00000042~id/x/{00000001}/e/000000000001", "1 2 3 looks like format 1", 1)},
 			{Puts: put("east/{00000042}/e/000000000002", entry, 1), LostKeysChanged: true},
+			{Puts: put("east/{00000042}/e/000000000003", entry, 1), BeforeStart: true},
 			{Puts: put("}/e/", "another program's", 1)},
 			{Puts: put("east/{00000042}/e/000000000008", "garbage", 1)},
 			{Puts: put("east/{00000042}/e/000000000007", entry, 2)},

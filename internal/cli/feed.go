@@ -145,6 +145,7 @@ type changeLine struct {
 	Deletes      []blob        `json:"deletes,omitempty"`
 	DeletedSpans []deletedSpan `json:"deleted_spans,omitempty"`
 	LostKeys     bool          `json:"lost_keys_changed,omitempty"`
+	BeforeStart  bool          `json:"before_start,omitempty"`
 }
 
 type changedKey struct {
@@ -159,7 +160,8 @@ type deletedSpan struct {
 }
 
 func newChangeLine(c *client.Change) changeLine {
-	l := changeLine{CommitTime: c.CommitTime, Revision: c.Revision, Transaction: hex.EncodeToString(c.TransactionId), LostKeys: c.LostKeysChanged}
+	l := changeLine{CommitTime: c.CommitTime, Revision: c.Revision, Transaction: hex.EncodeToString(c.TransactionId)}
+	l.LostKeys, l.BeforeStart = c.LostKeysChanged, c.BeforeStart
 	for _, kv := range c.Puts {
 		l.Puts = append(l.Puts, changedKey{kv.Key, kv.Value, kv.Version})
 	}

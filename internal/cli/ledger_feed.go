@@ -31,8 +31,9 @@ func newLedgerFeedCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "feed",
 		Short: "Print every entry as it is posted",
-		Long: `Print every entry as it is posted, in order for each account. The entries that have
-committed by a mark have all the legs of a transfer or none.` + feedHelp,
+		Long: `Print every entry as it is posted, in order for each account. With --json, the
+entries whose commit_time is at most a mark's "through" have all the legs of a
+transfer or none.` + feedHelp,
 		Example: `  leasekeeper ledger feed --json
   leasekeeper ledger feed --json --prefix east/ --shard 1/4 --cursor "$(cat cursor)"`,
 		Args: arguments(0, 0),

@@ -222,9 +222,14 @@ func newDecommissionCommand() *cobra.Command {
 needs it or its set-aside files, and its conflicts/ is empty.
 It is refused if too few nodes would be left. If the cluster could then not lose
 a region it says so first, and on a terminal asks whether to go on.
-'node recommission' calls it off.`,
+'node recommission' calls it off.
+
+A node's history of changes does not move with its replicas. If you replace all
+the nodes of some range within an hour, keep the last of them running until every
+feed and continuous backup has passed that time.`,
 		Example: "  leasekeeper node decommission --addr 127.0.0.1:7001 4",
-	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted")
+	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted.\n"+
+		"If other nodes have left in the last hour too, first let any feed that is behind catch up, since this one may have the only history of some changes")
 }
 
 func remainingReplicas(left *api.RemainingResponse) string {

@@ -32,7 +32,9 @@ type Tracker struct {
 	// is set, and the cursor's time is zero or the time that the first will have.
 	cursor   Cursor
 	starting bool
-	pieces   SpanMap[progress]
+	// start is the time of the request's cursor, or else of the first mark.
+	start  clock.Timestamp
+	pieces SpanMap[progress]
 	// sources are in the order of their nodes' IDs.
 	sources []*source
 	// clock is the highest reading of any node's logical clock, and lead is how far the last one was ahead.
@@ -94,7 +96,8 @@ func NewTracker(cluster string, req *api.FeedRequest) (*Tracker, error) {
 	if t.cursor.Cluster != TagOf(cluster) {
 		return nil, fmt.Errorf("%w, and not from %s: a restored cluster is a new one too, so start with no cursor and read the keys afresh", ErrOtherCluster, cluster)
 	}
-	t.pieces.Set(t.span, progress{after: t.cursor.Time})
+	t.start = t.cursor.Time
+	t.pieces.Set(t.span, progress{after: t.start})
 	return t, nil
 }
 
@@ -131,12 +134,15 @@ func (t *Tracker) Learn(page routes.Page) {
 	}
 }
 
-// Receive takes the next response of the call to a node. The caller must deliver its changes
-// before any later mark.
+// Receive takes the next response of the call to a node, and sets BeforeStart in its changes. The
+// caller must deliver those before any later mark.
 func (t *Tracker) Receive(node ranges.NodeID, resp *api.PullResponse) {
 	s := t.source(node)
 	s.answered, s.failed = resp.Request, false
 	for _, pulled := range resp.Changes {
+		if c := pulled.Change; c != nil {
+			c.BeforeStart = clock.Timestamp(c.CommitTime) <= t.start
+		}
 		for _, piece := range t.pieces.Within(keys.Span{Start: pulled.Start, End: pulled.End}) {
 			piece.State.advance(clock.Timestamp(pulled.Change.GetTimestamp()), 0)
 		}
@@ -248,7 +254,7 @@ func (t *Tracker) mark(closed clock.Timestamp, now clock.Mono) *api.FeedMark {
 		// missing both from a scan that follows the mark and from the feed.
 		return nil
 	case t.starting:
-		t.starting = false
+		t.starting, t.start = false, t.cursor.Time
 		t.subscribeAgain(t.cursor.Time, t.cursor.Time)
 	case closed <= t.cursor.Time || now < t.nextMark:
 		return nil

@@ -25,6 +25,8 @@ type Judge struct {
 
 	// first and last are nil until there has been a mark.
 	first, last *api.FeedMark
+	// start is the time of the mark from which the feed last began.
+	start int64
 	// copied has the keys as of the last mark. pending has the changes since, in the order of their delivery.
 	copied  map[string]*api.KeyValue
 	pending []*api.Change
@@ -70,6 +72,8 @@ func (j *Judge) Change(c *api.Change) error {
 		return errors.New("a change came before the first mark")
 	case c.Timestamp <= j.last.Time:
 		return fmt.Errorf("a change with the timestamp %d came after the mark at %d: %v", c.Timestamp, j.last.Time, c)
+	case c.BeforeStart != (c.CommitTime <= j.start):
+		return fmt.Errorf("a change is on the wrong side of the feed's start at %d: %v", j.start, c)
 	case c.CommitTime > c.Timestamp || c.TransactionId == nil && c.CommitTime != c.Timestamp:
 		return fmt.Errorf("a change's commit time does not fit its timestamp: %v", c)
 	}
@@ -100,7 +104,7 @@ func (j *Judge) Change(c *api.Change) error {
 // Mark returns an error if m should not have come now.
 func (j *Judge) Mark(m *api.FeedMark) error {
 	if j.Marks++; j.first == nil {
-		j.first, j.copied = m, map[string]*api.KeyValue{}
+		j.first, j.start, j.copied = m, m.Time, map[string]*api.KeyValue{}
 		j.owed, j.latest, j.commitTimes = map[write]bool{}, map[string]int64{}, map[string]int64{}
 	}
 	if m.Time <= j.last.GetTime() {
@@ -150,7 +154,7 @@ func (j *Judge) Resume() (cursor string) {
 			j.owed[w] = true
 		}
 	}
-	j.pending = nil
+	j.pending, j.start = nil, j.last.GetTime()
 	clear(j.latest)
 	return j.last.GetCursor()
 }
