@@ -70,3 +70,8 @@ after it wakes, so it sends nothing while its clock is stopped. Otherwise its fi
 A recorded pid can be reused, and a killed node that nobody reaps stays visible as a
 zombie. Each node holds an `fcntl` lock instead, and `F_GETLK` gives the holder's pid, or
 none.
+
+## What a delayed link adds
+
+A delayed link adds 1.1 to 1.6 ms to a round trip of 30 ms, and one with no delay adds
+nothing measurable (`go test -bench . ./internal/testkit/lab/hooks`, 32-core AMD EPYC, shared with other work).

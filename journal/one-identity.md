@@ -57,3 +57,17 @@ access would leave a window. Paths now resolve through the directory's descripto
 With `ulimit -n 256` and 600 idle connections to each of three nodes, 6117f8f lost its majority while it was sent 20 MB. Fixed shares of the limit were
 chosen over catching `EMFILE`, which reaches whichever call comes next, the log's included. Idle connections are closed oldest
 first, since a listener that blocks at its limit would lock out peers and probes.
+
+## The size of the models
+
+`go test -v ./internal/testkit/identity` visits these states. It then leaves out each of fourteen parts of the rules in turn, and prints the shortest history that goes wrong.
+
+| Model | States |
+|---|---|
+| One node of three is copied: 4 writes, 2 restarts | 129,628 |
+| The same with newcomers at its address: 2 writes | 20,533 |
+| Both nodes of two are copied, as staging: 4 writes, 1 restart | 100,680 |
+| Two nodes of three are copied, and all five directories run: 3 writes, 1 restart | 503,368 |
+| Two nodes of four are copied, and the originals commit an entry on any majority | 34,951 |
+| Four waiting nodes that name a balancer and one node: 3 calls of `init` | 5,825 |
+| The same, and 2 directories are emptied | 102,441 |

@@ -67,3 +67,42 @@ With 1,333 leases and 6,666 replicas on each node, the slowest write went from 7
 
 The node compresses, so the network carries less too. The workload's ledger went from 5.5 to 4.4 MB, and 500 MB of keys with random
 values to 438 MB. Real entries were not available to measure.
+
+## What 0.2 measured
+
+These are single runs on a 32-core AMD EPYC virtual machine that was busy with other work. Round trips between regions were
+30, 75 and 45 ms, and the command was on the same machine, so its own round trips added nothing to the hold.
+
+Five nodes with 6,666 ranges each have as many replicas and leases as one of 90 nodes with 120,000 ranges.
+
+```
+go test -tags faults ./test/faults -run NoRequestWaitsLong -v -pause-ranges 6666
+```
+
+| | Slowest read | Slowest write | Time for a backup |
+|---|---|---|---|
+| No backup | 10 ms | 79 ms | |
+| Five backups in a row | 14 ms | 92 ms | 3.1 to 3.6 s |
+| A command that dies during the hold | 8 ms | 286 ms | |
+
+The hold is two calls to each node, however many ranges there are. A holder then logs 1,000 marks a second. Collecting the marks
+of 120,000 ranges from 90 stand-in nodes takes the command 0.5 s and allocates 54 MB:
+`go test ./internal/ops/backup -run XXX -bench CollectingMarks -benchmem -cpu 2`.
+
+Nine nodes had 500 MB: 1,689,000 keys with random 256-byte values in 60 ranges, a tenth of it in one key group.
+
+```
+go test -tags faults ./test/faults -run InBulk -v -ranges 60 -backup-mb 500
+```
+
+The times for `backup` are of copying alone. Confirming reads each range once more, on another node and within its `--node-rate`.
+
+| Command | Time |
+|---|---|
+| `backup`, which wrote 438 MB | 3.9 s |
+| `backup --node-rate 100GB` | 2.7 s |
+| `restore --check` | 0.3 s, from the page cache |
+| `restore`, to five replicas | 13 s |
+
+One range comes from one node, and is then confirmed by another, so a large key group is backed up at half of `--node-rate`. It is restored 2 MiB or 4,096 keys at a time,
+with a commit for each. [The first release's figures](first-release-figures.md#large-inputs) include restores of a large group and of many small ranges.

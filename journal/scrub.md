@@ -41,3 +41,53 @@ which small ranges share, and it takes 2.5 s.
 The test of the scrub under load first required that no lease move, and failed in both of its runs, with one and two moves. No peer
 had fallen silent. A third run recorded the cause of its one move, which was the keeper's balancing within a region. The test now allows
 that cause and no other.
+
+## What each kind of damage costs
+
+| What is bad | What the node does | Replicas that are refilled |
+|---|---|---|
+| A value, in a sound block | Lists its key as lost | That one |
+| A block of keys, or a sector in one that cannot be read | Lists the block's keys as lost, and overwrites it with an empty block | Those between the neighbouring blocks: one to three as a rule, and more in a table of scattered recent writes |
+| A block of request IDs | The same | Those whose IDs it may have had |
+| Either, when a write in a log of 0.1 reads it | Stops before that write | That one |
+| A block of descriptors and progress, while the node runs | Saves them again from memory | None |
+| The same, found as it starts | Takes them from their spares, which are in another table | None |
+| Both those and their spares, found as it starts | Keeps those replicas' keys, logs and votes, and waits for snapshots | Those in both blocks, which cannot vote until then |
+| A filter | Overwrites it with one that excludes nothing | None |
+| An index | Reopens, and rewrites the table from its blocks | None |
+| A table's footer, properties or range deletions, or a table that is missing or cut short | Reopens, and replaces the table | All from its first key to its last |
+| Pebble's manifest, while the node runs | Has Pebble write a new one | None |
+| The same, found as it starts | Cannot open its state. It keeps the files, and joins as a new node | All |
+
+*Reopening* restarts the node within its process, under the same ID, so its leases fail over. A block too small to hold an
+empty one is also mended that way.
+
+`state/DAMAGE` lists the lost keys until they have been refilled, so they stay unreadable across a restart. **Never delete
+it.** `state/damaged/` keeps the original of every block and table that was replaced. Delete that once `status --check` succeeds.
+
+`state/FORGOTTEN` has a second copy of the record of which request IDs the node has forgotten. Either copy restores the other. If both
+are lost, all its replicas are refilled.
+
+If both copies of a range's descriptor are bad on all five replicas at a start, its keys stay on the disks, but only a backup brings the range back.
+
+## What the scrub cost in 0.2
+
+| On one core | Rate | At the daily pace for 427 GB |
+|---|---|---|
+| Verifying blocks, in the page cache | 1,160 to 1,350 MB/s | 0.005 core, and 5.9 MB/s from the disk |
+| A checksum of 200-byte records | 254 to 277 MB/s | 0.02 core, and 5.9 MB/s from the disk |
+
+The command is the worst case. This is five nodes of 220 MB each, under 1,000 ledger requests a second, in four runs:
+
+| | A node's cores | Balance p50 | Balance p99 | Post p50 | Post p99 |
+|---|---|---|---|---|---|
+| Without it | 0.23 to 0.35 | 1.6 to 1.7 ms | 5.9 to 7.9 ms | 41 to 44 ms | 62 to 70 ms |
+| With it, again and again, under 10 s each | 0.34 to 0.48 | 1.6 to 1.8 ms | 7.0 to 9.8 ms | 43 to 45 ms | 64 to 69 ms |
+
+Both were measured on a 32-core AMD EPYC that was busy with other work, and with all the data in the page cache. The pace for
+427 GB is tested on a simulated clock, and has not been run on a disk of that size.
+
+```
+go test ./internal/storage/state -run '^$' -bench Scrub
+go test -tags faults ./test/faults -run ScrubUnderLoad -v -rate 1000
+```

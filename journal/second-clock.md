@@ -102,3 +102,13 @@ simulation misses 1.8 s.
 The simulation misses the third because a holder stops at 500 ms and nobody campaigns before 750. It misses the fourth because names
 and Raft's messages share frames, so the holder is deposed anyway. Both rules will carry weight if silence becomes shorter than a
 promise, or heartbeats get their own connection. The [model](lease-model.md) shows both to be needed.
+
+## What a read cost in 0.2
+
+| Reads of one key | Median wait, one caller | The nodes' CPU for each, 32 callers |
+|---|---|---|
+| The Go client | 0.2 ms | 23 µs |
+| `Do` or etcd, at the holder's neighbour | 1.1 to 1.3 ms | 220 to 260 µs |
+| `Do` or etcd, at the holder | 0.9 to 1.1 ms | 180 to 200 µs |
+
+That is one run of `go test -tags faults ./test/faults -run OnlyReads -v` at 9dc0d0d, with six nodes on a busy 32-core machine.

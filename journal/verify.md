@@ -71,7 +71,7 @@ On a 32-core machine shared with other work, with 300 ranges. None of these runs
 
 The hour at cc008ff, of 306 rounds, broke one promise: a system range twice had no lease for over 3 s, at worst 5.2 s, when its holder
 lost power beside a node on a slow link. After a fix, 28 rounds of those faults took at most 2.1 s, and
-[the hour at 9097789](../docs/guarantees.md#longest-runs) broke none.
+the hour at 9097789 broke none.
 
 ## Faults that are more than a setting
 
@@ -121,3 +121,13 @@ In such rounds it now counts as a refusal, which must never take effect.
 - **A write to a killed node's socket ended the run.** Once a Go program asks for SIGPIPE, it gets it for sockets too. The
   demo had the same lines.
 - **The lab could not start a node straight after killing it.** The process's lock was free before its ports were.
+
+## The longest runs of 0.2
+
+| Run | Result |
+|---|---|
+| Simulation seeds 1 to 10,002 at 676bbfb: 106 hours of virtual time, 333,000 faults | All passed |
+| `verify --seed 17614954` at 676bbfb, for 55 minutes: 197 rounds, 3.7 million answers | No wrong answer. The longest times with no lease were 2.2 s for a system range and 2.7 s for a user range. Round 198 copied every node and took a backup, on a machine with 24 GB of disk. Nodes then found the disk nearly full, so writes were refused and the ledger's final reconciliation did not finish |
+| `verify --seed 993514659` at ea1d3b5, for 25 minutes: 98 rounds, 1.7 million answers | Every promise held |
+| [Power cuts](second-release-figures.md#on-separate-machines) to one, a region and all of 9 and 90 machines | 1.45 million acknowledged posts were all read back |
+| [A separately written client and checker](independent-check.md#every-family-again) at 676bbfb: 325 rounds and six floods | No stale read, second holder or lost write. After one flood, service took 13 s to be normal |

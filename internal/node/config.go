@@ -1,9 +1,3 @@
-// Package node is one running node: it opens the data directory, finds or forms
-// a cluster, and wires the store to its peers, clients and operators.
-//
-// A node answers gRPC and HTTP from its first moment, and never waits on its
-// disk to do so. Faults enter only through Config.FS, Config.Clock and
-// Config.WrapLink.
 package node
 
 import (

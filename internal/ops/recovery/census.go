@@ -1,10 +1,3 @@
-// Package recovery rebuilds ranges that have lost their majority for good, from the
-// newest copy of each that is left. It runs only when an operator asks.
-//
-// It keeps no state of its own and relies on no system range. Each step is decided from
-// what the nodes report of their disks, so a recovery that was interrupted is finished by
-// running it again. The caller must be sure that the nodes it names as lost are not running
-// where the others cannot reach them.
 package recovery
 
 import (

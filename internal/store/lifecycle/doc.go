@@ -1,3 +1,8 @@
 // Package lifecycle makes and removes a node's replicas: at a start, by a split or a snapshot, and
 // when a range has removed one or an operator has overridden its history.
+//
+// Keys and logs are deleted only on proof, which is a descriptor that their range has committed and
+// that no longer lists the replica. A tombstone then keeps a late snapshot from bringing the replica
+// back without its votes. Each half of a split decides for itself which nodes it has, so a node that
+// hears of only one half keeps the other's keys as a remnant, which is never served.
 package lifecycle

@@ -1,6 +1,6 @@
 // Package identity checks the rules that decide who a node is and which cluster it is
 // in, by visiting every state of two small models. Each rule can be left out, so that a
-// test can show it to be needed. docs/identity.md states the rules.
+// test can show it to be needed. Package node states the rules.
 //
 // Histories and high-water marks are judged by the product's own functions. Calls are atomic,
 // a mark is never lost, and there is no Raft: a write stands for a vote or an entry.

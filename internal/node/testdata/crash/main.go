@@ -1,7 +1,18 @@
 // Command crash wrote crashed-2.zip and stopped-2.zip: the directories of five nodes of
 // release 0.2 after SIGKILL or SIGTERM, and a record of what they had answered. It builds
 // only in a checkout of that release, so that the ledger's keys are that release's too.
-// docs/formats.md gives the commands.
+//
+// Store a cluster in this way for each release. The nodes listen on ports 32610 to 32627, which no test
+// uses. With -stop before the paths, they end with a clean stop.
+//
+//	git worktree add ../release COMMIT && cp -r internal/node/testdata/crash ../release/
+//	cd ../release && go build ./cmd/leasekeeper
+//	go run ./crash $PWD/leasekeeper $OLDPWD/internal/node/testdata/crashed-2.zip
+//
+// These store a smaller cluster and a backup of the present build:
+//
+//	go test ./internal/node -run Stored -store format-3.zip
+//	go test ./internal/ops/backup -run AStored -regenerate
 package main
 
 import (
