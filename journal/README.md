@@ -1,7 +1,8 @@
 # Journal
 
 Each file records one decision: the problem, the options with their numbers, and why one won. The figures are those of
-their day. [docs/](../docs) describes the present. [bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
+their day. [docs/](../docs) describes the present, and [standard-words](standard-words.md) translates the words that older entries use.
+[attempts/](attempts) has patches that were built and not adopted. [bugs/](bugs) has a file for each bug: who found it, how it showed, its cause, its fix and its test.
 
 ## Leases
 

@@ -1,6 +1,6 @@
 # Where a failover's second goes
 
-The loss of a hot node cost 1.4 s on 90 machines, and nothing said why. Each new holder now [times the steps](../docs/leases.md#where-a-failovers-time-goes).
+The loss of a hot node cost 1.4 s on 90 machines, and nothing said why. Each new holder now [times the steps](../docs/monitoring.md#finding-out-why-requests-are-slow).
 The first trace was of nine one-core nodes, at 45,000 requests a second with 15% of each core taken. These are milliseconds, for a killed node's range with about 1,000 requests a second.
 
 | | Detection | Turn | Election | Commit | Apply |

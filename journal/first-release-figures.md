@@ -5,7 +5,7 @@ ones, and [full-size](full-size.md) the runs on separate machines.
 
 Every answer in every run was checked, and none was wrong. A wait runs from a request's scheduled time to its final
 answer, retries included. Round trips are 30, 75 and 45 ms unless stated. Stores start empty, so ranges are small, except
-under [Full-size ranges](#full-size-ranges). [The ledger](../docs/ledger.md) describes the profiles `day` and `night`.
+under [Full-size ranges](#full-size-ranges). [The ledger](../docs/testing.md#the-workload) describes the profiles `day` and `night`.
 
 | Target | | Measured |
 |---|---|---|
@@ -183,7 +183,7 @@ for each range. [The journal](large-inputs.md) has what was fixed.
 
 ## Planned work
 
-From the [fault suite](../docs/lab.md), with nine processes, 12,000 ranges and 10,000 requests a second, on 32 cores. One run at 9097789.
+From the [fault suite](../docs/testing.md), with nine processes, 12,000 ranges and 10,000 requests a second, on 32 cores. One run at 9097789.
 
 | | Took | Worst wait |
 |---|---|---|
@@ -191,9 +191,9 @@ From the [fault suite](../docs/lab.md), with nine processes, 12,000 ranges and 1
 | Decommissioning three | 56 s | 190 ms |
 | Restarting all nine in turn | 135 s | 270 ms |
 
-These need spare CPU. On two cores they [miss 400 ms](../docs/lab.md#the-fault-suite).
+These need spare CPU. On two cores they [miss 400 ms](bugs/waits-without-spare-cpu.md).
 
-[Backup](../docs/backup.md) has its own timings.
+[Backup](one-instant.md#what-02-measured) has its own timings.
 
 ## Longest checks
 

@@ -8,7 +8,7 @@ failed 3% of their requests.
 
 ## Method
 
-Two scale models, which [the manual](../docs/storage.md#measuring-a-full-store) describes. Both run on a 32-core AMD EPYC virtual machine.
+Two scale models, which [the benchmarks' page](../test/bench/README.md#full-stores) describes. Both run on a 32-core AMD EPYC virtual machine.
 
 `BenchmarkFullStore` stores a million posts as a follower does, with a 4 MiB buffer and a 12 MiB cache, and times the last quarter.
 Its figures are single runs, side by side, while other work kept the machine overloaded. Bytes can be trusted, and times only to a fifth.

@@ -72,7 +72,7 @@ There is no search for a linearization. Each workload is built so that only one 
 | Writes while most disks are stalled, or 250 ms slow | None may be acknowledged sooner |
 | Hot keys: 6 to 126 writers overwrite, delete and range-delete six small keys, and repeat recent IDs | Each write also adds 1 to a counter, so the model can replay them in order. Every get and scan must match a state that was current |
 | The ledger: up to three posts race under one ID, some with other content or another floor, beside two archivers. Many give up early | The final entries must explain every receipt, conflict, decline and read. Their sum must be what the balance's key holds |
-| A third of those posts and archives come from a client written from `docs/ledger-format.md` | A step that the page leaves out shows as a double post |
+| A third of those posts and archives come from a client written from `docs/formats.md` | A step that the page leaves out shows as a double post |
 | Half of the other posts and reads go through the ledger service, and some posts through `PostAll` | The same entries must explain them, and each page of a statement |
 | The tycoon: posts of up to 24 KiB to one merchant, by clients that are closed every few seconds. Nobody calls `Archive` | The same, and at most 40 MiB may be left live |
 | Tickers: adds and reads every few milliseconds that never wait for one another, through the Go client and straight to the holder under attack | Each add's sum is new, and no read is below a sum already shown |
@@ -193,7 +193,7 @@ The rest ran from throwaway scripts on five to eleven nodes, under ledger traffi
 | `recover` never finished, or a node panicked, or it exited 0 without keys that the other survivor had and the plan did not list | Stop all five, flip four bits in the tables of each of two, and recover from those | Fixed, in four repeats. One of them dropped 78 keys, which its plan listed first |
 | A second recovery demands the nodes that the first one barred, and says that they may return | Recover, let the lost disks rejoin, and lose three nodes again | Open at 7823a98. Adding the old IDs to `--lost` works |
 | `scrub` stayed about 35 ranges short for 200 s, past `--max-wait`, in a whole cluster whose ranges kept splitting | Have a node rejoin under a new ID during it | Open at 2c70809, and seen once. A new `scrub` passed |
-| One flipped bit in the log of each of three nodes of five stops every range until `recover` is run | Flip them while those nodes are stopped | Open, and as `docs/recovery.md` says. Nothing was lost |
+| One flipped bit in the log of each of three nodes of five stops every range until `recover` is run | Flip them while those nodes are stopped | Open, and as documented. Nothing was lost |
 
 ### What the checker had wrong
 
@@ -296,7 +296,7 @@ after 2 of the 6 floods**, both with a crash in them:
 ### A dead node and a partial cut
 
 `bridge` kills one node, and cuts another off from two to four of the rest. Some voters still hear that holder, so
-[only expiry ends its leases](../docs/leases.md#replacing-a-holder), in up to 8 s. It gave the repeat's two longest gaps under load,
+only expiry ends its leases, in up to 8 s. It gave the repeat's two longest gaps under load,
 so it was then run alone at both commits, with `--faults bridge`. These rounds are not in the figures above.
 
 | Commit | Seeds and `--duration` | Rounds | User gaps over 6 s | Over 8 s | Worst: user, system |

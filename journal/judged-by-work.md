@@ -35,7 +35,7 @@ Three more were not built:
 
 A peer times its work *in transit*. Both measurements existed already. Each frame echoes the last one received. Each stream of requests asks for a
 sample of the node's clock, which the node takes before it queues the requests and sends with its next frame. Neither includes service, and both are round trips.
-The verdict takes the path of a throttled node's: peers say so in a flag, and the node gives its leases away for a time that doubles. [Leases](../docs/leases.md#clogged-links) has the details.
+The verdict takes the path of a throttled node's: peers say so in a flag, and the node gives its leases away for a time that doubles. [Package `health`](../internal/rules/health) has the details.
 
 The excuse for late frames is still there, but ends once the peer is found clogged. We had hoped to delete it. It exists for backlogs that are over in a
 second, and deleting it was slower on large packets and no help on the slow link. The count of lost packets stays too, since a loss of a tenth delays work by less than this rule's 400 ms.

@@ -7,7 +7,7 @@ for five seconds on empty directories, newcomers with a running node's `--advert
 staging. The causes were alike. A joining directory's word that it had an address, or had been some node, retired that node for good.
 And any peer's word that it had seen more of a node's log was believed, even from a copy.
 
-[Identity](../docs/identity.md) has the rules that replaced them. The options below were reasoned through, and not raced.
+[Package `node`](../internal/node/doc.go) has the rules that replaced them. The options below were reasoned through, and not raced.
 
 ## Succession
 

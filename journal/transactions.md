@@ -6,7 +6,7 @@ A transfer between two merchants was two posts, and a crash between them lost mo
 with three constraints: a range with no transaction pays nothing, one fee account takes part in 2,500 a second, and a dead driver blocks nobody for over a second.
 
 The protocol was settled beforehand, with an exhaustive model: two-phase commit with no coordinator's log, escrow for commuting parts, and fencing after a recovery.
-[docs/transactions.md](../docs/transactions.md) describes it. This entry has the choices that were made in building it. The options that lost were weighed and not built.
+[The manual](../docs/client.md#transactions) describes it. This entry has the choices that were made in building it. The options that lost were weighed and not built.
 
 ## Where a part's record lives
 

@@ -8,7 +8,7 @@ lost 9,021 leases, and had not recovered 10 s after the flood.
 
 ## The decision
 
-A caller keeps at a node what that node answered for it in the last 200 ms, plus its part of 512. [The manual](../docs/overload.md#windows) has the rules.
+A caller keeps at a node what that node answered for it in the last 200 ms, plus its part of 512. [The code](../internal/admission/window.go) has the rules.
 Measuring the window in time means that it needs no estimate of what a request costs, or of how fast the machine is.
 
 | Question | Choice | Why not the other |

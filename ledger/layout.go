@@ -12,7 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// What follows REGION/{NNNNNNNN in a merchant's keys. docs/ledger-format.md
+// What follows REGION/{NNNNNNNN in a merchant's keys. docs/formats.md
 // specifies their values, and the batches that write them.
 const (
 	// The live keys share one key group, so one batch can use them all.

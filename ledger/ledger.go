@@ -7,7 +7,7 @@
 // and content until it gets a receipt, ErrDeclined, ErrConflict or ErrClosed. Any other error
 // means that this call made no entry, and says nothing of an earlier call.
 //
-// Only this package, or a client that follows docs/ledger-format.md, may write a
+// Only this package, or a client that follows docs/formats.md, may write a
 // merchant's keys. Posts keep a merchant's key group small, by moving its history
 // to an archive in the background: see Ledger.Wait.
 package ledger

@@ -25,7 +25,7 @@ Now only changed records are taken in, which `TestACopyDoesNotReadBackTheAddress
 
 ## What is left
 
-The winner can give out a node ID that the loser used, until a node of the loser has returned. The stored record then stands, as docs/recovery.md says under "Limits".
+The winner can give out a node ID that the loser used, until a node of the loser has returned. The stored record then stands. [A later entry](forks-reuse-node-ids.md) deals with that.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-An archiver that was written from `docs/ledger-format.md` alone copied two IDs with one `put_many`, and then deleted both originals. The archive had a range boundary
+An archiver that was written from `docs/formats.md` alone copied two IDs with one `put_many`, and then deleted both originals. The archive had a range boundary
 between them, so only the first was copied. A repeat of the other post paid twice.
 
 ## Cause

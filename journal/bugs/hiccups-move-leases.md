@@ -3,7 +3,7 @@
 **Found by** a comparison with 6117f8f, which rode such hiccups out. **Still open.**
 
 **How it shows.** A busy node is cut off, or its disk stalls, for under half a second. Its peers replace it, and its leases come home a few seconds later.
-No answer is wrong. [Requests wait about as long](../../docs/performance.md#without-failures) as they did at 6117f8f.
+No answer is wrong. [Requests wait about as long](../second-release-figures.md#without-failures) as they did at 6117f8f.
 
 **Cause.** A busy node [times out after 250 ms](../short-promises.md), where 6117f8f allowed 750 ms. Until it ends, a hiccup of 500 ms cannot be told from a crash.
 

@@ -12,7 +12,7 @@ Only a request's own bytes were counted, and not those that it made every replic
 
 ## Fix
 
-It was fixed with the rest of admission, which `docs/overload.md` describes, before this report was read. A batch whose effects would not fit
+It was fixed with the rest of [admission](../admission.md), before this report was read. A batch whose effects would not fit
 one log entry is refused, and a write counts for what it logs. On five processes, the same requests then held another range's writes up for 1 s,
 and no system range lost its lease. A batch can keep only about 8 MiB of values.
 

@@ -12,7 +12,7 @@ The disk counted as stalled when reads had started and none had finished. A `Ran
 
 ## Fix
 
-It was fixed with the rest of admission, which `docs/overload.md` describes, before this report was read. Each slice of a request's work counts as
+It was fixed with the rest of [admission](../admission.md), before this report was read. Each slice of a request's work counts as
 progress. On five processes, that `Range` over 5,000,000 keys then took 2.5 s, and no lease moved.
 
 ## Test

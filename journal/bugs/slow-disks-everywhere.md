@@ -9,7 +9,7 @@ Four nodes of six gave 12 s. 6117f8f lost no lease.
 that followed needed up to four syncs, and were given 400 ms before a rival interrupted them. Where a few nodes were quick, the slow ones also
 sent them their leases after 10 s, and those moves timed out in the same way.
 
-**Fix.** A slow disk has a [pace](../../docs/leases.md#slow-disks), and a sync is overdue only beyond it. A node excuses a peer's stall for as long as it
+**Fix.** A slow disk has a *pace*, which is the longest that a sync has lately taken, and a sync is overdue only beyond it. A node excuses a peer's stall for as long as it
 waits for its own disk, which covers the first slow sync. Frames carry the pace, and a range with no quick majority gives its elections and moves
 four syncs more, and moves no lease for a slow disk. Only the giving of promises and the timing of campaigns changed, and safety rests on neither.
 

@@ -12,7 +12,7 @@ Each kept its whole result until its caller had read it, and nothing counted tha
 
 ## Fix
 
-It was fixed with the rest of admission, which `docs/overload.md` describes, before this report was read. A result counts while it is gathered and
+It was fixed with the rest of [admission](../admission.md), before this report was read. A result counts while it is gathered and
 until its stream ends. Of the 70 streams, 67 are now refused, and the node took 526 MB. The cost is that unread streams keep other large reads out.
 
 ## Test

@@ -28,7 +28,7 @@ const (
 	headFields
 )
 
-// clerk posts and archives for one merchant by docs/ledger-format.md alone, as a
+// clerk posts and archives for one merchant by docs/formats.md alone, as a
 // client in another language must. It races package ledger under the same IDs, so
 // a step that the page leaves out shows as a double post.
 type clerk struct {

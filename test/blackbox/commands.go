@@ -13,7 +13,7 @@ func (r *run) expect(code int, part string, args ...string) {
 	})
 }
 
-// probeCommands follows docs/commands.md.
+// probeCommands follows the commands' help and docs/operations.md.
 func (r *run) probeCommands() {
 	const g = "shop/{42}/"
 	r.expect(0, "", "init")

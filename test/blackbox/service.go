@@ -25,7 +25,7 @@ type desk interface {
 	Lookup(context.Context, ledger.Merchant, string) (ledger.Entry, error)
 }
 
-// service calls the ledger service of any node once, by docs/ledger-service.md.
+// service calls the ledger service of any node once, by docs/ledger.md.
 type service struct{ *run }
 
 var serviceErrors = map[string]struct {

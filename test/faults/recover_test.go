@@ -81,7 +81,7 @@ func (c estate) confirmRecovery(t *testing.T, args ...string) {
 // letFollowersHear outlasts the ticks on which the slowest followers get an entry.
 func (c estate) letFollowersHear(t *testing.T) { c.hold(t, time.Second) }
 
-// TestThreeWipedDisksOfFiveAreRecovered follows docs/recovery.md. One survivor has missed a
+// TestThreeWipedDisksOfFiveAreRecovered follows docs/backup.md. One survivor has missed a
 // split and the last writes, and the other has those writes only in its log.
 func TestThreeWipedDisksOfFiveAreRecovered(t *testing.T) {
 	t.Parallel()

@@ -47,7 +47,7 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	return nil
 }
 
-// stemOf returns what all the keys of an account start with, as docs/ledger-format.md gives it.
+// stemOf returns what all the keys of an account start with, as docs/formats.md gives it.
 func stemOf(region string, number uint64) string { return fmt.Sprintf("%s/{%08d", region, number) }
 
 // accountsIn appends every account that a message names at any depth, so that no new field can be overlooked.

@@ -123,7 +123,7 @@ func TestNoteSurvivesTheWireWithinItsLimits(t *testing.T) {
 	}
 }
 
-// This is the argument in docs/leases.md for one voter, with promises of any length, and
+// This is the argument in docs/architecture.md for one voter, with promises of any length, and
 // with promises and receipts that are delayed, repeated and reordered.
 func TestNoStreakFromBeforeAQuestionCountsOnceItsAnswerIsDue(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
