@@ -46,14 +46,17 @@ func (w *CatchUpWindow) echoed(sent clock.Mono, strain health.Strain) {
 // Pause follows a batch of entries. It holds the next one back only if the peer is busy.
 func (w *CatchUpWindow) Pause(now clock.Mono) { w.ResumesAt = now.Add(busyPause) }
 
-// TakesPings reports whether the peer may be sent pings that no request waits for.
+// TakesPings reports whether the peer may be sent pings that no request waits for. They always have the
+// largest window, since they add nothing to its backlog, and it campaigns if they are late.
 func (l *Link) TakesPings() bool {
-	return l.CatchUp.sent.flying+l.CatchUp.Reading < minCatchUpWindow+l.CatchUp.extra && l.Condition() != health.Silent && !l.Out.Congested()
+	return l.CatchUp.sent.flying < maxCatchUpWindow && l.Condition() != health.Silent && !l.Out.Congested()
 }
 
 // TakesOldEntries reports whether it may be sent entries that no request waits for.
 func (l *Link) TakesOldEntries(now clock.Mono) bool {
-	return l.TakesPings() && (l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= l.CatchUp.ResumesAt)
+	w := &l.CatchUp
+	return l.TakesPings() && w.sent.flying+w.Reading < minCatchUpWindow+w.extra &&
+		(l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= w.ResumesAt)
 }
 
 // AwaitsPings reports whether the node has just come back to most of its peers, and they say that it is behind.
