@@ -13,8 +13,10 @@ import (
 const (
 	// The window is how many bytes may be on their way to the follower's loop. A follower that is short of
 	// CPU echoes them later, and is thereby sent fewer. It doubles in each round trip, and starts again
-	// whenever the follower is busy. Ninety peers that all began with the largest would send 90 MiB at once.
+	// whenever the follower is busy. Ninety peers that all began with the largest would send 90 MiB at once,
+	// so each begins with its share of firstCatchUps.
 	minCatchUpWindow, maxCatchUpWindow = 32 << 10, 1 << 20
+	firstCatchUps                      = 2 << 20
 	// A follower that stays busy is still sent some entries in every busyPause, or it would never
 	// catch up on a cluster that is always busy.
 	busyPause = time.Second
@@ -38,7 +40,7 @@ func (w *CatchUpWindow) Sent(bytes int, now clock.Mono) { w.sent.add(now, bytes)
 
 // echoed follows the peer's echo of a frame, which says how hard it is pressed.
 func (w *CatchUpWindow) echoed(sent clock.Mono, strain health.Strain) {
-	if w.extra = min(w.extra+w.sent.land(sent), maxCatchUpWindow-minCatchUpWindow); strain >= health.Busy {
+	if w.extra = min(w.extra+w.sent.land(sent), maxCatchUpWindow); strain >= health.Busy {
 		w.extra = 0
 	}
 }
@@ -53,9 +55,11 @@ func (l *Link) TakesPings() bool {
 }
 
 // TakesOldEntries reports whether it may be sent entries that no request waits for.
-func (l *Link) TakesOldEntries(now clock.Mono) bool {
+// senders is about how many nodes may be doing so at once.
+func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 	w := &l.CatchUp
-	return l.TakesPings() && w.sent.flying+w.Reading < minCatchUpWindow+w.extra &&
+	window := min(max(firstCatchUps/max(senders, 1), minCatchUpWindow)+w.extra, maxCatchUpWindow)
+	return l.TakesPings() && w.sent.flying+w.Reading < window &&
 		(l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= w.ResumesAt)
 }
 

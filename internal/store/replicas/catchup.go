@@ -59,8 +59,8 @@ func (c *catchUps) debtTo(l *peer.Link) *debt {
 }
 
 // payable reports whether the peer would take the first in the queue.
-func (d *debt) payable(now clock.Mono) bool {
-	return len(d.queue) > 0 && (d.queue[0].ping && d.link.TakesPings() || d.link.TakesOldEntries(now))
+func (d *debt) payable(senders int, now clock.Mono) bool {
+	return len(d.queue) > 0 && (d.queue[0].ping && d.link.TakesPings() || d.link.TakesOldEntries(senders, now))
 }
 
 // lack is what one follower waits for. The LeaderState lists it until that has been sent.
@@ -219,7 +219,7 @@ func (s *Set) StartCatchUps() clock.Mono {
 	var paced catchUpBatch
 	for turns := len(c.debts); turns > 0 && paced.cost < batchCost; turns-- {
 		d, loads := c.debts[0], len(paced.loads)
-		for paced.cost < batchCost && d.payable(now) {
+		for paced.cost < batchCost && d.payable(len(s.Peers.Links), now) {
 			paced.add(d.queue.take(), now)
 		}
 		if len(paced.loads) > loads {
