@@ -23,6 +23,8 @@ const (
 	// firstTimeout is how long a request waits at a node that is working before
 	// it is also sent to another. It doubles each time.
 	firstTimeout = time.Second
+	// backlogTimeout takes its place at a node that is answering, and has a full window.
+	backlogTimeout = 4 * firstTimeout
 	// promptRetries go out with no pause: a redirect or a dead node needs no more.
 	promptRetries = 3
 	// longestBackOff is short, since the range may meanwhile pass to a node that has room.
@@ -148,7 +150,7 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 	switch {
 	case r.moved(a, now):
 		c.leave("no longer the holder")
-	case a.stage != held && a.waited(now) > c.timeout && !c.oneHop && r.copies.spend(copyCost, maxCopies):
+	case a.stage != held && a.overdue(now) && !c.oneHop && r.copies.spend(copyCost, maxCopies):
 		c.timeout *= 2
 		c.leave("no answer yet")
 	default:
@@ -156,6 +158,18 @@ func (r *Router) checkSlow(a *attempt, now clock.Mono) {
 		return
 	}
 	r.retry(c, now)
+}
+
+// overdue reports whether a has waited long enough for a copy to be sent through another node.
+//
+// A copy comes back to the same holder, and a write is then replicated twice. So a node that is
+// working through this client's backlog is given longer.
+func (a *attempt) overdue(now clock.Mono) bool {
+	timeout, dest := a.call.timeout, a.dest
+	if dest.windows.held > 0 && now.Sub(max(dest.served, dest.refusedAt)) < firstTimeout {
+		timeout = max(timeout, backlogTimeout)
+	}
+	return a.waited(now) > timeout
 }
 
 // moved reports whether a went to a holder that has since been replaced. An

@@ -160,10 +160,16 @@ func (w *window) dropSettled() {
 
 // next takes the held attempt whose turn it is, or returns nil.
 func (w *window) next(now clock.Mono) *attempt {
+	needed := tooLate
+	if len(w.late) > 0 {
+		// Some requests will fail in any case. Those that go should then have time to spare, since
+		// on a full node a write can take longer than tooLate.
+		needed = 2 * tooLate
+	}
 	for len(w.backlog) > 0 {
 		switch a := heap.Pop(&w.backlog).(*attempt); {
 		case a.stage != held:
-		case a.call.late(now):
+		case a.call.late(needed, now):
 			w.late = append(w.late, a)
 		default:
 			return a
@@ -182,12 +188,12 @@ func (w *window) next(now clock.Mono) *attempt {
 
 // late reports whether c has too little time left to be worth a turn that another could use.
 // A call with a short timeout is late only once half of it has passed.
-func (c *call) late(now clock.Mono) bool {
+func (c *call) late(needed time.Duration, now clock.Mono) bool {
 	left := c.deadline.Sub(now)
 	if deadline, set := c.ctx.Deadline(); set {
 		left = min(left, time.Until(deadline))
 	}
-	return left < min(tooLate, now.Sub(c.started))
+	return left < min(needed, now.Sub(c.started))
 }
 
 // release sends as many of dest's held attempts as have room.

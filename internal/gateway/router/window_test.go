@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
@@ -215,6 +216,45 @@ func TestDistanceWidensAWindowByUpToItsEarnedPart(t *testing.T) {
 		}
 		if ws.own.flying != want {
 			t.Errorf("at a round trip of %v the window is %d, want %d", roundTrip, ws.own.flying, want)
+		}
+	}
+}
+
+func TestOnceRequestsAreBeingPassedOverThoseThatGoHaveTimeToSpare(t *testing.T) {
+	withScriptedNode(t, func(n *scriptedNode) {
+		const wait = 3 * tooLate
+		n.read("a", "b")
+		sent := n.expect("at first", "a", "b")
+		n.start(wait+tooLate/2, readOf("late"))
+		n.start(time.Minute, readOf("c"))
+		n.start(wait+3*tooLate/2, readOf("nearly late"))
+		n.read("d")
+		time.Sleep(firstTimeout / 2)
+		n.router.mu.Lock()
+		n.router.copies.spent = 2 * maxCopies // A copy would take a turn.
+		n.router.mu.Unlock()
+		time.Sleep(wait - firstTimeout/2)
+		n.answer(nil, sent[0])
+		n.expect("after one answer", "c", "d")
+	})
+}
+
+func TestACopyWaitsLongerWhileItsNodeWorksThroughABacklog(t *testing.T) {
+	const now = clock.Mono(time.Hour)
+	for name, test := range map[string]struct {
+		held             int
+		unserved, waited time.Duration
+		want             bool
+	}{
+		"no backlog":                  {0, 0, 2 * firstTimeout, true},
+		"a backlog that moves":        {1, 0, backlogTimeout, false},
+		"a backlog that does not":     {1, firstTimeout, 2 * firstTimeout, true},
+		"a request that is left over": {1, 0, backlogTimeout + 1, true},
+	} {
+		dest := &destination{windows: windows{held: test.held}, liveness: liveness{served: now.Add(-test.unserved)}}
+		a := attempt{call: &call{timeout: firstTimeout}, dest: dest, at: now.Add(-test.waited)}
+		if a.overdue(now) != test.want {
+			t.Errorf("with %s, overdue is %t", name, !test.want)
 		}
 	}
 }
