@@ -15,6 +15,7 @@ func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
 	switch {
 	case len(frame) == 0 || from == s.loop.Node:
 	case frame[0] == peer.TimeRequestFrame || frame[0] == peer.TimeReplyFrame:
+		s.loop.Driver.Hurry()
 		s.Server.DeliverTime(from, frame[0], frame[1:])
 	default:
 		s.Peers.Deliver(from, frame)

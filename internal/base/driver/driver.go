@@ -28,7 +28,9 @@ import (
 
 const (
 	// tick is the time from one pass to the next while the driver lets work gather.
-	tick = 250 * time.Microsecond
+	tick = 500 * time.Microsecond
+	// shortTick replaces it while reads wait for a peer's clock, since each of those waits for passes on both nodes.
+	shortTick = 250 * time.Microsecond
 	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.
 	stepBudget = time.Millisecond
 )
@@ -61,6 +63,8 @@ type Driver struct {
 	sources    sources
 	counts     struct{ passes, reliefs, handedBack atomic.Uint64 }
 
+	// hurried counts the calls to Hurry since the last review.
+	hurried atomic.Int64
 	// inRequests means that some driver, present or former, is running requests.
 	inRequests atomic.Bool
 

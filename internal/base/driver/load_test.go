@@ -101,3 +101,18 @@ func TestASourceIsCalledAtTheTimeThatItLastAskedFor(t *testing.T) {
 		t.Errorf("%d sources were called, and the next is due in %v", len(called), a.due().Sub(now))
 	}
 }
+
+func TestAPassMovesToTheEndOfTheRound(t *testing.T) {
+	const began, every = clock.Mono(time.Hour), time.Millisecond
+	for name, c := range map[string]struct{ roundEnds, want clock.Mono }{
+		"no round":                   {0, began.Add(every)},
+		"a round that is overdue":    {began - 1, began.Add(every)},
+		"one that ends before it":    {began.Add(every / 2), began.Add(every / 2)},
+		"one that ends just after":   {began.Add(every + every/4), began.Add(every + every/4)},
+		"one that ends a pass later": {began.Add(2 * every), began.Add(every)},
+	} {
+		if got := nextPass(began, c.roundEnds, every); got != c.want {
+			t.Errorf("%s: the next pass is after %v, want %v", name, got.Sub(began), c.want.Sub(began))
+		}
+	}
+}

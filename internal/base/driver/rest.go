@@ -24,7 +24,7 @@ func (d *Driver) rest() {
 	case d.peers.behind() || d.clients.behind() || d.answers.behind():
 	case d.rhythm.gathers:
 		d.setAlarm()
-		next = max(now, d.began.Add(tick))
+		next = max(now, nextPass(d.began, d.rounds.ends.load(), d.rhythm.tick()))
 		d.sleep(next.Sub(now))
 	default:
 		if next = max(now, d.due(now)); next > now {
@@ -32,6 +32,15 @@ func (d *Driver) rest() {
 		}
 	}
 	d.overslept = max(clock.Monotonic().Sub(next), 0)
+}
+
+// nextPass returns when to follow a pass that began at the given time, while work gathers. The pass that is nearest
+// to the end of the loop's round moves there, since writes wait for that. roundEnds is zero between two rounds.
+func nextPass(began, roundEnds clock.Mono, every time.Duration) clock.Mono {
+	if began.Add(roundSlack) < roundEnds && roundEnds < began.Add(every+every/2) {
+		return roundEnds
+	}
+	return began.Add(every)
 }
 
 // sleep lets no socket wake a thread meanwhile.

@@ -27,6 +27,8 @@ const (
 	turners = 2
 	// Long turns come in runs, as in a failover. After one the driver takes none for so many times its length.
 	longTurnPause = 4
+	// roundSlack is how early a round may end, to save a pass.
+	roundSlack = 200 * time.Microsecond
 )
 
 // rounds decides when the loop is turned. A round begins with a turn, and the next does not begin
@@ -132,7 +134,7 @@ func (r *rounds) advance(now clock.Mono, slack, overslept time.Duration) (turnIs
 func (d *Driver) startTurn() (drives bool) {
 	r, slack := &d.rounds, time.Duration(0)
 	if d.rhythm.gathers {
-		slack = tick / 2 // A round ends in the pass that is nearest to its end.
+		slack = roundSlack
 	}
 	switch {
 	case r.due() > d.began.Add(slack) || r.taken.Swap(true):
