@@ -27,8 +27,9 @@ A continuous backup is restored as it was --at a time, or else at its last momen
 If it does not have that time, the last one before it is taken. --check prints the
 times that it has. The log since the base is sorted on this machine, under TMPDIR.
 
-To share the work among N machines, give each its own --shard. Each checks and
-loads only its share, and the last to finish opens the cluster.
+To share the work among N machines, give each its own --shard. Each then checks and
+loads only its share, and the last to finish opens the cluster. To find any damage
+before the cluster is created, run them all with --check first.
 
 ` + locationHelp,
 		Example: `  leasekeeper restore --addr 127.0.0.1:7001 /backups/monday
@@ -68,13 +69,15 @@ loads only its share, and the last to finish opens the cluster.
 		} else if err == nil && at.given {
 			err = checkInstant(cmd, source.Manifest, at)
 		}
-		if err != nil {
+		if err != nil && opts.Shard.Count > 1 && !*check {
+			return fmt.Errorf("%w\nThis shard changed nothing. Others may have created the cluster, which stays closed until this one has succeeded", err)
+		} else if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
 		defer source.Close()
 		printCaveats(cmd, source.Manifest)
 		if *check {
-			result := newBackupResult(source.Manifest, source.Cluster, began)
+			result := newRestoreResult(source, source.Cluster, began)
 			return printResult(cmd, result, func(w io.Writer) {
 				switch {
 				case opts.Shard.Count > 1:
@@ -115,7 +118,7 @@ loads only its share, and the last to finish opens the cluster.
 		if err != nil {
 			return err
 		}
-		result := newBackupResult(source.Manifest, outcome.Cluster, began)
+		result := newRestoreResult(source, outcome.Cluster, began)
 		result.Repeated, result.UnfinishedShards = outcome.Repeated, outcome.Unfinished
 		return printResult(cmd, result, func(w io.Writer) {
 			switch {
@@ -132,4 +135,10 @@ loads only its share, and the last to finish opens the cluster.
 		})
 	}
 	return cmd
+}
+
+func newRestoreResult(source *backup.Verified, cluster string, began time.Time) backupResult {
+	result := newBackupResult(source.Manifest, cluster, began)
+	result.Keys, result.Bytes = source.Size()
+	return result
 }

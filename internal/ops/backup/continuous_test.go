@@ -105,6 +105,7 @@ func TestARestoreToJustBeforeABadDeploy(t *testing.T) {
 	fresh.expect(2, "RFC 3339", "restore", dir, "--at=yesterday")
 	fresh.expect(1, "nothing as early", "restore", dir, "--at=2020-01-01T00:00:00Z")
 	fresh.expect(1, "not continuous", "restore", stored, "--at=2020-01-01T00:00:00Z")
+	fresh.expect(0, fmt.Sprintf(" %d keys", len(want)), "restore", "--check", dir, at)
 	fresh.expect(0, "opens once", "restore", dir, at, "--shard=1/2")
 	fresh.expect(1, "holds part of backup", "restore", dir, "--shard=0/2")
 	fresh.expect(0, "restored", "restore", dir, at, "--shard=0/2")

@@ -25,7 +25,7 @@ var errPinsLost = errors.New("no node can send its pinned copy")
 
 // copyAll returns a piece for each of the instant's marks, once they are all durable.
 func (in *instant) copyAll(ctx context.Context, set *fileSet, meter meter) (_ []Piece, err error) {
-	files := make([]*dataFile, in.opts.parallel(len(in.sources)))
+	files := make([]*dataFile, min(in.opts.parallel(len(in.sources)), len(in.marks)))
 	for worker := range files {
 		if files[worker], err = set.create(); err != nil {
 			return nil, err

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -16,6 +18,13 @@ import (
 const fileBytes = 1 << 30
 
 func dataName(file int) string { return fmt.Sprintf("data-%02d", file) }
+
+// wrote reports whether name is that of one of the shard's data files.
+func (s Shard) wrote(name string) bool {
+	var file int
+	_, err := fmt.Sscanf(name, "data-%d", &file)
+	return err == nil && file%s.count() == s.Index
+}
 
 // fileSet has the data files that one command has made.
 type fileSet struct {
@@ -95,4 +104,25 @@ func checkEmpty(ctx context.Context, store objects.Store, allowed ...string) err
 		}
 	}
 	return err
+}
+
+// claimName exists while a backup is being made.
+const claimName = "in-progress"
+
+// claim lets one of two commands that found a place empty go on. In a bucket their data files appear
+// only at the end, when each would take some of the names, and both would fail.
+func claim(ctx context.Context, store objects.Store, opts Options) (release func(), _ error) {
+	err := store.Put(ctx, claimName, nil)
+	if errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("another command is making a backup in %s: choose a new or empty directory", store.Path(""))
+	}
+	release = func() {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), opts.Timeout)
+		defer cancel()
+		_ = store.Remove(ctx, claimName) // Only the manifest says whether there is a backup.
+	}
+	if err != nil {
+		release()
+	}
+	return release, err
 }

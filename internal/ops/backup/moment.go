@@ -33,7 +33,10 @@ func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress)
 		if r.damage != nil {
 			return r.damage
 		}
-		v, err := s.verifyBase(ctx, r.base, opts, progress)
+		v, err := s.openBase(ctx, r.base, opts.Shard)
+		if err == nil {
+			err = v.checkPieces(ctx, opts, progress)
+		}
 		if err != nil {
 			return err
 		}
@@ -83,7 +86,7 @@ func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progr
 			return nil, err
 		}
 	}
-	v, err := s.verifyBase(ctx, r.base, opts, progress)
+	v, err := s.openBase(ctx, r.base, opts.Shard)
 	if err != nil {
 		return nil, err
 	}
@@ -97,17 +100,19 @@ func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progr
 	err = s.eachSegment(ctx, v, r.base.Anchors, ends, opts, progress, func(ctx context.Context, h *backuplog.Header, span keys.Span) error {
 		return s.gather(ctx, v, h, span, cut, progress)
 	})
+	if err == nil {
+		err = v.checkPieces(ctx, opts, progress)
+	}
 	if err != nil {
 		return nil, errors.Join(err, v.Close())
 	}
 	return v, nil
 }
 
-// verifyBase also gives it the latest revoked certificates. Going back in time must not let one in again.
-func (s *survey) verifyBase(ctx context.Context, b base, opts Options, progress *Progress) (*Verified, error) {
-	progress.InLog.Store(false)
+// openBase also gives it the latest revoked certificates. Going back in time must not let one in again.
+func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, error) {
 	folder := s.store.Folder(baseName(b.Number))
-	v, err := verify(ctx, folder, opts, progress)
+	v, err := openShare(ctx, folder, shard)
 	switch {
 	case err != nil:
 		return nil, err
@@ -126,6 +131,9 @@ func (s *survey) verifyBase(ctx context.Context, b base, opts Options, progress 
 // It goes by the timestamps of log entries, and not by when transactions committed. Each range is then
 // as it once was, with the records of its open transactions, and the new cluster finishes those.
 func (s *survey) gather(ctx context.Context, v *Verified, h *backuplog.Header, span keys.Span, cut clock.Timestamp, progress *Progress) error {
+	for _, b := range h.Blocks {
+		v.logBytes.Add(b.Bytes)
+	}
 	adder, size := v.changes.NewAdder(), 0
 	err := h.Read(ctx, s.log(h.Shard), span, func(r backuplog.Record) error {
 		size += len(r.Key) + len(r.Data)

@@ -137,7 +137,7 @@ func (r restorer) load(ctx context.Context, v *Verified, i int, nodes func(int) 
 		return err
 	}
 	var parts [][]byte
-	err = v.read(ctx, i, r.meter, func(kv *api.KeyValue) error {
+	err = v.read(ctx, i, v.seals[i].match, r.meter, func(kv *api.KeyValue) error {
 		if len(kv.Key) == 0 {
 			parts = append(parts, slices.Clone(kv.Value))
 			return nil

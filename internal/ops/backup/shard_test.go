@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"pgregory.net/rapid"
@@ -65,4 +67,21 @@ func TestWhenAnotherShardIsGivenUp(t *testing.T) {
 			t.Errorf("when %s: got %v", name, err)
 		}
 	}
+}
+
+func TestShardZeroClearsUpAfterOneThatWasKilled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, store, opts := t.Context(), storeAt(t, t.TempDir()), patient
+		opts.Shard = Shard{0, 2}
+		team, err := joinTeam(ctx, store, opts)
+		if err := errors.Join(err, store.Folder(teamFolder).Put(ctx, memberName(Shard{1, 2}), nil), store.Put(ctx, dataName(3), nil)); err != nil {
+			t.Fatal(err)
+		}
+		<-team.ctx.Done()
+		team.claimed = true
+		team.leave(ctx, context.Cause(team.ctx))
+		if err := checkEmpty(ctx, store); err != nil {
+			t.Error(err)
+		}
+	})
 }

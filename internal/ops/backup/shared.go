@@ -73,6 +73,12 @@ func (c *coordinator) leadTeam(ctx context.Context, t *team, files *fileSet) (*M
 		}
 	}
 	c.progress.Waiting.Store(nil)
+	release, err := claim(ctx, files.store, c.opts)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	t.claimed = true
 	m, err := c.newManifest(ctx)
 	if err != nil {
 		return nil, err

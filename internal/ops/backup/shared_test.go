@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -69,6 +70,13 @@ func TestMachinesShareABackupAndItsRestore(t *testing.T) {
 	}
 
 	fresh := startNodes(t, "east", "")
+	for _, name := range []string{"data-00", "data-01", "data-02"} {
+		path := filepath.Join(dir, name)
+		check(t, os.Rename(path, path+".moved"))
+		fresh.expect(1, name+" is missing", "restore", dir, "--shard=0/4")
+		check(t, os.Rename(path+".moved", path))
+	}
+	fresh.expect(1, "waiting for 'leasekeeper init'", "status")
 	// Five shards have only four ranges between them.
 	fresh.together("0/5 1/5 2/5 4/5", "opens once", "restore", dir)
 	fresh.expect(0, "finished too: [3]", "restore", dir, "--shard=1/5")
@@ -114,6 +122,19 @@ func TestABackupInAFailingBucket(t *testing.T) {
 	server.Inject(nil)
 	old.expect(0, "is whole", "restore", "--check", monday)
 	old.together("0/2 1/2", "11 keys", "backup", tuesday)
+
+	// Of two commands that both find a place empty, one succeeds.
+	codes := make(chan int)
+	for range 2 {
+		go func() {
+			code, _ := command(t.Context(), "", old.flags("backup", s3test.URL+"/contested")...)
+			codes <- code
+		}()
+	}
+	if first, second := <-codes, <-codes; first+second != 1 {
+		t.Errorf("two rivals exited %d and %d", first, second)
+	}
+	old.expect(0, "is whole", "restore", "--check", s3test.URL+"/contested")
 
 	// A backup of 0.2 can be copied into a bucket with any tool.
 	for _, file := range must(os.ReadDir(storedSecond))(t) {

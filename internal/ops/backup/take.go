@@ -56,6 +56,11 @@ func (c *coordinator) takeAlone(ctx context.Context, files *fileSet) (*Manifest,
 	if err := checkEmpty(ctx, files.store); err != nil {
 		return nil, err
 	}
+	release, err := claim(ctx, files.store, c.opts)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	m, err := c.newManifest(ctx)
 	if err != nil {
 		return nil, err

@@ -25,6 +25,8 @@ const (
 	lookEvery = 250 * time.Millisecond
 	// heartbeatEvery is how often it shows that it is still running.
 	heartbeatEvery = 2 * time.Second
+	// deadAfter is the least silence for which a shard is taken to have been killed.
+	deadAfter = 5 * heartbeatEvery
 )
 
 func memberName(s Shard) string        { return fmt.Sprintf(memberFormat, s.Index, s.Count) }
@@ -44,13 +46,17 @@ type team struct {
 	running sync.WaitGroup
 	// listed has the names in the folder's last listing.
 	listed atomic.Pointer[[]string]
+	// others are the shards that this one depends on. They belong to watch while that runs.
+	others []*teammate
+	// claimed means that this is shard 0, and that any data files in the store are the team's.
+	claimed bool
 }
 
 // joinTeam claims the shard. The caller must call leave.
 func joinTeam(ctx context.Context, store objects.Store, opts Options) (*team, error) {
 	t := &team{store: store, folder: store.Folder(teamFolder), shard: opts.Shard, opts: opts}
 	if err := t.folder.Put(ctx, memberName(t.shard), nil); errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("%s already has a shard %v: give each command its own --shard, and a new or empty directory", store.Path(""), t.shard)
+		return nil, fmt.Errorf("%s already has a shard %v, which is running or was killed: give each command its own --shard, and a new or empty directory", store.Path(""), t.shard)
 	} else if err != nil {
 		return nil, err
 	}
@@ -74,11 +80,9 @@ func (t *team) sendHeartbeats() error {
 
 func (t *team) watch() error {
 	// Shard 0 depends on all the others, and they depend only on it.
-	others := []*teammate{{Shard: Shard{0, t.shard.Count}, heardAt: time.Now()}}
-	if t.shard.Index == 0 {
-		others = nil
-		for index := 1; index < t.shard.Count; index++ {
-			others = append(others, &teammate{Shard: Shard{index, t.shard.Count}, heardAt: time.Now()})
+	for index := range t.shard.Count {
+		if (index == 0) != (t.shard.Index == 0) {
+			t.others = append(t.others, &teammate{Shard: Shard{index, t.shard.Count}, heardAt: time.Now()})
 		}
 	}
 	for pause := time.Duration(0); system.Pause(t.ctx, pause); pause = lookEvery {
@@ -92,8 +96,8 @@ func (t *team) watch() error {
 				return fmt.Errorf("this is shard %v, and another command is shard %v: give them all the same number of shards", t.shard, other)
 			}
 		}
-		for _, other := range others {
-			if err := other.judge(names, time.Now(), max(t.opts.Patience, 5*heartbeatEvery)); err != nil {
+		for _, other := range t.others {
+			if err := other.judge(names, time.Now(), max(t.opts.Patience, deadAfter)); err != nil {
 				return fmt.Errorf("shard %v: %w", other.Shard, err)
 			}
 		}
@@ -168,12 +172,20 @@ func (t *team) leave(ctx context.Context, outcome error) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), t.opts.Timeout)
 	defer cancel()
-	names, _ := listNames(ctx, t.folder)
-	for _, name := range names {
-		if strings.HasPrefix(name, heartbeatPrefix(t.shard.Index)) || name == reportName(t.shard.Index) || name == planName && t.shard.Index == 0 {
-			_ = t.folder.Remove(ctx, name)
+	for _, other := range t.others {
+		// Once shard 0 has failed there will be no manifest, so it can clear up after any shard that was killed.
+		if t.shard.Index == 0 && outcome != nil && other.joined && time.Since(other.heardAt) > deadAfter {
+			_ = removeEach(ctx, t.store, func(name string) bool { return t.claimed && other.wrote(name) })
+			t.removeMember(ctx, other.Shard)
 		}
 	}
-	_ = t.folder.Remove(ctx, memberName(t.shard))
+	t.removeMember(ctx, t.shard)
 	_ = t.store.Remove(ctx, teamFolder+"/")
+}
+
+func (t *team) removeMember(ctx context.Context, s Shard) {
+	_ = removeEach(ctx, t.folder, func(name string) bool {
+		return strings.HasPrefix(name, heartbeatPrefix(s.Index)) || name == reportName(s.Index) || name == planName && s.Index == 0
+	})
+	_ = t.folder.Remove(ctx, memberName(s))
 }

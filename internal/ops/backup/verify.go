@@ -9,6 +9,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -28,6 +29,16 @@ type Verified struct {
 	seals []seal
 	// changes is nil, or has what a continuous backup's log does to each of those pieces.
 	changes *backuplog.Overlay
+	// counted is how many keys the share restores, and logBytes is the size of the log that changes came from.
+	counted, logBytes atomic.Int64
+}
+
+// Size is as in Manifest, but includes any log. A shard then knows only its own share's keys.
+func (v *Verified) Size() (count, stored int64) {
+	if count, stored = v.Manifest.Size(); v.changes != nil {
+		count = v.counted.Load()
+	}
+	return count, stored + v.logBytes.Load()
 }
 
 // Close removes any temporary files.
@@ -39,9 +50,9 @@ func (v *Verified) Close() error {
 }
 
 // read shows visit the keys that are to be restored in the range of the share's numbered piece.
-func (v *Verified) read(ctx context.Context, i int, meter meter, visit backuplog.Visitor) error {
+func (v *Verified) read(ctx context.Context, i int, inspect inspector, meter meter, visit backuplog.Visitor) error {
 	copied := func(visit backuplog.Visitor) error {
-		return v.share[i].read(ctx, v.store, v.seals[i].match, meter, visit)
+		return v.share[i].read(ctx, v.store, inspect, meter, visit)
 	}
 	if v.changes == nil {
 		return copied(visit)
@@ -73,23 +84,54 @@ func unusable(ctx context.Context, err error) error {
 }
 
 func verify(ctx context.Context, store objects.Store, opts Options, progress *Progress) (*Verified, error) {
+	v, err := openShare(ctx, store, opts.Shard)
+	if err == nil {
+		err = v.checkPieces(ctx, opts, progress)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return v, nil
+}
+
+// openShare makes the checks that need no piece to be read. The caller must go on to checkPieces.
+func openShare(ctx context.Context, store objects.Store, shard Shard) (*Verified, error) {
 	m, err := loadManifest(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	layout := m.Layout()
-	if err := cmp.Or(layout.Check(), admin.CheckInit(layout.Proto())); err != nil {
-		return nil, err
+	if err = cmp.Or(layout.Check(), admin.CheckInit(layout.Proto())); err == nil && shard.count() > 1 {
+		err = m.checkFilesExist(ctx, store)
 	}
-	share := opts.Shard.share(m.Pieces)
-	v, unpaced := &Verified{Manifest: m, store: store, shard: opts.Shard, share: share, seals: make([]seal, len(share))}, newMeter(0, progress)
-	err = spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(share), progress, func(ctx context.Context, _, i int) error {
-		return share[i].read(ctx, store, v.seals[i].record, unpaced, func(*api.KeyValue) error { return nil })
+	share := shard.share(m.Pieces)
+	return &Verified{Manifest: m, store: store, shard: shard, share: share, seals: make([]seal, len(share))}, err
+}
+
+// checkFilesExist keeps a shard from creating a cluster that another shard plainly cannot fill.
+func (m *Manifest) checkFilesExist(ctx context.Context, store objects.Store) error {
+	names, err := listNames(ctx, store)
+	for _, p := range m.Pieces {
+		if _, found := slices.BinarySearch(names, dataName(p.File)); err == nil && !found {
+			return fmt.Errorf("%s is missing", store.Path(dataName(p.File)))
+		}
+	}
+	return err
+}
+
+func (v *Verified) checkPieces(ctx context.Context, opts Options, progress *Progress) error {
+	progress.InLog.Store(false)
+	unpaced := newMeter(0, progress)
+	return spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(v.share), progress, func(ctx context.Context, _, i int) error {
+		var count int64
+		defer func() { v.counted.Add(count) }()
+		return v.read(ctx, i, v.seals[i].record, unpaced, func(kv *api.KeyValue) error {
+			if len(kv.Key) > 0 {
+				count++
+			}
+			return nil
+		})
 	})
-	if err != nil {
-		return nil, err
-	}
-	return v, nil
 }
 
 // span returns the keys of a share that has any pieces. The spans of all the shards cover every key
