@@ -52,7 +52,7 @@ The last has enough ranges to hide the round trips either way, and pays in memor
 
 ## What was measured
 
-The present figures are in `docs/backup.md`. These are from the first version.
+[A later entry](one-instant.md#what-02-measured) has the figures of 0.2. These are from the first version.
 
 The first memory figures came from the child's `ru_maxrss`, and gave 170 MB for both checking and restoring. That was the test
 process's own peak, which a child inherits. The figures kept are `VmHWM`, sampled from outside.
