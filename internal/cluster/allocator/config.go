@@ -1,11 +1,3 @@
-// Package allocator splits the ranges whose lease is held on this node, and moves
-// their replicas to where they belong. It also clears away local replicas that
-// were removed while the node was not listening, and frees removed replicas' space.
-//
-// There is no master, and nothing is saved. Each decision is a pure function of a
-// range's report and the cluster's View, so a new holder takes over a move at
-// whatever step it finds. The store checks every step again as it applies it: a
-// wrong decision here costs time or space, never a right answer.
 package allocator
 
 import (
