@@ -88,7 +88,7 @@ func (s *Set) crowded() bool {
 }
 
 // Trip ignores small lags, so that all of a node's ranges count on the same few peers.
-func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(2*Soon) }
+func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(Soon) }
 
 // MayYetAnswer reports whether the link lags so much that the answer to an entry that was sent at
 // the given time may still be in its queues. A ping would then repair nothing, and thousands of

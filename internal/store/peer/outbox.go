@@ -27,7 +27,7 @@ const (
 	leastLag = 50 * time.Millisecond
 
 	// Soon is how long a message may wait that no write is yet waiting for.
-	Soon = 3*loop.MinRound - loop.MinRound/2
+	Soon = 5*loop.MinRound - loop.MinRound/2
 )
 
 // Outbox gathers the messages for one peer.

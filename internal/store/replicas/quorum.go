@@ -12,6 +12,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
+// sameDistance is about how much the round trips to two busy nodes in one place differ.
+const sameDistance = 2 * time.Millisecond
+
 // quorum is the followers that a leader counts on for its writes: the nearest that
 // make a majority with it. Frames to the others can be fewer and fuller.
 type quorum struct {
@@ -29,7 +32,7 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 	switch {
 	case len(q.members) == 0:
 		return consensus.Urgent
-	case q.relayed && trip+2*peer.Soon+loop.MinRound < q.trip:
+	case q.relayed && trip+2*peer.Soon < q.trip:
 		return consensus.Soon // Its answer will still be here before the one that the commit waits for.
 	case slices.Contains(q.members, follower):
 		return consensus.Urgent
@@ -42,7 +45,8 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 
 func (r *Replica) chooseQuorum() {
 	f, desc := &r.LeaderState.Followers, r.State.Desc
-	trip := func(id ranges.ReplicaID) time.Duration { return r.Set.Peers.Links.Find(r.Member(id).Node).Trip() }
+	link := func(id ranges.ReplicaID) *peer.Link { return r.Set.Peers.Links.Find(r.Member(id).Node) }
+	trip := func(id ranges.ReplicaID) time.Duration { return link(id).Trip() }
 	near := f.quorum.members[:0]
 	for _, member := range desc.Replicas {
 		if member.ID != r.Self && member.Votes() && !slices.Contains(f.Behind, member.ID) {
@@ -51,6 +55,11 @@ func (r *Replica) chooseQuorum() {
 	}
 	slices.SortFunc(near, func(a, b ranges.ReplicaID) int { return cmp.Compare(trip(a), trip(b)) })
 	if needed := len(desc.Replicas) / 2; needed > 0 && needed <= len(near) {
+		// Of two that are about as near, it counts on the node that shares more ranges with this one.
+		// Urgent appends then go to fewer peers, and share frames with those peers' own.
+		if last := needed - 1; needed < len(near) && trip(near[needed])-trip(near[last]) < sameDistance && link(near[needed]).Shared > link(near[last]).Shared {
+			near[last] = near[needed]
+		}
 		f.quorum = quorum{near[:needed], trip(near[needed-1]), r.Set.Loop.Version.Allows(version.RelayedEntries)}
 	} else {
 		f.quorum = quorum{members: near[:0]}
