@@ -62,6 +62,11 @@ type Group struct {
 	class   uint8
 	node    *raft.RawNode // nil once closed
 	storage storage
+	steady  steady
+	// holds counts what the group has waiting for a log write. heldAt is where in the host's list the latest was put.
+	holds, heldAt int
+	// overdue has the entries that the library gave out for applying while it was being brought up to date.
+	overdue *pb.Message
 
 	standing Standing
 	// first and last are the indexes of a leader's first entry, and of its latest entry or proposal.
@@ -157,7 +162,7 @@ func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*
 const maxMessageBytes = 256 << 10
 
 // Close stops the group. Its log stays, for the next Open or until it is dropped.
-func (g *Group) Close() { g.node = nil }
+func (g *Group) Close() { g.node, g.steady = nil, steady{} }
 
 // Key names the group's log.
 func (g *Group) Key() raftlog.Key { return g.key }
@@ -202,6 +207,7 @@ func (g *Group) Receive(m *Message) error {
 		}
 	}
 	switch {
+	case g.receiveSteadily(m):
 	case m.Kind == Resign:
 		if g.standing == (Standing{m.Term, m.From}) {
 			g.ForgetLeader()
@@ -330,7 +336,13 @@ func (g *Group) touch(priority Priority) {
 }
 
 func (g *Group) process() {
-	for g.node != nil {
+	g.processSteadily()
+	for g.node != nil && !g.steady.on {
+		if m := g.overdue; m != nil {
+			g.overdue = nil
+			g.apply(m)
+			continue
+		}
 		g.flushProposals()
 		if g.tally.unsettled {
 			g.settleAcks()
@@ -374,6 +386,9 @@ func (g *Group) process() {
 	}
 	if g.storage.missed && g.node != nil && g.Leading() {
 		g.reportLacks()
+	}
+	if g.node != nil && !g.steady.on {
+		g.enterSteady()
 	}
 	g.queued, g.priority, g.repairing, g.noticed, g.storage.missed = false, Lazy, false, 0, false
 }

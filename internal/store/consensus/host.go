@@ -28,7 +28,8 @@ type Host struct {
 	syncUrgent bool
 	writing    bool
 
-	scratch []raftlog.Entry
+	scratch  []raftlog.Entry
+	replayed []pb.Entry
 	// outgoing is reused for every message handed to an Owner.
 	outgoing Message
 }
@@ -38,6 +39,9 @@ type held struct {
 	group    *Group
 	messages []pb.Message
 	priority Priority
+	// A steady group has no messages. It waits for the entries through an index, from the leader that it was under.
+	through uint64
+	under   Standing
 	// then is set in place of the rest by WhenSynced.
 	then func()
 }
@@ -93,9 +97,14 @@ func (h *Host) Writing() bool { return h.writing }
 func (h *Host) seal() { h.unsynced, h.syncing, h.syncUrgent = h.syncing, h.unsynced, false }
 
 func (h *Host) release() {
-	for _, held := range h.syncing {
+	for i := range h.syncing {
+		held := &h.syncing[i]
 		if held.then != nil {
 			held.then()
+			continue
+		}
+		if held.group.holds--; held.through != 0 {
+			held.group.syncedSteadily(held)
 		} else {
 			held.group.synced(held.messages, held.priority)
 		}
@@ -110,6 +119,19 @@ func (h *Host) WhenSynced(then func()) {
 }
 
 func (h *Host) hold(g *Group, messages []pb.Message, priority Priority) {
+	g.holds++
 	h.unsynced = append(h.unsynced, held{group: g, messages: messages, priority: priority})
+	h.syncUrgent = h.syncUrgent || priority != Lazy
+}
+
+// holdEntries has a steady group told when its log so far is durable. All its appends that share a
+// log write share one acknowledgement.
+func (h *Host) holdEntries(g *Group, priority Priority) {
+	if g.heldAt >= len(h.unsynced) || h.unsynced[g.heldAt].group != g {
+		g.heldAt = len(h.unsynced)
+		h.hold(g, nil, Lazy)
+	}
+	held := &h.unsynced[g.heldAt]
+	held.through, held.under, held.priority = g.storage.log.Last(), g.standing, max(held.priority, priority)
 	h.syncUrgent = h.syncUrgent || priority != Lazy
 }

@@ -27,19 +27,22 @@ func (g *Group) propose(e pb.Entry, priority Priority) replica.Position {
 	e.Index, e.Term = g.last, g.standing.Term
 	g.proposals = append(g.proposals, e)
 	if priority == Announced {
-		g.announce = g.last
+		g.AnnounceLast()
 	}
 	g.touch(min(priority, Urgent))
 	return replica.Position{Index: g.last, Term: g.standing.Term}
 }
 
 // AnnounceLast has followers told when the latest proposal commits, with no higher priority than it had.
-func (g *Group) AnnounceLast() { g.announce = g.last }
+func (g *Group) AnnounceLast() {
+	g.leaveSteady()
+	g.announce = g.last
+}
 
 // flushProposals runs before anything else is stepped, so Raft is still as
 // propose found it.
 func (g *Group) flushProposals() {
-	if len(g.proposals) == 0 {
+	if g.leaveSteady(); len(g.proposals) == 0 {
 		return
 	}
 	entries := g.proposals
@@ -111,7 +114,7 @@ func (g *Group) Ping(follower ranges.ReplicaID) {
 		// Raft goes back to what the follower has acknowledged. Otherwise it would learn of the gap
 		// only from a refusal, which waits for the follower's next sync.
 		g.skipped = slices.Delete(g.skipped, i, i+1)
-		g.node.ReportUnreachable(uint64(follower))
+		g.reportUnreachable(follower)
 	}
 	var scratch [8]Follower
 	for _, f := range g.Followers(scratch[:0]) {
@@ -125,6 +128,11 @@ func (g *Group) Ping(follower ranges.ReplicaID) {
 			}, Urgent)
 		}
 	}
+}
+
+func (g *Group) reportUnreachable(follower ranges.ReplicaID) {
+	g.leaveSteady()
+	g.node.ReportUnreachable(uint64(follower))
 }
 
 // Transfer hands leadership to target once it has the whole log. Until that
@@ -182,14 +190,24 @@ func (g *Group) Last() uint64 { return g.last }
 
 // Followers appends a leader's view of each other replica to buf.
 func (g *Group) Followers(buf []Follower) []Follower {
-	base := g.storage.log.Base().Index
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id != uint64(g.key.Replica) {
-			buf = append(buf, Follower{
-				Replica: ranges.ReplicaID(id), Match: p.Match, next: p.Next,
-				Replicating: p.State == tracker.StateReplicate, NeedsSnapshot: p.Next <= base,
-			})
+	before := len(buf)
+	if st := &g.steady; st.on {
+		for i := range st.count {
+			buf = append(buf, st.followers[i].Follower)
 		}
-	})
+	} else {
+		g.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+			if id != uint64(g.key.Replica) {
+				buf = append(buf, followerOf(id, &p))
+			}
+		})
+	}
+	for i := before; i < len(buf); i++ {
+		buf[i].NeedsSnapshot = buf[i].next <= g.storage.log.Base().Index
+	}
 	return buf
+}
+
+func followerOf(id uint64, p *tracker.Progress) Follower {
+	return Follower{Replica: ranges.ReplicaID(id), Match: p.Match, next: p.Next, Replicating: p.State == tracker.StateReplicate}
 }

@@ -147,7 +147,7 @@ func TestALoadCoversTheEntriesThatApplyWhileItRuns(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	c.isolate(3)
 	leader.write("a", Urgent)
-	leader.node.ReportUnreachable(3)
+	leader.reportUnreachable(3)
 	leader.paced, c.nodes[2].stalled = true, true
 	last := leader.write("b", Urgent)
 	load := leader.StartLoad(3)
@@ -171,7 +171,7 @@ func TestALoadSendsNoEntryThatAnotherLeaderHasReplaced(t *testing.T) {
 	for _, n := range c.nodes {
 		n.paced = true
 	}
-	leader.node.ReportUnreachable(5)
+	leader.reportUnreachable(5)
 	c.isolate(1, 5)
 	leader.write("replaced", Urgent)
 	load := leader.StartLoad(5)

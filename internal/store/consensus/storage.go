@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -29,6 +30,10 @@ type storage struct {
 	stamps []stamp
 	opened clock.Mono
 
+	// shown is zero except while entries that the log already has are being replayed to Raft.
+	// Raft is then shown a log that ends there, as it last saw it.
+	shown replica.Position
+
 	// missed means that Raft has asked for entries that are only on the disk.
 	missed bool
 	// loaded has some of those, only while Raft is being offered them.
@@ -48,18 +53,23 @@ func (s *storage) append(m *pb.Message) {
 	if saved := s.log.HardState(); len(m.Entries) == 0 && saved.Term == s.hard.Term && saved.Vote == s.hard.Vote {
 		return
 	}
+	s.appendEntries(m.Entries)
+}
+
+// appendEntries writes a record with the hard state and the entries, if there are any.
+func (s *storage) appendEntries(added []pb.Entry) {
 	host := s.group.host
 	entries := host.scratch[:0]
-	for i := range m.Entries {
-		e := &m.Entries[i]
+	for i := range added {
+		e := &added[i]
 		entries = append(entries, raftlog.Entry{Index: e.Index, Term: e.Term, Conf: e.Type == pb.EntryConfChangeV2, Data: e.Data})
 	}
 	s.log.Append(s.hard, entries)
 	clear(entries)
 	host.scratch = entries
 
-	if len(m.Entries) > 0 {
-		first := m.Entries[0].Index
+	if len(added) > 0 {
+		first := added[0].Index
 		for len(s.stamps) > 0 && s.stamps[len(s.stamps)-1].first >= first {
 			s.stamps = s.stamps[:len(s.stamps)-1]
 		}
@@ -145,6 +155,8 @@ func (s *storage) Term(index uint64) (uint64, error) {
 	switch {
 	case ok:
 		return term, nil
+	case index == s.shown.Index && index != 0:
+		return s.shown.Term, nil
 	case index > s.log.Last():
 		return 0, raft.ErrUnavailable
 	default:
@@ -156,9 +168,13 @@ func (s *storage) InitialState() (pb.HardState, pb.ConfState, error) {
 	return pb.HardState{Term: s.hard.Term, Vote: uint64(s.hard.Vote), Commit: s.hard.Commit}, confState(s.desc), nil
 }
 
-func (s *storage) FirstIndex() (uint64, error) { return s.log.Base().Index + 1, nil }
+func (s *storage) FirstIndex() (uint64, error) {
+	return min(s.log.Base().Index, s.lastShown()) + 1, nil
+}
 
-func (s *storage) LastIndex() (uint64, error) { return s.log.Last(), nil }
+func (s *storage) LastIndex() (uint64, error) { return s.lastShown(), nil }
+
+func (s *storage) lastShown() uint64 { return cmp.Or(s.shown.Index, s.log.Last()) }
 
 // Snapshot never has one: the owner sends snapshots, and reports them with Installed.
 func (s *storage) Snapshot() (pb.Snapshot, error) {

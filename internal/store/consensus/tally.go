@@ -90,13 +90,18 @@ func (g *Group) repeatsVote(m *Message) bool {
 
 func (g *Group) countAck(m pb.Message, claim proof.Claim, priority Priority) {
 	t, from := &g.tally, ranges.ReplicaID(m.From)
-	if harmless := g.harmless(); m.Index > harmless && g.owner.Weigh(from, claim) != proof.Proved {
+	if harmless := g.harmless(); !g.countsAtOnce(from, claim, m.Index) {
 		t.hold(ack{from, claim, m.Index, harmless})
 		// This much tells Raft that the logs agree, so that it streams entries to the replica.
 		m.Index = harmless
 	}
 	t.unsettled = len(t.acks) > 0
 	g.step(m, priority)
+}
+
+// countsAtOnce reports whether an acknowledgement may count without waiting for a quorum.
+func (g *Group) countsAtOnce(from ranges.ReplicaID, claim proof.Claim, index uint64) bool {
+	return index <= g.harmless() || g.owner.Weigh(from, claim) == proof.Proved
 }
 
 // hold never credits one incarnation with what another has acknowledged.
