@@ -16,4 +16,4 @@ The p99 of posts, with `bin/versus --profiles day --contenders compat --rates 42
 
 **Fix.** The window is the client's, but the client sizes it by pings that the node answers. The node now [answers them 100 ms late](../sizing-pings.md).
 
-**Test.** `TestABacklogDrainsAsFastWithGRPCsDefaultWindow` in `internal/gateway/etcdkv`, on a simulated clock. Without the fix, 200 replies take 525 ms, against 11 ms with fixed windows of 16 MiB. The table above was not measured again.
+**Test.** `TestABacklogIsNotHeldToGRPCsDefaultWindow` in `internal/gateway/etcdkv`, on a simulated clock. Without the fix, the client has to renew its window about 100 times to get 200 replies. The table above was not measured again.

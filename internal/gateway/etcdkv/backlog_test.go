@@ -32,21 +32,24 @@ func (listSized) Do(context.Context, *api.Request) (*api.Response, error) {
 type lateWriter struct {
 	net.Conn
 	busy *atomic.Bool
+	// late counts its writes since then.
+	late *atomic.Int64
 }
 
 func (c lateWriter) Write(p []byte) (int, error) {
 	if c.busy.Load() {
+		c.late.Add(1)
 		time.Sleep(5 * time.Millisecond)
 	}
 	return c.Conn.Write(p)
 }
 
-func TestABacklogDrainsAsFastWithGRPCsDefaultWindow(t *testing.T) {
-	synctest.Test(t, drainBacklogs)
+func TestABacklogIsNotHeldToGRPCsDefaultWindow(t *testing.T) {
+	synctest.Test(t, drainBacklog)
 }
 
-// drainBacklogs runs on a simulated clock, so its times count only the client's late writes.
-func drainBacklogs(t *testing.T) {
+// drainBacklog runs on a simulated clock, so the machine's speed does not affect the client's window.
+func drainBacklog(t *testing.T) {
 	const calls = 200
 	listener := bufconn.Listen(16 << 20)
 	node := rpc.NewServer(nil)
@@ -54,39 +57,36 @@ func drainBacklogs(t *testing.T) {
 	go func() { _ = node.Serve(listener) }()
 	defer node.Stop()
 
-	drain := func(options ...grpc.DialOption) time.Duration {
-		var busy atomic.Bool
-		dial := func(ctx context.Context, _ string) (net.Conn, error) {
-			conn, err := listener.DialContext(ctx)
-			return lateWriter{conn, &busy}, err
+	var busy atomic.Bool
+	var late atomic.Int64
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		conn, err := listener.DialContext(ctx)
+		return lateWriter{conn, &busy, &late}, err
+	}
+	conn, err := grpc.NewClient("passthrough:///node", grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	send := func(atOnce int) {
+		var group errgroup.Group
+		group.SetLimit(atOnce)
+		for range calls {
+			group.Go(func() error {
+				time.Sleep(time.Millisecond)
+				_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+				return err
+			})
 		}
-		conn, err := grpc.NewClient("passthrough:///node", append(options, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))...)
-		if err != nil {
+		if err := group.Wait(); err != nil {
 			t.Fatal(err)
 		}
-		defer conn.Close()
-		send := func(atOnce int) time.Duration {
-			var group errgroup.Group
-			group.SetLimit(atOnce)
-			began := time.Now()
-			for range calls {
-				group.Go(func() error {
-					time.Sleep(time.Millisecond)
-					_, err := pb.NewKVClient(conn).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
-					return err
-				})
-			}
-			if err := group.Wait(); err != nil {
-				t.Fatal(err)
-			}
-			return time.Since(began)
-		}
-		send(1)
-		busy.Store(true)
-		return send(calls)
 	}
-	usual, wide := drain(), drain(grpc.WithStaticConnWindowSize(16<<20), grpc.WithStaticStreamWindowSize(16<<20))
-	if usual > 2*wide {
-		t.Errorf("it took %v, and %v with windows of 16 MiB", usual, wide)
+	send(1)
+	busy.Store(true)
+	send(calls)
+	// The default window holds two replies, so it would have to be renewed 100 times.
+	if writes := late.Load(); writes > calls/8 {
+		t.Errorf("the client had to write %d times to get %d replies", writes, calls)
 	}
 }
