@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -18,12 +19,17 @@ const (
 	// gcStep is the least GOGC, and the step in which it moves, since each change
 	// stops the world.
 	gcStep = 50
+	// gcReprieve is how long a failover may put the next collection off.
+	gcReprieve = 3 * time.Second
 )
 
 // paceGC sizes the heap by the load until ctx ends. Each collection marks every
 // replica, however little has changed. So one GOGC is either too small for a busy
 // node's CPU or too large for an idle node's memory.
-func paceGC(ctx context.Context, headroom uint64) {
+//
+// A failover's own garbage would nearly always start a collection while its callers wait. So
+// each token from failovers lends half of the headroom more, for a moment.
+func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}) {
 	limit, _ := memory.Limit()
 	headroom = min(headroom, uint64(limit/16))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
@@ -32,6 +38,7 @@ func paceGC(ctx context.Context, headroom uint64) {
 	collectedAt, collectedThrough := time.Now(), allocated
 	collected := make(chan struct{}, 1)
 	afterCollection(collected)
+	var reprieveEnds <-chan time.Time
 	for percent, tick := 100, time.Tick(gcSample); ; {
 		select {
 		case <-ctx.Done():
@@ -44,11 +51,23 @@ func paceGC(ctx context.Context, headroom uint64) {
 			// A sudden load, such as catching up, would collect five times before the next tick gave it room.
 			lately = max(lately, perSample(samples[0].Value.Uint64()-collectedThrough, time.Since(collectedAt)))
 			collectedAt, collectedThrough = time.Now(), samples[0].Value.Uint64()
+		case <-failovers:
+			if reprieveEnds == nil {
+				// Nodes that all collected at once would hold up each other's writes.
+				reprieveEnds = time.After(gcReprieve - rand.N(gcReprieve/3))
+			}
+		case <-reprieveEnds:
+			reprieveEnds = nil
 		case <-tick:
 			metrics.Read(samples)
 			allocated, lately = samples[0].Value.Uint64(), samples[0].Value.Uint64()-allocated
 		}
-		if next := gcPercent(lately, samples[1].Value.Uint64(), headroom); next != percent {
+		live := samples[1].Value.Uint64()
+		next := gcPercent(lately, live, headroom)
+		if reprieveEnds != nil {
+			next += gcPercent(headroom, live, headroom/2)
+		}
+		if next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}

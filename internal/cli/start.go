@@ -65,7 +65,14 @@ current, or after 'node confirm'.`,
 				cfg.FS, cfg.Clock, cfg.WrapLink = faults.WrapFS(pinned), faults.Clock(), faults.WrapLink
 			}
 			if os.Getenv("GOGC") == "" {
-				go paceGC(cmd.Context(), uint64(headroom))
+				failovers := make(chan struct{}, 1)
+				cfg.Failover = func() {
+					select {
+					case failovers <- struct{}{}:
+					default:
+					}
+				}
+				go paceGC(cmd.Context(), uint64(headroom), failovers)
 			}
 			go memory.UseHugePages(cmd.Context(), newBusyCheck())
 			if os.Getenv("GOMAXPROCS") == "" {

@@ -63,6 +63,9 @@ type Config struct {
 	// History bounds the changes that the node keeps for feeds.
 	History changes.Retention
 
+	// Failover, if set, is told that the node may be about to take part in replacing a busy peer. It must not block.
+	Failover func()
+
 	// Limits say when ranges split, and when a silent node counts as dead.
 	Limits allocator.Limits
 	// StopTime is how long Run waits for a clean stop. Zero is a few seconds. Past

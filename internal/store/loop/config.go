@@ -82,6 +82,8 @@ type Config struct {
 	Excused func(ranges.NodeID) bool
 	// Synced, if set, is told the log's position after each sync, by a worker, before anything in it is acknowledged.
 	Synced func(ranges.LogPosition)
+	// Failover, if set, is told that a peer which serves requests may be about to be replaced. It must not block.
+	Failover func()
 	// Failed, if set, is told why Run is about to end, which a failed disk can put off for ever.
 	Failed func(error)
 }

@@ -30,6 +30,9 @@ func (s *Set) watchLeaders() {
 }
 
 func (s *Set) prepareToReplace(leader *peer.Link) {
+	if s.Loop.Failover != nil && leader.Latest.Work.Load > 0 {
+		s.Loop.Failover()
+	}
 	relays := s.Loop.Version.Allows(version.RelayedEntries)
 	for r := range s.roster.ledBy(leader.Node, unsettled) {
 		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
