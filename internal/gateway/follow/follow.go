@@ -136,7 +136,7 @@ func (f *follower) learnNodes(answer *api.LocateResponse) {
 	f.tracker.SetNodes(nodes)
 }
 
-// refreshNodes follows a failed call, since the node may have moved or left, or be new.
+// refreshNodes follows any trouble, since a node may have moved or left, or some keys may be only on new ones.
 func (f *follower) refreshNodes(ctx context.Context) {
 	if now() < f.locateAt {
 		return
@@ -169,6 +169,7 @@ func (f *follower) step(ctx context.Context) error {
 	}
 	if mark == nil && !f.tracker.Connected() {
 		f.keepaliveAt = now().Add(feed.StepEvery)
+		f.refreshNodes(ctx)
 		return nil
 	}
 	f.keepaliveAt = now().Add(keepaliveEvery)
