@@ -683,8 +683,9 @@ type PullResponse struct {
 	Closed int64 `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	// The highest recovery epoch that the call has met.
 	RecoveryEpoch uint64 `protobuf:"varint,5,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	// The node's logical clock, and how many microseconds that is ahead of the cluster's time.
-	Clock     int64 `protobuf:"varint,6,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The highest timestamp that has committed in any range that the call has met.
+	Latest int64 `protobuf:"varint,6,opt,name=latest,proto3" json:"latest,omitempty"`
+	// How many microseconds the node's logical clock is ahead of the cluster's time.
 	ClockLead int64 `protobuf:"varint,7,opt,name=clock_lead,json=clockLead,proto3" json:"clock_lead,omitempty"`
 	// If set, no other field is. The next response has this many bytes, so it may be slow to arrive.
 	NextBytes     uint32 `protobuf:"varint,8,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
@@ -757,9 +758,9 @@ func (x *PullResponse) GetRecoveryEpoch() uint64 {
 	return 0
 }
 
-func (x *PullResponse) GetClock() int64 {
+func (x *PullResponse) GetLatest() int64 {
 	if x != nil {
-		return x.Clock
+		return x.Latest
 	}
 	return 0
 }
@@ -997,14 +998,14 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06search\x18\x05 \x01(\bR\x06search\"\xac\x02\n" +
+	"\x06search\x18\x05 \x01(\bR\x06search\"\xae\x02\n" +
 	"\fPullResponse\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x126\n" +
 	"\achanges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.PulledChangeR\achanges\x127\n" +
 	"\x05ended\x18\x03 \x03(\v2!.leasekeeper.v1.EndedSubscriptionR\x05ended\x12\x16\n" +
 	"\x06closed\x18\x04 \x01(\x03R\x06closed\x12%\n" +
-	"\x0erecovery_epoch\x18\x05 \x01(\x04R\rrecoveryEpoch\x12\x14\n" +
-	"\x05clock\x18\x06 \x01(\x03R\x05clock\x12\x1d\n" +
+	"\x0erecovery_epoch\x18\x05 \x01(\x04R\rrecoveryEpoch\x12\x16\n" +
+	"\x06latest\x18\x06 \x01(\x03R\x06latest\x12\x1d\n" +
 	"\n" +
 	"clock_lead\x18\a \x01(\x03R\tclockLead\x12\x1d\n" +
 	"\n" +

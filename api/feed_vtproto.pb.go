@@ -574,8 +574,8 @@ func (m *PullResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Clock != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Clock))
+	if m.Latest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latest))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1011,8 +1011,8 @@ func (m *PullResponse) SizeVT() (n int) {
 	if m.RecoveryEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryEpoch))
 	}
-	if m.Clock != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Clock))
+	if m.Latest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Latest))
 	}
 	if m.ClockLead != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockLead))
@@ -2594,9 +2594,9 @@ func (m *PullResponse) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
 			}
-			m.Clock = 0
+			m.Latest = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2606,7 +2606,7 @@ func (m *PullResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Clock |= int64(b&0x7F) << shift
+				m.Latest |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4607,9 +4607,9 @@ func (m *PullResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Clock", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
 			}
-			m.Clock = 0
+			m.Latest = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4619,7 +4619,7 @@ func (m *PullResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Clock |= int64(b&0x7F) << shift
+				m.Latest |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,7 +50,8 @@ type FeedEvent struct {
 
 // FeedOptions configures a feed. The zero value starts one now, with all the span's changes.
 type FeedOptions struct {
-	// Cursor is that of a mark. Without one, the feed's first event is a mark at the present time.
+	// Cursor is that of a mark. Without one, the feed's first event is a mark that follows
+	// every write to the span that has been acknowledged.
 	Cursor string
 	// If Shards is above 1, key groups are divided among that many feeds by a hash, and this is
 	// the one numbered Shard, from 0.

@@ -37,8 +37,8 @@ type Tracker struct {
 	pieces SpanMap[progress]
 	// sources are in the order of their nodes' IDs.
 	sources []*source
-	// clock is the highest reading of any node's logical clock, and lead is how far the last one was ahead.
-	clock, lead clock.Timestamp
+	// latest is the highest committed timestamp that any node has reported.
+	latest clock.Timestamp
 	// unassigned means that some piece has lost its source since the last Step.
 	unassigned         bool
 	nextStep, nextMark clock.Mono
@@ -65,6 +65,8 @@ type source struct {
 	// closed is from the last response that had one, and holds for the requests up to closedFor.
 	closed    clock.Timestamp
 	closedFor uint64
+	// lead is how far the node's timestamps last were ahead of its view of the time.
+	lead clock.Timestamp
 	// failed means that the last call ended, and none has been answered since. No new one is made before retryAt.
 	failed  bool
 	retryAt clock.Mono
@@ -158,7 +160,7 @@ func (t *Tracker) Receive(node ranges.NodeID, resp *api.PullResponse) {
 	if resp.Closed != 0 {
 		s.closed, s.closedFor = clock.Timestamp(resp.Closed), resp.Request
 	}
-	t.clock, t.lead = max(t.clock, clock.Timestamp(resp.Clock)), clock.Timestamp(resp.ClockLead)
+	t.latest, s.lead = max(t.latest, clock.Timestamp(resp.Latest)), clock.Timestamp(resp.ClockLead)
 	if t.starting {
 		t.cursor.Epoch, t.nextStep = max(t.cursor.Epoch, ranges.RecoveryEpoch(resp.RecoveryEpoch)), 0
 	}
@@ -245,8 +247,9 @@ func (t *Tracker) mark(closed clock.Timestamp, now clock.Mono) *api.FeedMark {
 	case closed == 0:
 		return nil
 	case t.starting && t.cursor.Time == 0:
-		// Every leader has given its clock. They are now asked to close the highest reading.
-		t.cursor.Time = t.clock
+		// Every leader has answered, and is now asked to close the latest of their timestamps. A node's
+		// clock would not do, since no range might reach a wrong one's reading for hours.
+		t.cursor.Time = t.latest
 		t.subscribeAgain(present, 0)
 		return nil
 	case t.starting && closed < t.cursor.Time:
@@ -262,7 +265,21 @@ func (t *Tracker) mark(closed clock.Timestamp, now clock.Mono) *api.FeedMark {
 		t.cursor.Time = closed
 	}
 	t.nextMark = now.Add(markEvery)
-	return &api.FeedMark{Cursor: t.cursor.String(), Time: int64(t.cursor.Time), RecoveryEpoch: uint64(t.cursor.Epoch), UnixMilli: (t.cursor.Time - t.lead).UnixMilli()}
+	return &api.FeedMark{Cursor: t.cursor.String(), Time: int64(t.cursor.Time), RecoveryEpoch: uint64(t.cursor.Epoch), UnixMilli: (t.cursor.Time - t.lead()).UnixMilli()}
+}
+
+// lead returns how far timestamps are ahead of the time. It takes the median, since a node's clock may be wrong.
+func (t *Tracker) lead() clock.Timestamp {
+	var leads []clock.Timestamp
+	for _, s := range t.sources {
+		if s.answered > 0 {
+			leads = append(leads, s.lead)
+		}
+	}
+	if slices.Sort(leads); len(leads) == 0 {
+		return 0
+	}
+	return leads[(len(leads)-1)/2]
 }
 
 // subscribeAgain gives every key a new position, and has it asked for at the same node.

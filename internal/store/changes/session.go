@@ -150,7 +150,7 @@ func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
 	s.service.sent.Add(uint64(len(resp.Changes)))
 	wall := s.service.server.Now()
 	reading := s.service.server.Timestamps.Read(wall)
-	resp.RecoveryEpoch, resp.Clock, resp.ClockLead = uint64(s.epoch), int64(max(reading, s.latest)), int64(reading-clock.TimestampOf(wall))
+	resp.RecoveryEpoch, resp.Latest, resp.ClockLead = uint64(s.epoch), int64(s.latest), int64(reading-clock.TimestampOf(wall))
 	return resp, caughtUp, nil
 }
 
