@@ -60,3 +60,17 @@ func TestAFollowerThatRejectedAnAppendDoesNotCampaign(t *testing.T) {
 		t.Errorf("it campaigned %d times", busy.loop.Counters.Campaigns-before)
 	}
 }
+
+// In a flood most nodes are strained, and catching them up at full speed would add to it.
+func TestAStrainedFollowerIsNotCaughtUpWhileAnotherStrainedOneIsCurrent(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	paused := c.other(holder)
+	paused.applier.Bytes += strainingBacklog
+	c.advance(2 * health.Tick)
+	holder.add("k")
+	written := holder.applied()
+	c.other(paused).applier.Bytes += strainingBacklog
+	if c.advance(15 * time.Second); paused.applied() >= written || !holder.serving() {
+		t.Errorf("it is at entry %d of %d, and serving is %t", paused.applied(), written, holder.serving())
+	}
+}

@@ -159,7 +159,7 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
 func (r *Replica) hastenCatchUps() {
 	s, f := r.Set, &r.LeaderState.Followers
-	if len(f.lacking) == 0 || r.canSpareStragglers() {
+	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) {
 		return
 	}
 	for _, k := range f.lacking {

@@ -12,16 +12,16 @@ import (
 // node cannot keep up and the range has a quorum without it. Its CPU is then left for its own clients,
 // and for the ranges that need it. It is caught up later, at its own pace, like a node that was away.
 func (r *Replica) pauses(link *peer.Link) bool {
-	return link.Latest.Strain >= health.Strained && r.Holding() && r.canSpareStragglers()
+	return link.Latest.Strain >= health.Strained && r.Holding() && r.hasQuorumWithin(health.Busy)
 }
 
-// canSpareStragglers reports whether the range that a replica leads has a quorum of followers that keep up.
-// A system range never spares any.
-func (r *Replica) canSpareStragglers() bool {
+// hasQuorumWithin reports whether a leader can do without the followers that are quiet, lack entries, or
+// report more than the given strain. The leader of a system range never does without any.
+func (r *Replica) hasQuorumWithin(strain health.Strain) bool {
 	s, f := r.Set, &r.LeaderState.Followers
 	return !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
 		l := s.Peers.Links.Find(member.Node)
-		return (l == nil || l.Latest.Strain < health.Strained) && s.Peers.Node(member.Node).Quiet < peer.RedirectQuiet &&
+		return (l == nil || l.Latest.Strain <= strain) && s.Peers.Node(member.Node).Quiet < peer.RedirectQuiet &&
 			!f.lacks(member.ID) && !slices.Contains(f.Behind, member.ID) && !r.Group.Skipped(member.ID)
 	})
 }
