@@ -57,3 +57,8 @@ noticed the failure only after 548 ms. A region's leases were back in about 1.1 
 
 **A request was hardly cheaper than 0.2's:** 203 µs against 215. The median node used 0.9 core for 4,444 requests a second, and
 1.25 to 1.7 for twice that, rising as compactions began. So up to half of the cost at the customer's load does not depend on the load.
+
+## The second run
+
+The first run's causes were each reproduced on one machine and changed there. But a pinned core is not a starved virtual machine, and loopback is
+not a tunnel. The question is whether starved machines and hot merchants still fail requests at full size, and what the new log of slow requests blames if they do.

@@ -45,3 +45,7 @@ peer too slow to be given a lease, because its own queues lengthen the round tri
 
 The third showed the floor on capacity at work again. A node that has measured no room is now given no leases for balance by one that is far better off,
 and it sheds any that it wins during its spell.
+
+With all of that, two more runs failed no request. Their worst waits were 2.1 and 1.1 s, and 1,947 and 6 requests waited over a second. In the first, every lease had
+left by planned moves within 7 s, and none came back. In the second, balancing did part of the work, and shedding the rest after 10 s. These builds also had
+[flow control](flow-control.md) for a starved follower, as the third row's did, so the gain is not shedding's alone.
