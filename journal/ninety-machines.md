@@ -55,10 +55,39 @@ noticed the failure only after 548 ms. A region's leases were back in about 1.1 
 
 **Balancing has settled.** About 460 leases moved in the first minute, where 0.2 moved 7,400.
 
-**A request was hardly cheaper than 0.2's:** 203 µs against 215. The median node used 0.9 core for 4,444 requests a second, and
+**A request was no cheaper than 0.2's:** 221 µs against 215. The median node used 0.9 core for 4,444 requests a second, and
 1.25 to 1.7 for twice that, rising as compactions began. So up to half of the cost at the customer's load does not depend on the load.
 
 ## The second run
 
 The first run's causes were each reproduced on one machine and changed there. But a pinned core is not a starved virtual machine, and loopback is
 not a tunnel. The question is whether starved machines and hot merchants still fail requests at full size, and what the new log of slow requests blames if they do.
+
+The schedule and seeds were the same, and the machines were new ones. Their hosts again withheld 1.1 to 2.5 cores from the worst of them, which is
+a little less than before. This build added shedding, flow control for followers, shared reads in the client, cheaper elections, steady replication and
+the feed's history, among other things. The run cannot say which change gained what.
+
+| Load and fault | Worst wait | Failed | In the first run |
+|---|---|---|---|
+| 400,000 `day` a second, no fault, 60 s | 0.48 s, and 1.1 s in the first 2 s, while `init`'s leases were still being evened out | 0 | 8.0 s |
+| East's hottest node killed | 0.63 s | 0 | 1.0 s |
+| Central's hottest node paused for 6 s | 0.54 s at the fault, and 0.89 s four to six seconds later, on a starved machine | 0 | 0.66 s |
+| A node in west killed | 0.83 s | 0 | 0.71 s |
+| The holder of a system range killed | 0.47 s | 0 | 0.65 s |
+| East's nodes cut off for 22 s | 1.7 s | 0 | 10 s, and 3 failed |
+| East's return | 2.5 s, in the client of its hottest merchant | 0 | 9 s |
+| 200,000 `night` a second, 26 s, with a kill | 0.51 s | 0 of 5.2 million | 33,709 failed |
+| 800,000 `day` a second, 44 s, with a kill | 4.8 s | 0 of 35.2 million | 129,505 failed, with no fault |
+
+A request at 400,000 a second cost the nodes 168 µs, against 221. The machines sent as many TCP segments as before, tunnels' included. A region's
+40,000 leases took 40,113 campaigns, and 99% were home 10 s after its return.
+
+**What is left.** Every target for waits is still missed.
+
+- **The long waits are the hottest merchants', and the log puts them in the client.** At 800,000 a second, requests had waited 2 to 4 s before they were
+  sent, to many nodes at once, which points to that client's own CPU. That was not confirmed.
+- **A hot range moves too often when many nodes are near their limit.** At 800,000 a second, central's hottest was served by three nodes within
+  three seconds. After the region's return, east's was served in west and then in central on its way home. Each move adds to its backlog.
+- **Shedding is busy at the limit.** It started 21 times at 800,000 a second, when 16,000 leases moved in 42 s, and 11,000 moved during the region's
+  cut. Some nodes shed leases that they had just been given. Whether fewer moves would do better was not tried.
+- **These runs are short.** Stores held a few GB at most, and CPU rose as compactions began. Holding 800,000 a second for 44 s does not show that it can be held for an hour.
