@@ -65,6 +65,9 @@ it was 51 and 54 ms, and both halves had waits of over 400 ms. So this disk stal
 | Serving it | 2.4% of a node's CPU |
 | Catching up | 63,856 changes, or 66 MB, in 0.51 s |
 
+With 12,000 ranges on the same five nodes, at 10,000 requests a second, the first mark took 1.6 s, the p99 of delivery was 17 ms, and the latest mark was never more than 5.97 s old.
+That is nearly twice the leases of a node in a full-size cluster.
+
 ## What the checks catch
 
 Each of these was planted by itself, and run against 20 seeds and the feed's scripts.
@@ -80,6 +83,8 @@ Each of these was planted by itself, and run against 20 seeds and the feed's scr
 | History is not synced before a snapshot | 0 | 0 |
 
 Five nodes have each write, which hid the missing sync until the simulation checked each node's history when it starts. Only a unit test catches the last row.
+
+The 374th seed found a real one. A feed chose its first mark by the highest of the nodes' clocks, so one node that was three hours ahead kept it from starting. It now uses only committed timestamps.
 
 ## What the checks missed
 

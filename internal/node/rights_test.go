@@ -197,7 +197,7 @@ func tableOfCalls() map[string][]attempt {
 	add(v1+"KV", "Do Stream", kvAttempts()...)
 	add(v1+"KV", "Locate", attempt{readers, empty})
 	feedOf := func(region string) *api.FeedRequest {
-		return &api.FeedRequest{Start: []byte("east/"), End: []byte(region + "0")}
+		return &api.FeedRequest{Start: []byte("east/"), End: []byte(region + "0"), Cursor: "ends an allowed feed at once"}
 	}
 	add(v1+"Feed", "Follow", append(eastAndWest(readers, func(r string) proto.Message { return feedOf(r) }), attempt{operators, &api.FeedRequest{Parts: true}})...)
 	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
