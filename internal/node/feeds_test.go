@@ -13,6 +13,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
@@ -91,4 +93,20 @@ func TestBadFeedsAndTimestampsAreRefused(t *testing.T) {
 			t.Fatalf("the feed of a closed client gave %v, %v", event, err)
 		}
 	}
+}
+
+func TestTheLedgersRightsAreEnoughForItsFeedAndTrialBalance(t *testing.T) {
+	t.Parallel()
+	s := newSecured(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	books := api.NewLedgerClient(s.conn(s.issue("app", certs.Client, auth.Grant{Right: auth.LedgerRead, Prefix: "east/"}).Dialing, 0))
+	eventually(t, func() error { return second(books.TrialBalance(ctx, &api.TrialBalanceRequest{Prefix: "east/"})) })
+	eventually(t, func() error {
+		stream, err := books.Feed(ctx, &api.LedgerFeedRequest{Prefix: "east/"})
+		if err != nil {
+			return err
+		}
+		return second(stream.Recv())
+	})
 }
