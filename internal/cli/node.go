@@ -188,6 +188,9 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 		} else if *wait && mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.Conflicts == nil {
 			outcome = "is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory"
 		}
+		if mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.GetAnswered() && left.GetSuccessor() == 0 {
+			cmd.PrintErrln("If other nodes have left in the last hour too, keep this one running until every feed and continuous backup has caught up: it may have the only history of some changes.")
+		}
 		return printResult(cmd, markResult{node, markNames[marked.GetMark()], *wait, left.GetSuccessor()}, func(w io.Writer) {
 			fmt.Fprintf(w, "node %d %s\n", node, outcome)
 		})
@@ -228,8 +231,7 @@ A node's history of changes does not move with its replicas. If you replace all
 the nodes of some range within an hour, keep the last of them running until every
 feed and continuous backup has passed that time.`,
 		Example: "  leasekeeper node decommission --addr 127.0.0.1:7001 4",
-	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted.\n"+
-		"If other nodes have left in the last hour too, first let any feed that is behind catch up, since this one may have the only history of some changes")
+	}, api.NodeMark_NODE_MARK_DECOMMISSIONING, 0, remainingReplicas, "is decommissioned: no range needs it, so it can be stopped and its directory deleted")
 }
 
 func remainingReplicas(left *api.RemainingResponse) string {
