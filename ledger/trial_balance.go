@@ -61,7 +61,7 @@ func (l *Ledger) markNow(ctx context.Context, prefix string) (*client.Mark, erro
 // takeOffLaterEntries subtracts the entries that committed after the cut, and before their heads were read.
 func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, cut *client.Mark, heads *headCensus) error {
 	end, err := l.markNow(ctx, prefix)
-	if err != nil {
+	if err != nil || end.Time <= cut.Time {
 		return err
 	}
 	for event, err := range l.Feed(ctx, prefix, client.FeedOptions{Cursor: cut.Cursor}) {
