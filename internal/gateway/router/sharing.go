@@ -42,6 +42,11 @@ func (r *Router) joinUnsent(c *call) bool {
 		*slot = c
 		return false
 	}
+	if len(other.joiners) == cap(other.joiners) {
+		// A call with a long deadline can outlast any number of joiners while its node cannot be reached.
+		waiting := slices.DeleteFunc(other.joiners, func(joiner *call) bool { return joiner.finished })
+		other.joiners = slices.Grow(waiting, len(waiting)+1)
+	}
 	other.joiners, c.joined, c.wake = append(other.joiners, c), other, clock.Never
 	return true
 }
