@@ -42,9 +42,8 @@ type tableFilters struct {
 
 // tableList is the tables with users' keys at one instant. It never changes once shared.
 type tableList struct {
-	// The tables have every key of the first flushed commits, and of the snapshots up to era.
+	// The tables have every key of the first flushed commits. A snapshot counts as a commit.
 	flushed uint64
-	era     era
 	// The tables of one run are in order, and do not overlap.
 	runs    [][]listedTable
 	filters map[tableNumber]*tableFilter
@@ -65,14 +64,9 @@ type tableFilter struct {
 
 // exclude reports true only if key is missing. The row cache must just have found that its latest change, if any, is flushed.
 func (f *tableFilters) exclude(key []byte) bool {
-	rows, list := &f.engine.rows, f.latest.Load()
-	if list == nil || list.flushed < rows.flushed.Load() {
+	list := f.latest.Load()
+	if list == nil || list.flushed < f.engine.rows.flushed.Load() {
 		return false
-	}
-	if spans := rows.spans(); spans.era != list.era {
-		if f.waste(1); !spans.spared(key, list.era) {
-			return false
-		}
 	}
 	for _, run := range list.runs {
 		i, _ := slices.BinarySearchFunc(run, key, func(t listedTable, key []byte) int { return bytes.Compare(t.last, key) })
@@ -113,29 +107,27 @@ func (e *Engine) readFilter(number tableNumber) ([]byte, error) {
 }
 
 // missed follows a lookup of a user's key that Pebble was asked for, and did not have.
-func (f *tableFilters) missed() { f.waste(lookupCost) }
-
-func (f *tableFilters) waste(cost int64) {
+func (f *tableFilters) missed() {
 	listCost := leastListCost
 	if list := f.latest.Load(); list != nil {
 		listCost = max(listCost, len(list.filters))
 	}
-	if f.wasted.Add(cost) >= int64(listCost) && f.listing.TryLock() {
+	if f.wasted.Add(lookupCost) >= int64(listCost) && f.listing.TryLock() {
 		defer f.listing.Unlock()
 		f.relist()
 		f.wasted.Store(0)
 	}
 }
 
-// relist replaces the list if a flush or a snapshot has outdated it. The row cache can then
+// relist replaces the list if a flush or a compaction has outdated it. The row cache can then
 // forget the writes that have been flushed.
 func (f *tableFilters) relist() {
 	e, old := f.engine, f.latest.Load()
-	// Both are read before the tables are, which therefore have at least what they say.
-	list := &tableList{flushed: max(e.flushes.commits.Load(), e.rows.flushed.Load()), era: e.rows.spans().era}
+	// The count is read before the tables are, which therefore have at least that many commits.
+	list := &tableList{flushed: max(e.flushes.commits.Load(), e.rows.flushed.Load())}
 	if old == nil {
 		old = new(tableList)
-	} else if old.flushed == list.flushed && old.era == list.era && !old.lacksFilters() {
+	} else if old.flushed == list.flushed && !old.lacksFilters() {
 		return
 	}
 	levels, err := e.db.SSTables()
