@@ -17,11 +17,11 @@ const (
 	// They never go below minRate, so that a cluster which is always overloaded still repairs itself.
 	minRate = 8e6
 
-	// toleratedDelay is what snapshots may add to a request, out of a post's budget of 15 ms.
-	toleratedDelay = 5 * time.Millisecond
+	// toleratedDelay is what snapshots may add to the slowest requests, out of a post's budget of 15 ms.
+	toleratedDelay = 10 * time.Millisecond
 	// A longer delay is tolerated if it is less than the time that toleratedBytes take. So a
 	// delay that has another cause slows the snapshots in proportion, and does not stop them.
-	toleratedBytes = 1e6
+	toleratedBytes = 2e6
 
 	// The rate is revised every reviseEvery, by one of these factors.
 	reviseEvery        = 100 * time.Millisecond

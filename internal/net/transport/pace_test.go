@@ -32,7 +32,7 @@ func TestSnapshotsFindTheRateThatADiskCanSpare(t *testing.T) {
 			p := newPacer(0, queued)
 			pump(t, p, 5*time.Second, write)
 			longest = 0
-			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > 100*time.Millisecond {
+			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > 200*time.Millisecond {
 				t.Errorf("a disk of %.0f MB/s was given %.0f MB/s, and had a queue of %v", capacity/1e6, reached/1e6, longest)
 			}
 		})
@@ -45,7 +45,7 @@ func TestTheRateOfSnapshotsUnderADelayThatTheyDoNotCause(t *testing.T) {
 		limit       int
 		least, most float64
 	}{
-		"a moderate delay slows them in proportion": {delay: 20 * time.Millisecond, least: 40e6, most: 55e6},
+		"a moderate delay slows them in proportion": {delay: 40 * time.Millisecond, least: 40e6, most: 55e6},
 		"no delay stops them":                       {delay: time.Minute, least: 0.95 * minRate, most: 1.05 * minRate},
 		"the operator's limit holds":                {limit: 100e6, least: 95e6, most: 101e6},
 		"it holds below the least rate too":         {delay: time.Minute, limit: 1e6, least: 0.95e6, most: 1.05e6},

@@ -32,7 +32,7 @@ func (g *delayGauge) endTick(moving bool) (excess time.Duration) {
 // gaugeDelay runs on each tick.
 func (s *Service) gaugeDelay() {
 	disk := s.delay.endTick(len(s.snapshots.sending) > 0 || s.lifecycle.ReceivingSnapshots())
-	cpu := s.loop.Pulse.Round - loop.MinRound
+	cpu := 2 * (s.loop.Pulse.Round - loop.MinRound) // A write waits for about two rounds.
 	s.delay.latest.Store(int64(max(disk, cpu, s.peers.Self.Lag.Latest)))
 }
 
