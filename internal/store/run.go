@@ -49,7 +49,7 @@ func (s drivenLoop) Brief() bool {
 
 func (s drivenLoop) EndRound(late, idle time.Duration) time.Duration {
 	s.Monitor.EndRound(late, idle)
-	return s.loop.Pulse.Round
+	return s.loop.Pulse.PlanRound(s.loop.Clock.Now().Mono)
 }
 
 // Woken reports whether Turn should be called before the time that it asked for.
@@ -139,7 +139,7 @@ func (s *Store) startSync() clock.Mono {
 	if s.loop.Host.Writing() || !s.Peers.Self.Vetted && !s.Peers.Self.Claiming || !forTick && !s.loop.Host.SyncUrgent() {
 		return clock.Never
 	}
-	if next := s.loop.Pulse.SyncedAt.Add(s.loop.Pulse.Round - loop.MinRound/8); s.loop.Now.Mono < next {
+	if next := s.loop.Pulse.SyncedAt.Add(s.loop.Pulse.Round - s.loop.Pulse.Cut - loop.MinRound/8); s.loop.Now.Mono < next {
 		return next
 	}
 	s.loop.Pulse.SyncOwed, s.loop.Pulse.SyncedAt = false, s.loop.Now.Mono

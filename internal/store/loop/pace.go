@@ -14,6 +14,10 @@ const (
 	// A node that is short of CPU gives up that budget before it gives up requests.
 	MaxRound = 15 * time.Millisecond
 
+	// A node with few writes saves up the rounds that it has not needed, up to savedRounds of them. It spends
+	// them on rounds as short as shortestRound, since a write's steps come in bursts with little to gather between.
+	savedRounds, shortestRound = 6, time.Millisecond
+
 	// A timer that fires later than this shows that the loop waited for a core.
 	lateWake = 1500 * time.Microsecond
 	// The round settles where one wake in five is late, which a garbage collection
@@ -34,6 +38,9 @@ func NextRound(round, late time.Duration) time.Duration {
 type Pulse struct {
 	Next  clock.Mono
 	Round time.Duration
+	// Cut is how much shorter than Round the next round is. The time since spentUntil has been saved up.
+	Cut        time.Duration
+	spentUntil clock.Mono
 	// SyncOwed means that this tick's sync has not started.
 	SyncOwed bool
 	// FramesAt is when this tick's frames go out, or zero once they have.
@@ -41,6 +48,18 @@ type Pulse struct {
 	// SyncedAt is when the latest sync started, and SyncTook how long the last one took.
 	SyncedAt clock.Mono
 	SyncTook time.Duration
+}
+
+// PlanRound follows the end of a round, and returns the length of the next. On average there is never more than one in each Round.
+func (p *Pulse) PlanRound(now clock.Mono) time.Duration {
+	p.spentUntil = min(max(p.spentUntil, now.Add(-savedRounds*MinRound)), now)
+	// Time that a node has lost in waiting for a core is no saving.
+	if p.Cut = 0; p.Round == MinRound && now.Sub(p.spentUntil) >= MinRound {
+		p.Cut = MinRound - shortestRound
+	}
+	// Every round of a busy node ends a little late. The extra charge keeps that from adding up.
+	p.spentUntil = p.spentUntil.Add(p.Round + shortestRound)
+	return p.Round - p.Cut
 }
 
 // ShortOfCPU reports whether the rounds have had to grow.
