@@ -28,8 +28,8 @@ import (
 
 const (
 	// tick is the time from one pass to the next while the driver lets work gather.
-	tick = 500 * time.Microsecond
-	// shortTick replaces it while reads wait for a peer's clock, since each of those waits for passes on both nodes.
+	tick = time.Millisecond
+	// shortTick replaces it while that wait would count several times over: see pace.
 	shortTick = 250 * time.Microsecond
 	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.
 	stepBudget = time.Millisecond
@@ -82,6 +82,7 @@ type Driver struct {
 	load                    load
 	usage                   usage
 	rhythm                  rhythm
+	pace                    pace
 	threads                 threads
 }
 

@@ -50,7 +50,7 @@ func (d *Driver) review(now clock.Mono) {
 	seconds, u := length.Seconds(), &d.usage
 	u.add(length, l.worked, processCPU())
 	d.rhythm.review(now, rates{float64(l.frames) / seconds, float64(l.requests) / seconds})
-	d.rhythm.hurried = float64(d.hurried.Swap(0))/seconds >= startHurrying
+	d.pace.review(now, float64(l.requests)/seconds, float64(d.hurried.Swap(0))/seconds)
 	excess := l.excess(u.busy)
 	if u.judge(now, excess); u.withdrawn {
 		excess = 1
@@ -102,8 +102,6 @@ const (
 	// Work gathers for a tick from startGathering frames a second, and until there are fewer than
 	// stopGathering. Below that, ticks would cost more than waking for each frame does.
 	startGathering, stopGathering = 2000, 1500
-	// startHurrying is in calls to Hurry a second. It is well above those of the first reads on new connections.
-	startHurrying = 200
 	// promptFor is how long the driver answers at once after it has found that gathering slows its callers.
 	promptFor = 2 * time.Second
 )
@@ -113,30 +111,20 @@ type rates struct{ frames, requests float64 }
 
 // rhythm chooses between a pass for each event, which answers soonest, and a pass each tick, which costs least.
 type rhythm struct {
-	gathers, hurried bool
+	gathers bool
 	// before is from just before gathering began, until the next review.
 	before rates
 	// promptUntil is the earliest that gathering may begin again.
 	promptUntil clock.Mono
 }
 
-// Hurry says that a frame has come for which a read was waiting. Any goroutine may call it.
-func (d *Driver) Hurry() { d.hurried.Add(1) }
-
-func (r *rhythm) tick() time.Duration {
-	if r.hurried {
-		return shortTick
-	}
-	return tick
-}
-
 // review takes the rates since the last one.
 func (r *rhythm) review(now clock.Mono, lately rates) {
-	halved := func(before, after float64) bool { return before >= startGathering && after < before/2 }
+	slowed := func(before, after float64) bool { return before >= startGathering && after < before*2/3 }
 	switch {
 	case !r.gathers:
 		r.gathers, r.before = lately.frames >= startGathering && now >= r.promptUntil, lately
-	case halved(r.before.requests, lately.requests), r.before.requests < startGathering && halved(r.before.frames, lately.frames):
+	case slowed(r.before.requests, lately.requests), r.before.requests < startGathering && slowed(r.before.frames, lately.frames):
 		// The callers send each request only once the last is answered, so a tick's wait is not a
 		// small delay to them but a limit on their rate. Those that call through gRPC show only in
 		// the frames with which their reads ask a peer for the time.

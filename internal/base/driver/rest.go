@@ -24,7 +24,7 @@ func (d *Driver) rest() {
 	case d.peers.behind() || d.clients.behind() || d.answers.behind():
 	case d.rhythm.gathers:
 		d.setAlarm()
-		next = max(now, nextPass(d.began, d.rounds.ends.load(), d.rhythm.tick()))
+		next = max(now, nextPass(d.began, d.rounds.ends.load(), d.pace.tick()))
 		d.sleep(next.Sub(now))
 	default:
 		if next = max(now, d.due(now)); next > now {
