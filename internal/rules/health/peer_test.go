@@ -70,6 +70,17 @@ func TestSilence(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeFindsNoPeerDistant(t *testing.T) {
+	r := fit(t)
+	r.Starved, r.roundTrip = true, UsableTrip
+	if got := r.tick(3 * time.Second); got != Healthy {
+		t.Errorf("a peer with long round trips has condition %d", got)
+	}
+	if got := r.wait(Silence); got != Silent {
+		t.Errorf("one that has stopped has condition %d", got)
+	}
+}
+
 func TestWhatCountsAsAHeartbeat(t *testing.T) {
 	for _, c := range []struct {
 		name      string

@@ -278,6 +278,37 @@ func TestFirstInLineIsGivenLongerInAStorm(t *testing.T) {
 	}
 }
 
+func TestFirstInLineIsWaitedForWhileItStartsOtherCampaigns(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		silent, sinceCampaign time.Duration
+		want                  Action
+	}{
+		{"it is still at work", time.Second, SplitVoteTime + 3*stagger - 1, Wait},
+		{"it has finished without this range", time.Second, SplitVoteTime + 3*stagger, Campaign},
+		{"it has been at work for too long", 2*longestStorm + 3*stagger, 0, Campaign},
+	} {
+		s := newScene(5, 1)
+		s.nodes[1].Work, s.nodes[2].CampaignedAt = health.Work{Leases: 5000, Load: 5000}, now.Add(-c.sinceCampaign)
+		s.quiet(health.Silence+c.silent, 1)
+		if d := s.decide(now); d.Action != c.want {
+			t.Errorf("%s: the last in line decides %+v", c.name, d)
+		}
+	}
+}
+
+func TestTheShortCutAfterALeaderChangeSkipsNoCampaign(t *testing.T) {
+	for _, leader := range []ranges.Replica{{}, {ID: 3, Node: 3}} {
+		s := newScene(1, 3)
+		s.Leader, s.Since, s.Promised, s.BackoffUntil = leader, now, 0, now.Add(ElectionTime)
+		s.Heir = s.Self.ID
+		d, ok := AfterLeaderChange(s.Desc, leader, s.BackoffUntil, s.node, now)
+		if before, then := s.decide(d.Next-1), s.decide(d.Next); !ok || before.Action != Wait || before.Reason != d.Reason || then.Action != Campaign {
+			t.Errorf("leader %d: the short cut gives %+v, and the keeper decides %+v and then %+v", leader.ID, d, before, then)
+		}
+	}
+}
+
 func TestDeadNodesRangesSpreadOverItsPeers(t *testing.T) {
 	var won [6]int
 	for id := range ranges.ID(1000) {
