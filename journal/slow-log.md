@@ -17,7 +17,9 @@ a node logs each stage's count, and its slowest request. Refusals are counted by
 | How is the limit known? | The search for expired requests notes it for each queue, every 10 ms | By the time that a request starts, nothing holds it back |
 | Which clock ends a request? | The end of the loop's last round | It needs no extra reading of the clock. A time can be short by one round, and the time that a read spends on the disk is missed if no round ends meanwhile |
 
-These were settled by reasoning, and the log's cost was not measured.
+The nodes' own requests are left out. At first they were not, and during a region's cut their retries of 4 s were the slowest in every line.
+
+The rest was settled by reasoning, and the log's cost was not measured.
 
 A response's way back is not timed, since its ticket has ended. The line gives the bytes that the client had yet to be sent, which shows a full connection.
 

@@ -50,7 +50,7 @@ func (cl *Client) Now() clock.Mono { return cl.controller.now() }
 func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Refusal {
 	size := req.SizeVT()
 	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
-	if !req.Background {
+	if !req.Background && req.Space == api.Space_SPACE_USER {
 		t.times = times{arrived: now, sender: time.Duration(req.WaitedMillis) * time.Millisecond}
 	}
 	c := cl.controller

@@ -36,7 +36,7 @@ var stageNames = [stages]string{inSender: "sender", inQueue: "queue", whileParke
 
 // times is where one request's time has gone.
 type times struct {
-	// arrived is zero for a request that nobody waits for. changed is when it last left a queue.
+	// arrived is zero for a request that no user waits for. changed is when it last left a queue.
 	arrived, changed       clock.Mono
 	sender, queued, parked time.Duration
 	// limit is the last to have held it in a queue.

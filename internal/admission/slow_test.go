@@ -49,6 +49,7 @@ func TestTheSlowLogHasOneLineASecondForAStage(t *testing.T) {
 	n := newNode(t, 0)
 	serve := func(count int, after time.Duration) {
 		n.add(n.NewClient(nil), "", balance, count)
+		n.add(n.NewClient(nil), "", internal, 1) // A node's own requests do not count.
 		n.pass(after)
 		for _, job := range n.start() {
 			job.Finish(0)
