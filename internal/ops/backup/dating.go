@@ -28,17 +28,25 @@ type reading struct {
 type readings []reading
 
 // date returns when the clocks passed t, and forgets the readings that no later timestamp needs.
-// If it cannot be exact it is late, so that a restore to that time has nothing that came after it.
+// Where readings disagree it takes the latest, so that a restore to that time has nothing that came after it.
 func (all *readings) date(t clock.Timestamp, now time.Time) (unixMilli int64) {
-	i := slices.IndexFunc(*all, func(r reading) bool { return r.timestamp >= t })
-	if i < 0 {
-		return now.UnixMilli()
-	}
-	after, before := (*all)[i], (*all)[max(i-1, 0)]
-	*all = (*all)[max(i-1, 0):]
-	// These differ only if the clocks leapt or stood still between the two readings.
+	// Counting from different readings gives different times only if the clocks leapt, stood still or fell back between them.
 	counted := func(from reading) int64 { return from.unixMilli + t.UnixMilli() - from.timestamp.UnixMilli() }
-	return min(max(counted(before), counted(after)), after.unixMilli)
+	i := slices.IndexFunc(*all, func(r reading) bool { return r.timestamp >= t })
+	switch {
+	case len(*all) == 0:
+		return now.UnixMilli()
+	case i < 0:
+		return min(counted(lastOf(*all)), now.UnixMilli())
+	}
+	passedBy := (*all)[i].unixMilli
+	*all = (*all)[max(i-1, 0):]
+	unixMilli = min(counted((*all)[0]), passedBy)
+	// When every node restarts, clocks that were ahead fall back to their last logged times, and may pass t again.
+	for _, later := range (*all)[1:] {
+		unixMilli = max(unixMilli, min(counted(later), later.unixMilli))
+	}
+	return unixMilli
 }
 
 // readClocks takes the median of the nodes that answer, since one that is cut off may have any time.

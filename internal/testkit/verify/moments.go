@@ -212,7 +212,7 @@ func (t *ticker) findCut(present []bool, moment time.Time) (asOf time.Time, righ
 		t.broke(&t.tally.moments.findings, "%v", err)
 		return asOf, false
 	case last < 0:
-		return moment.Add(-t.earliness()), true
+		return t.log.began, true // The cut is before the round, and nothing shows how long before.
 	}
 	return t.ticks[last].sent.Add(-clockSlack), true
 }

@@ -111,7 +111,12 @@ func (r *run) earliness() time.Duration {
 // judgeTicks takes those that are present after a restore to moment. It returns the last of them, or -1.
 func judgeTicks(ticks []tick, present []bool, moment time.Time, earliness time.Duration) (last int, _ error) {
 	last = -1
+	// served is the time from a tick to the moment. An outage counts as one second, since logical clocks may stand still through it.
+	served, next := time.Duration(0), moment
 	for n, k := range slices.Backward(ticks) {
+		if !k.acknowledged.IsZero() && k.acknowledged.Before(next) {
+			served, next = served+min(next.Sub(k.acknowledged), time.Second), k.acknowledged
+		}
 		switch {
 		case present[n] && k.sent.Sub(moment) > clockSlack:
 			return 0, fmt.Errorf("a restore has a write that was sent %v after its moment", k.sent.Sub(moment))
@@ -120,7 +125,7 @@ func judgeTicks(ticks []tick, present []bool, moment time.Time, earliness time.D
 		case k.acknowledged.IsZero():
 		case last >= 0:
 			return 0, fmt.Errorf("a restore has a client's write %d, and lacks its write %d, which had been acknowledged", last, n)
-		case moment.Sub(k.acknowledged) > earliness:
+		case served >= earliness:
 			return 0, fmt.Errorf("a restore lacks a write that was acknowledged %v before its moment", moment.Sub(k.acknowledged))
 		}
 	}
