@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
@@ -62,5 +64,31 @@ func TestOnlyASnapshotOfKeysThatTheStoreHasHadWaitsForAFlush(t *testing.T) {
 				t.Errorf("a crash has lost part of the snapshot: its births are %v", notes.Births[c.id])
 			}
 		})
+	}
+}
+
+func TestTheTinyTablesOfManySnapshotsAreMerged(t *testing.T) {
+	const count = maxRecordTables/3 + 1
+	sender, n := openOn(t, vfs.NewMem()), newNode(t)
+	_, _, err := n.Load()
+	must(t, err)
+	for i := range count {
+		st := sender.create(ranges.ID(i+1), merchant(i), merchant(i+1))
+		sender.w.Put(0, []byte(merchant(i)), make([]byte, large), 1)
+		must(t, sender.w.Commit())
+		_, err := n.install(sender.snapshot(st))
+		must(t, err)
+	}
+	must(t, n.Tidy(t.Context()))
+	if tables := n.db.Metrics().Total().TablesCount; tables > count+10 {
+		t.Errorf("%d ranges have left %d tables", count, tables)
+	}
+	n = n.crashed()
+	states, _, err := n.Load()
+	must(t, err)
+	notes, err := n.LoadNotes()
+	must(t, err)
+	if len(states) != count || len(notes.Births) != count {
+		t.Errorf("the store has %d replicas and the births of %d, of %d", len(states), len(notes.Births), count)
 	}
 }

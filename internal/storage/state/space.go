@@ -20,6 +20,8 @@ const (
 	minReclaim = 1 << 20
 	// worthTidying is the most bytes that Tidy rewrites for each that it frees.
 	worthTidying = 4
+	// maxRecordTables is what about 40 large snapshots bring.
+	maxRecordTables = 128
 	// compactionWrite is Pebble's category for the tables that a compaction makes.
 	compactionWrite vfs.DiskWriteCategory = "pebble-compaction"
 	// refusalPause keeps Pebble from spinning: it tries a flush again at once, and also a
@@ -102,6 +104,9 @@ func (e *Engine) Tidy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := e.mergeRecordTables(ctx, levels); err != nil {
+		return err
+	}
 	// A compaction cannot drop what an open snapshot still shows, and would be repeated in vain.
 	pinned := func(t pebble.SSTableInfo) bool {
 		return m.Snapshots.Count > 0 && t.LargestSeqNum >= m.Snapshots.EarliestSeqNum
@@ -116,6 +121,33 @@ func (e *Engine) Tidy(ctx context.Context) error {
 		}
 	}
 	return e.tidySurplus(ctx, quiet, pinned)
+}
+
+// mergeRecordTables compacts the replicas' own records once they lie in many tables. Each large snapshot brings
+// three tiny ones, which may land in the last level. Pebble would leave thousands there, for each start to open.
+func (e *Engine) mergeRecordTables(ctx context.Context, levels [][]pebble.SSTableInfo) error {
+	count := 0
+	for _, level := range levels[1:] {
+		for i := range level {
+			if recordsExtent.contains(level[i].Smallest.UserKey) {
+				count++
+			}
+		}
+	}
+	if count <= maxRecordTables {
+		return nil
+	}
+	// Pebble rewrites a table of the last level only under one from above. These keys are never stored,
+	// so deleting them only makes tables that span the records, on either side of separateTables' bound.
+	w := e.NewWriter()
+	defer w.batch.Close()
+	for _, key := range [][]byte{{notePrefix}, {rangePrefix, 0xff}, {sparePrefix}, {spareTombstonePrefix}} {
+		w.fail(w.batch.Delete(key, nil))
+	}
+	if err := w.Commit(); err != nil {
+		return err
+	}
+	return e.db.Compact(ctx, recordsExtent.lo, []byte{spareTombstonePrefix}, false)
 }
 
 func (e *Engine) compactIfItPays(ctx context.Context, heap garbageHeap) error {
