@@ -103,7 +103,7 @@ func (r *run) probeEtcd(ctx context.Context) {
 	_, err = pb.NewClusterClient(node.conn).MemberList(ctx, &pb.MemberListRequest{})
 	expect("list members", outcome(err, ""), "Unimplemented")
 	watched, err := watchOnce(ctx, pb.NewWatchClient(node.conn), key("a"))
-	expect("watch", outcome(err, fmt.Sprint(watched.GetCanceled(), watched.GetCancelReason() != "")), "true true")
+	expect("watch for previous values", outcome(err, fmt.Sprint(watched.GetCanceled(), watched.GetCancelReason() != "")), "true true")
 }
 
 func watchOnce(ctx context.Context, c pb.WatchClient, key []byte) (*pb.WatchResponse, error) {
@@ -111,7 +111,7 @@ func watchOnce(ctx context.Context, c pb.WatchClient, key []byte) (*pb.WatchResp
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key}}}); err != nil {
+	if err := stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: key, PrevKv: true}}}); err != nil {
 		return nil, err
 	}
 	return stream.Recv()
