@@ -49,3 +49,9 @@ and it sheds any that it wins during its spell.
 With all of that, two more runs failed no request. Their worst waits were 2.1 and 1.1 s, and 1,947 and 6 requests waited over a second. In the first, every lease had
 left by planned moves within 7 s, and none came back. In the second, balancing did part of the work, and shedding the rest after 10 s. These builds also had
 [flow control](flow-control.md) for a starved follower, as the third row's did, so the gain is not shedding's alone.
+
+## At full size
+
+In the [second run on ninety machines](ninety-machines.md#the-second-run) no request failed, but a hot merchant's lease was shed by a node that had
+only just been given it. Its callers were holding their backlog, so it looked lighter than it was. A range with over a tenth of its node's load now
+stays for 5 s, as it does before balancing may move it. That change has not been measured.

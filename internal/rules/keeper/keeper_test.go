@@ -178,6 +178,8 @@ func TestHolderThatCannotKeepUp(t *testing.T) {
 			shedding(1, 300, 2000)(s)
 			s.nodes[2].Condition, s.nodes[2].Willing = health.Healthy, true
 		}, Move, Shedding, 2},
+		{"a heavy range that has only just come stays", func(s *scene) { shedding(1000, 4000, 2000)(s); s.AcquiredAt = now }, Wait, AtHome, 0},
+		{"a light one does not", func(s *scene) { shedding(10, 4000, 2000)(s); s.AcquiredAt = now }, Move, Shedding, 2},
 		{"idle peers have not shown what they can do", shedding(1, 4000), Wait, AtHome, 0},
 	})
 }

@@ -20,6 +20,8 @@ const (
 	dwell = 200 * time.Millisecond
 	// settle is how long a lease stays put before it may move for balance alone.
 	settle = 5 * time.Second
+	// A range is heavy if it has more than one part in heavyShare of its node's load.
+	heavyShare = 10
 )
 
 // These are levels of utilization, which is a node's load divided by its capacity.
@@ -56,6 +58,8 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 		}
 	}
 
+	// A heavy range's callers need time to work off what its last move has held up.
+	settled, heavy := now >= r.AcquiredAt.Add(settle), r.Load*heavyShare > self.Work.Load
 	var best Decision
 	for _, member := range r.Desc.Replicas {
 		node := nodes(member.Node)
@@ -73,9 +77,9 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 			continue
 		case there < here:
 			reason = GoingHome
-		case self.Shedding && unburdens(self.Work, node.Work, r.Load, there > here):
+		case self.Shedding && (settled || !heavy) && unburdens(self.Work, node.Work, r.Load, there > here):
 			reason = Shedding
-		case there == here && !r.Desc.System() && now >= r.AcquiredAt.Add(settle) && balances(self, node, r.Load):
+		case there == here && !r.Desc.System() && settled && balances(self, node, r.Load):
 			reason = Balancing
 		default:
 			continue
