@@ -112,12 +112,12 @@ func (r *round) heal(ctx context.Context) (home time.Duration, err error) {
 	var healed errgroup.Group
 	healed.Go(func() error { return r.runSteps(ctx, func(e episode) step { return e.healed }) })
 	defer func() { err = errors.Join(err, healed.Wait()) }()
-	back, err := drill.Restore(ctx, r.lab)
+	back, err := drill.Revive(ctx, r.lab)
+	// One victim can have its leases back long before another does.
 	r.watch.disbelieve(nil)
 	if err != nil {
 		return time.Since(back.At), err
 	}
-	// Restore knows nothing of the ranges that splits have added.
 	waiting, cancel := context.WithDeadline(ctx, back.At.Add(patience*drill.HomeLimit))
 	defer cancel()
 	err = r.lab.AwaitHome(waiting, r.watch.userRanges())

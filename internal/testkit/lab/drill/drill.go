@@ -65,6 +65,23 @@ type Return struct {
 func Restore(ctx context.Context, l *lab.Lab) (Return, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience*HomeLimit)
 	defer cancel()
+	r, err := Revive(ctx, l)
+	if err != nil {
+		return r, err
+	}
+	c, err := l.Cluster()
+	if err != nil {
+		return r, err
+	}
+	err = l.AwaitHome(ctx, max(c.Ranges, l.Formed().User))
+	r.Home = time.Since(r.At)
+	return r, err
+}
+
+// Revive is the first part of Restore. It returns once every node can serve.
+func Revive(ctx context.Context, l *lab.Lab) (Return, error) {
+	ctx, cancel := context.WithTimeout(ctx, patience*HomeLimit)
+	defer cancel()
 	r := Return{At: time.Now()}
 	if err := l.Heal(ctx); err != nil {
 		return r, err
@@ -88,9 +105,7 @@ func Restore(ctx context.Context, l *lab.Lab) (Return, error) {
 		}
 	}
 	r.Ready = time.Since(r.At)
-	err = l.AwaitHome(ctx, max(c.Ranges, l.Formed().User))
-	r.Home = time.Since(r.At)
-	return r, err
+	return r, nil
 }
 
 // Err is nil if the leases went home in time.
