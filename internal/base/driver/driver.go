@@ -28,7 +28,8 @@ import (
 
 const (
 	// tick is the time from one pass to the next while the driver lets work gather.
-	tick = time.Millisecond
+	// Twice as long saves a few percent of the CPU, and lengthens the p99 of reads: see journal/driver-ticks.md.
+	tick = 500 * time.Microsecond
 	// shortTick replaces it while that wait would count several times over: see pace.
 	shortTick = 250 * time.Microsecond
 	// stepBudget is how long a pass may read peers, read clients, run requests, or answer.

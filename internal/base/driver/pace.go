@@ -11,7 +11,7 @@ const (
 	startHurrying = 200
 	// The short tick is tried for one review in every trialEvery. It is kept for promptFor if requests then come trialGain times as fast.
 	trialEvery, trialGain = 500 * time.Millisecond, 1.5
-	// leastTrialRate is what one caller gets from the long tick, less a margin. A lower rate is too noisy to compare.
+	// leastTrialRate is below what one caller gets from the long tick. A lower rate is too noisy to compare.
 	leastTrialRate = 700
 )
 
