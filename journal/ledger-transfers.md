@@ -49,7 +49,7 @@ Three later runs, on a store that had changed again, were worse. So the target i
 | 2,500 for 50 s | The same, from 33 s. 2,341 a second, and none failed |
 | 2,000 for 58 s, on the cluster of the run before | Waits reached 15 s from 26 s on, before this account was due to be archived. 1,018 a second, and 42,994 failed |
 
-The cause has not been found. One suspect is the driver's limit: a single late vote lowers it to 8, and callers' retries may keep some vote late.
+The causes [were found later](archive-and-tails.md). One suspect was the driver's limit: a single late vote lowers it to 8, and callers' retries may keep some vote late.
 With `maxAwaitedIfLate` at 128, a run at 2,500 fell behind just the same (2,271 a second, and 5 failed), and 40 s at 2,000 after it had no wait over 396 ms. One run is too few to change the limit on.
 Archiving probably takes the nodes past their capacity, which was under 3,000 a second without it.
 

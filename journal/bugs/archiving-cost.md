@@ -10,4 +10,6 @@ which seems too little to explain the rise. That fix keeps a post from applying 
 With [paced sweeps](../paced-sweeps.md), twenty runs on a busy machine gave 0.34 to 0.55, and three were over the limit. In a profile, no part was above a fifth: applying, the log, flushes,
 and the page faults of young processes. Those runs also made huge pages, which took 9% and which a node now starts only after a busy minute.
 
+With [cheaper deletes](../archive-and-tails.md), two runs gave 0.40 and 0.50. Cheaper posts raise the share.
+
 **Test.** That assertion of `TestArchivingIsQuickAndCheap`, marked as `archiving-cost`.
