@@ -14,10 +14,10 @@ were in the right half of every split, and that half serves nothing for about 20
 | Give the right half its parent's lease | Not built. A lease belongs to one term of one Raft group, so this needs a new argument for safety |
 | Serve the right half's reads until the split applies | Unsafe: followers can apply it first, and elect another holder |
 | Store the IDs below the entries | Release 0.2's package would not find them |
-| **Before a busy range splits by size, cut off the keys that its sampled reads go to** | The IDs wait once, and later splits hold up only the archiver |
+| **Before a busy range splits by size, cut off the keys that its sampled reads go to** | Once they are cut off, later splits hold up only the archiver |
 
-In a run of 80 s without TLS, the IDs were cut off at `~i` after 28 s. Seven splits of the entries and two of the IDs by load came in that run, and the posts' p99 over all of it was 85 ms.
-Splits of the IDs' own ranges still hold up the posts that read their right halves.
+In a run of 80 s without TLS, the posts' p99 was 85 ms. They waited 260 to 305 ms four times: at the first split by size, at the second, which cut the IDs off at `~i`, and at two
+splits of the IDs by load. The three later splits that came alone cost no post over 150 ms. The first split probably missed the cut because its sample had one of the archiver's own reads of an entry.
 
 | Holder on four cores, with TLS | Cores | p99 of balances, ms | Of posts |
 |---|---|---|---|
