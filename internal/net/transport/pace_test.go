@@ -32,7 +32,7 @@ func TestSnapshotsFindTheRateThatADiskCanSpare(t *testing.T) {
 			p := newPacer(0, queued)
 			pump(t, p, 5*time.Second, write)
 			longest = 0
-			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > 200*time.Millisecond {
+			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > 125*time.Millisecond {
 				t.Errorf("a disk of %.0f MB/s was given %.0f MB/s, and had a queue of %v", capacity/1e6, reached/1e6, longest)
 			}
 		})
