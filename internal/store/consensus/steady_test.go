@@ -49,6 +49,21 @@ func TestASteadyLeaderStopsSendingToAFollowerWhoseWindowIsFull(t *testing.T) {
 	}
 }
 
+func TestALogMayBeTruncatedPastAllThatTheLibraryKnows(t *testing.T) {
+	c, leader := ledByOne(t, 3)
+	for _, data := range []string{"a", "b", "c"} {
+		leader.write(data, Urgent)
+	}
+	for id, n := range c.nodes {
+		if applied := n.storage.applied; !n.steady.on || applied <= n.steady.known || !n.Forget(applied) {
+			t.Fatalf("replica %d has not truncated entries that its library lacks", id)
+		}
+	}
+	leader.ping()
+	c.elect(2).write("d", Urgent)
+	c.wantApplied(2, "a", "b", "c", "d")
+}
+
 func TestAFollowerRefusesAnAppendAfterAnEntryOfAnotherTerm(t *testing.T) {
 	for name, terms := range map[string]struct{ leader, previous uint64 }{
 		"its own last entry is from an earlier leader": {3, 3},
