@@ -211,8 +211,11 @@ func (t *ticker) findCut(present []bool, moment time.Time) (asOf time.Time, righ
 	case err != nil:
 		t.broke(&t.tally.moments.findings, "%v", err)
 		return asOf, false
+	case last < 0 && t.earliness() == clockSlack:
+		return moment.Add(-clockSlack), true
 	case last < 0:
-		return t.log.began, true // The cut is before the round, and nothing shows how long before.
+		// The cut is before the round, and no ticks show how long the logical clocks stood still then.
+		return t.log.began, true
 	}
 	return t.ticks[last].sent.Add(-clockSlack), true
 }
