@@ -33,3 +33,8 @@ Replicas are not moved off a node for load. It would copy up to 64 MiB to shed a
 
 With ranges of 56 MiB a wiped node was filled at 119 MB/s, and the worst write waited 90 ms, in one run on five nodes with almost no other
 requests. No change was made for it. The limit is each sender's, and a receiver has none but its 48 snapshots at a time.
+
+## What a node's capacity leaves out
+
+[Capacity](heirs-by-capacity.md) counts CPU alone, and takes all requests to cost the same. A container's quota counts only as far as Go rounds it, which is to two cores or more.
+Without Linux's `/proc`, other programs' use of the cores is not seen.
