@@ -8,7 +8,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 
 | File | Subject |
 |---|---|
-| [lease-race](lease-race.md) | Three ways to end a dead holder's lease, and why long leases with vouching won |
+| [lease-race](lease-race.md) | Three ways to end a dead holder's lease, and why long leases with support won |
 | [baseline](baseline.md) | The version with plain expiration leases, which later ones are measured against |
 | [late-leases](late-leases.md) | Why a dead node's last lease was sometimes late, and shortening the period to 1 s |
 | [deposed-leaders](deposed-leaders.md) | Why requests waited after a node's return, and when a deposed leader campaigns at once |
@@ -32,6 +32,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
 | [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
+| [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
 
 ## The store
 
@@ -57,7 +58,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [evaluate-once](evaluate-once.md) | Logging a write's effects in place of its request |
 | [state-speed](state-speed.md) | What a post, a read and a list cost in the state engine |
 | [full-stores](full-stores.md) | Sizing the engine for a full node, cheaper compactions and lookups, and why the log is not written directly |
-| [cheaper-writes](cheaper-writes.md) | Shelving followers' writes, caching small keys, and what else cut a request's cost |
+| [cheaper-writes](cheaper-writes.md) | Deferring followers' writes, caching small keys, and what else cut a request's cost |
 | [cpu-profile](cpu-profile.md) | Where a request's CPU goes, three small gains, and six attempts that failed |
 | [request-ids](request-ids.md) | Where request IDs live, and how they are forgotten |
 | [snapshots-install](snapshots-install.md) | Installing snapshots, both tiny and large |
@@ -69,6 +70,10 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [stopping-before-an-old-entry](stopping-before-an-old-entry.md) | A damaged replica stops before an entry of 0.1, and borrows what it cannot read |
 | [threads](threads.md) | Running more threads than a small machine has cores |
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |
+| [closed-timestamps](closed-timestamps.md) | How a range promises that no write will come below a time |
+| [change-feed](change-feed.md) | Each node's history, how a feed finds it, and what it costs |
+| [new-key-lookups](new-key-lookups.md) | Asking the tables' filters directly, and what else the engine costs on full stores |
+| [lending-by-a-dry-run](lending-by-a-dry-run.md) | How a stopped replica lends records, and gives up only what every replica lacks |
 
 ## The cluster
 
@@ -96,6 +101,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [rolling-upgrades](rolling-upgrades.md) | Two numbers on each node let 0.2 and 0.3 serve together, and make finalizing safe at any crash |
 | [price-of-safety](price-of-safety.md) | What 0.3's protections cost a failover and a request |
 | [identities](identities.md) | Who is calling, and which cluster answers |
+| [ninety-machines](ninety-machines.md) | The intended load on ninety four-core machines |
 
 ## Clients and operators
 
@@ -120,12 +126,22 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [large-inputs](large-inputs.md) | Scans, listings and restores at ten times their usual size |
 | [cluster-reports](cluster-reports.md) | Counting ranges without the directory |
 | [watching-a-failover](watching-a-failover.md) | Charting a failover and timing requests cheaply |
+| [audit-losses](audit-losses.md) | Records that are synced before their change, an archive that a flood cannot erase, and revocations that outlast a restore |
+| [trial-balance](trial-balance.md) | Adding up every account at one moment, with no old versions |
+| [etcd-watch](etcd-watch.md) | How much of etcd's Watch the feed can serve |
+| [archive-and-tails](archive-and-tails.md) | Why a busy merchant's posts and a fee account's transfers waited for archiving |
+| [shared-gets](shared-gets.md) | One request for a client's identical reads, and where the client's CPU goes |
+| [sizing-pings](sizing-pings.md) | Answering gRPC's window-sizing pings late, and what each interface costs against etcd |
+| [buckets](buckets.md) | Backups in S3, and how several commands share a backup or a restore |
+| [restore-speed](restore-speed.md) | What limited the speed of a restore |
+| [continuous-backup](continuous-backup.md) | What a continuous backup saves, and how a time becomes a restored state |
+| [slow-log](slow-log.md) | The log of slow requests |
 
 ## Checking it
 
 | File | Subject |
 |---|---|
-| [lease-model](lease-model.md) | An exhaustive model of leases and vouching |
+| [lease-model](lease-model.md) | An exhaustive model of leases and support |
 | [simulation](simulation.md) | Running the real store from a seed |
 | [ci-schedule](ci-schedule.md) | What the fault tests use of the machine, and how the checks came to run in lanes |
 | [bugs-found](bugs-found.md) | The bugs that the simulation and other checks found |
@@ -138,3 +154,4 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |
 | [first-release-figures](first-release-figures.md) | What the first release measured: failover, etcd, large inputs and planned work |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
+| [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
