@@ -113,7 +113,7 @@ func (m *member) allocate(ctx context.Context) {
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)
 		},
-		Clock: m.cfg.Clock, Logger: m.log,
+		Version: m.version, Clock: m.cfg.Clock, Logger: m.log,
 	})
 }
 
