@@ -36,7 +36,8 @@ func newLedgerCommand() *cobra.Command {
 
 An account is a region and a number, such as east/42. Amounts are whole numbers
 of the currency's smallest unit. Every command is safe to repeat. It exits 3 if
-it was declined, and 4 if it may have happened.`
+it was declined, and 4 if it may have happened. With --json, an error is the last
+line of standard error, in the form {"error":"conflict","message":"..."}.`
 	return cmd
 }
 

@@ -17,6 +17,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -32,7 +33,7 @@ const (
 // ledgerReads are the calls that move no money, so that their failure is never an unknown outcome.
 var ledgerReads = []string{
 	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName,
-	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName,
+	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName, api.Ledger_TrialBalance_FullMethodName,
 }
 
 // withLedger calls use with the nodes' Ledger service, which is all that a certificate for the ledger may call.
@@ -93,18 +94,19 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 		case err == nil:
 			return nil
 		case name == "unavailable" || name == "overloaded" || name == "disk-full":
+			failure = namedError{failure, name}
 		case name == "outcome-unknown":
-			mayHaveHappened = true
+			failure, mayHaveHappened = namedError{failure, "unavailable"}, true
 		case mayHaveHappened && (code == codes.DataLoss || code == codes.PermissionDenied || code == codes.Unimplemented):
 			cancel() // This answer will not change, and says nothing of the earlier attempt.
 		case name != "":
 			return exitError{&ledgerError{name, strings.TrimPrefix(failure.Error(), name+": ")}, cmp.Or(ledgerExits[name], exitFailed)}
 		case code == codes.PermissionDenied:
-			return failure
+			return namedError{failure, "denied"}
 		case code == codes.Unimplemented:
 			return fmt.Errorf("%s runs an earlier release, which lacks this call: upgrade it, or name another node with --addr", node.addr)
 		default:
-			failure, mayHaveHappened = l.cluster.explain(err), true
+			failure, mayHaveHappened = namedError{l.cluster.explain(err), "unavailable"}, true
 		}
 	}
 	if mayHaveHappened && !slices.Contains(ledgerReads, method) {
@@ -128,8 +130,12 @@ func (l *ledgerConn) choose(ctx context.Context, again bool) (probed, error) {
 	defer cancel()
 	best := bestNode(ctx, l.pool, l.cluster.addrs.list, l.node.cluster)
 	best.cluster = cmp.Or(l.node.cluster, best.cluster)
-	if l.node = best; best.err != nil {
-		l.node.conn = nil
+	if l.node = best; best.err == nil {
+		return best, nil
 	}
-	return best, l.cluster.explain(best.err)
+	l.node.conn = nil
+	if follow.CertificateRefused(best.err) || status.Code(best.err) == codes.PermissionDenied {
+		return best, namedError{l.cluster.explain(best.err), "denied"}
+	}
+	return best, namedError{l.cluster.explain(best.err), "unavailable"}
 }

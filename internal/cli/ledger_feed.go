@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,7 +134,7 @@ func finalFeedError(node probed, name string, err error) error {
 	case code == codes.Unimplemented:
 		return fmt.Errorf("%s runs an earlier release, which has no feeds: finish the upgrade first", node.addr)
 	case code == codes.PermissionDenied, name != "" && code != codes.Unavailable && code != codes.ResourceExhausted:
-		return errors.New(message)
+		return namedError{errors.New(message), cmp.Or(name, "denied")}
 	}
 	return nil
 }

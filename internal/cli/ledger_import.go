@@ -103,15 +103,15 @@ func (r importResult) err() error {
 	if len(r.Refused) == 0 {
 		return nil
 	}
-	code, mistakes := exitNo, make([]error, len(r.Refused))
+	code, name, mistakes := exitNo, "declined", make([]error, len(r.Refused))
 	for i, row := range r.Refused {
 		why := "was declined"
 		if row.Error != "declined" {
-			code, why = exitFailed, "is in conflict with an earlier post, which has another amount or other data"
+			code, name, why = exitFailed, "conflict", "is in conflict with an earlier post, which has another amount or other data"
 		}
 		mistakes[i] = fmt.Errorf("line %d: the ID %s of %s %s", row.Line, row.ID, row.Account, why)
 	}
-	return exitError{firstMistakes(mistakes), code}
+	return exitError{namedError{firstMistakes(mistakes), name}, code}
 }
 
 func firstMistakes(all []error) error {
@@ -167,7 +167,7 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 		case err != nil:
 			return err
 		case state.Closed:
-			mistakes[account] = fmt.Errorf("line %d: %w: %s", first.Line, ledger.ErrClosed, first.Merchant.Name())
+			mistakes[account] = fmt.Errorf("line %d: %w: %s", first.Line, namedError{ledger.ErrClosed, "closed"}, first.Merchant.Name())
 		}
 		return nil
 	})

@@ -79,7 +79,7 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
 	})
 	if err == nil && len(r.Damaged) > 0 {
-		return fmt.Errorf("found damage in %s", count(len(r.Damaged), "account"))
+		return namedError{fmt.Errorf("found damage in %s", count(len(r.Damaged), "account")), "damaged"}
 	}
 	return err
 }

@@ -105,6 +105,26 @@ func TestALedgerCommandRepeatsACallUntilItsOutcomeIsKnown(t *testing.T) {
 	runSteps(t, step{args: "ledger post east/1 --id b --amount 5 --timeout 2s", code: exitUnknown, err: "run the same command again"})
 }
 
+func TestWithJSONALedgerCommandNamesItsError(t *testing.T) {
+	r := serveLedger(t)
+	named := func(name string) string { return `{"error":"` + name + `","message":"` }
+	runSteps(t,
+		step{args: "ledger post east/1 --id a --amount 5", out: "east/1: entry 1 left a balance of 5\n"},
+		step{args: "ledger post east/1 --id a --amount 6", code: exitFailed, err: "leasekeeper: "},
+		step{args: "ledger post east/1 --id a --amount 6 --json", code: exitFailed, err: named("conflict")},
+		step{args: "ledger post east/2 --id a --amount 5 --json", code: exitFailed, err: named("no-account")},
+		step{args: "ledger post east/1 --id b --amount=-6 --floor 0 --json", code: exitNo, err: named("declined")},
+		step{args: "ledger post east --id a --amount 5 --json", code: exitUsage, err: named("invalid")},
+	)
+	r.loseAnswers(1000)
+	runSteps(t, step{args: "ledger post east/1 --id c --amount 5 --timeout 2s --json", code: exitUnknown, err: named("outcome-unknown")})
+
+	var server *grpc.Server
+	serveNode(t, func(s *grpc.Server, _ string) { server = s })
+	server.Stop()
+	runSteps(t, step{args: "ledger post east/1 --id a --amount 6 --timeout 100ms --json", code: exitFailed, err: named("unavailable")})
+}
+
 func TestAnImportChecksEverythingFirstAndCanBeRepeated(t *testing.T) {
 	r := serveLedger(t)
 	var rows strings.Builder

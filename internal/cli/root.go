@@ -44,16 +44,21 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
-	err := root.ExecuteContext(ctx)
+	cmd, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return 0
 	}
 	outliveReader()
-	fmt.Fprintln(root.ErrOrStderr(), "leasekeeper:", safeLines(err.Error()))
+	code := exitFailed
 	if exit, ok := errors.AsType[exitError](err); ok {
-		return exit.code
+		code = exit.code
 	}
-	return exitFailed
+	if isLedgerCommand(cmd) && wantsJSON(cmd) {
+		_ = writeJSON(root.ErrOrStderr(), ledgerFailure{failureName(err, code), err.Error()}) // There is nowhere left to report a failure.
+	} else {
+		fmt.Fprintln(root.ErrOrStderr(), "leasekeeper:", safeLines(err.Error()))
+	}
+	return code
 }
 
 func newRoot() *cobra.Command {
