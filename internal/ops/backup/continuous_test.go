@@ -19,13 +19,18 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/s3test"
 )
 
-// follow starts 'backup --follow'. The function that it returns stops that, and gives its output.
+// follow starts 'backup --follow'. The function that it returns stops that at once, and gives its output.
 func (c cluster) follow(args ...string) (stop func() string) {
+	return c.followExpecting(0, append(args, "--stop-wait=0")...)
+}
+
+// followExpecting is follow for a command that may save the last writes, and must then exit with the given code.
+func (c cluster) followExpecting(wantCode int, args ...string) (stop func() string) {
 	ctx, interrupt := context.WithCancel(c.t.Context())
 	output := make(chan string, 1)
 	go func() {
 		code, out := command(ctx, "", c.flags(append([]string{"backup", "--follow"}, args...)...)...)
-		if code != 0 {
+		if code != wantCode {
 			c.t.Errorf("following %q exited %d:\n%s", args, code, out)
 		}
 		output <- out
@@ -116,6 +121,33 @@ func TestARestoreToJustBeforeABadDeploy(t *testing.T) {
 	segment := filepath.Join(dir, "log-1", "000000000003")
 	check(t, os.Truncate(segment, must(os.Stat(segment))(t).Size()-1))
 	fresh.expect(1, "000000000003: the file is damaged", "restore", "--check", dir)
+}
+
+func TestACleanStopSavesEveryAcknowledgedWrite(t *testing.T) {
+	old, dir := startNodes(t, "east", ""), t.TempDir()
+	old.create(layout)
+	kv := old.dial()
+	stop := old.followExpecting(0, dir, "--stop-wait=1m")
+	awaitPresent(t, dir)
+	for _, key := range []string{"a", "z"} {
+		check(t, kv.Put(t.Context(), key, []byte("just before the stop")))
+	}
+	out := stop()
+
+	saved := must(backup.OpenContinuous(t.Context(), dir, backup.Options{Timeout: time.Minute, Patience: time.Minute}))(t)
+	windows := must(saved.Check(t.Context(), backup.Options{}, new(backup.Progress)))(t)
+	if want := "saved through " + windows[0].To.Format(backup.TimeLayout); !strings.Contains(out, want) {
+		t.Errorf("it did not say %q:\n%s", want, out)
+	}
+	fresh := startNodes(t, "east", "")
+	fresh.expect(0, "The backup's last moment is", "restore", dir)
+	sameKeys(t, everything(t, fresh.dial()), everything(t, kv))
+
+	stop = old.followExpecting(1, dir, "--stop-wait=1ns")
+	awaitPresent(t, dir)
+	if out := stop(); !strings.Contains(out, "may lack the last writes") || !strings.Contains(out, "saved through") {
+		t.Errorf("a stop that ran out of time said:\n%s", out)
+	}
 }
 
 func TestAContinuousBackupOutlastsAnOutageOfItsBucket(t *testing.T) {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -8,12 +9,14 @@ import (
 	"io/fs"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
@@ -26,7 +29,9 @@ type FollowOptions struct {
 	// BaseEvery is the time from one base to the next. Keep is how far back a restore must be able
 	// to go: what only earlier times need is deleted, unless it is zero. Only shard 0 uses them.
 	BaseEvery, Keep time.Duration
-	Logger          *slog.Logger
+	// StopWait is how long a stop may wait to save the writes that were acknowledged before it.
+	StopWait time.Duration
+	Logger   *slog.Logger
 }
 
 // follower is one shard's part in a continuous backup.
@@ -34,26 +39,31 @@ type follower struct {
 	*Continuous
 	opts    FollowOptions
 	cluster *cluster
+	// lastMark is that of the shard's last segment, or is empty until one is known.
+	lastMark atomic.Pointer[backuplog.Mark]
+	// stopping makes every mark end a segment.
+	stopping atomic.Bool
 }
 
-// Follow keeps a continuous backup at location until ctx ends, and then returns nil. If the location has
+// Follow keeps a continuous backup at location until ctx ends, and then saves the last writes. If the location has
 // one already, it goes on from where that stopped. It outlasts failures of the cluster and of the storage.
-func Follow(ctx context.Context, location string, opts FollowOptions) error {
+func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, error) {
 	store, err := opts.open(location)
 	if err != nil {
-		return err
+		return Stopped{}, err
 	}
 	f := &follower{opts: opts, cluster: newCluster(opts.Options)}
+	f.lastMark.Store(new(backuplog.Mark))
 	defer f.cluster.conns.Close()
 	about, err := f.cluster.describe(ctx, &api.DescribeRequest{AllowCached: true})
 	if err != nil {
-		return err
+		return Stopped{}, err
 	} else if about.Restoring {
-		return errRestoring
+		return Stopped{}, errRestoring
 	}
 	f.cluster.learnAddrs(about.Members)
 	if f.Continuous, err = openOrCreate(ctx, store, identity{rand.Text(), about.ClusterId, opts.Shard.count()}); err != nil {
-		return err
+		return Stopped{}, err
 	}
 	opts.Logger.Info("following", "cluster", f.Cluster, "backup", store.Path(""), "shard", opts.Shard)
 
@@ -74,7 +84,23 @@ func Follow(ctx context.Context, location string, opts FollowOptions) error {
 	} else {
 		repeat("looking for a base to share in", (&baseHelper{follower: f, running: &duties}).tend)
 	}
-	return f.saveLog(ctx)
+	return f.saveUntilStopped(ctx)
+}
+
+// saveUntilStopped lets saveLog outlive ctx for long enough to save the last writes.
+func (f *follower) saveUntilStopped(ctx context.Context) (Stopped, error) {
+	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopSaving()
+	unsaved := make(chan error, 1)
+	defer context.AfterFunc(ctx, func() {
+		unsaved <- f.awaitAcknowledged(saving)
+		stopSaving()
+	})()
+	if err := f.saveLog(saving); err != nil {
+		return Stopped{}, err
+	}
+	through, err := f.savedThrough(context.WithoutCancel(ctx))
+	return Stopped{Through: through, Unsaved: cmp.Or(<-unsaved, err)}, nil
 }
 
 // openOrCreate lets whichever shard comes first name the backup.

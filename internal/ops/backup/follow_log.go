@@ -37,6 +37,7 @@ func (f *follower) saveLog(ctx context.Context) error {
 	for ctx.Err() == nil {
 		last, err := f.lastHeader(ctx, f.opts.Shard.Index)
 		if err == nil {
+			f.lastMark.Store(new(last.Mark))
 			w := &logWriter{follower: f, last: *last}
 			if last.Cursor == deadCursor {
 				w.last.Cursor = ""
@@ -119,7 +120,7 @@ func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pe
 			return err
 		case event.Mark != nil:
 			next.mark = backuplog.Mark{Cursor: event.Mark.Cursor, Time: clock.Timestamp(event.Mark.Time)}
-			if time.Since(endedAt) >= segmentEvery {
+			if time.Since(endedAt) >= segmentEvery || f.stopping.Load() {
 				end()
 			}
 		case event.Change.LostKeysChanged:
@@ -158,6 +159,7 @@ func (w *logWriter) save(ctx context.Context, p pending) error {
 		return errRivalFollower
 	} else if err == nil {
 		w.last = h
+		w.lastMark.Store(&h.Mark)
 	}
 	return err
 }

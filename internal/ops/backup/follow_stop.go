@@ -1,0 +1,100 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+)
+
+const (
+	// stoppingLag is the shortest that a feed may ask for. It costs idle ranges more log entries, but only during a stop.
+	stoppingLag = time.Second
+	// cutMargin covers the few milliseconds by which a restore's last cut can fall short of a shard's last mark.
+	cutMargin = 100 * time.Millisecond
+)
+
+var errNoBaseYet = errors.New("the latest writes cannot be restored until a base is finished and the log has passed it")
+
+// Stopped says how far a follower had got when it stopped.
+type Stopped struct {
+	// Through is the last time that can be restored, provided that any other shards have got as far. It is zero if not known.
+	Through time.Time
+	// Unsaved says why the backup may lack a write that was acknowledged before the stop, and is nil if it has them all.
+	Unsaved error
+}
+
+// stopGoal decides when a log has gone far enough for a restore to include every write up to a timestamp.
+//
+// One mark at that timestamp is not enough. A restore is asked for by the millisecond, and finds its cut
+// between two marks, so the last cut is sure to reach only the earlier of them.
+type stopGoal struct {
+	timestamp clock.Timestamp
+	// passed is the first saved mark that was seen at or after timestamp.
+	passed *backuplog.Mark
+}
+
+func (g *stopGoal) reachedBy(saved backuplog.Mark) bool {
+	if saved.Time < g.timestamp {
+		return false
+	}
+	if g.passed == nil {
+		g.passed = &saved
+	}
+	return saved.UnixMilli > g.passed.UnixMilli && (saved.Time-g.timestamp).UnixMilli() >= cutMargin.Milliseconds()
+}
+
+// awaitAcknowledged waits, for at most StopWait, until saveLog has saved every write that has been acknowledged.
+func (f *follower) awaitAcknowledged(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, f.opts.StopWait)
+	defer cancel()
+	late := fmt.Errorf("the log did not reach the present within %v", f.opts.StopWait)
+	if ctx.Err() != nil {
+		return late
+	}
+	f.opts.Logger.Info("saving the last writes before stopping; a second signal stops at once", "limit", f.opts.StopWait)
+	f.stopping.Store(true)
+
+	// The first mark of a feed with no cursor follows every acknowledged write, whatever any clock says.
+	// While this feed is open, its short lag also brings the log's own marks sooner.
+	opts := client.FeedOptions{Shard: f.opts.Shard.Index, Shards: f.Shards, MaxLag: stoppingLag}
+	var goal *stopGoal
+	for event, err := range client.FollowFunc(f.cluster.runFeed).Feed(ctx, client.Span{}, opts) {
+		if err != nil && ctx.Err() == nil {
+			return err
+		} else if event.Mark == nil {
+			continue
+		}
+		if goal == nil {
+			goal = &stopGoal{timestamp: clock.Timestamp(event.Mark.Time)}
+		}
+		if goal.reachedBy(*f.lastMark.Load()) {
+			return nil
+		}
+	}
+	return late
+}
+
+// savedThrough returns the time of the shard's last saved mark, if the log leads to it from a base.
+// It does not survey the backup, since listing a long log would hold up the stop.
+func (f *follower) savedThrough(ctx context.Context) (time.Time, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.opts.Timeout)
+	defer cancel()
+	var latest base
+	events, err := f.readCatalog(ctx)
+	if err == nil {
+		err = f.refreshBase(ctx, &latest, events)
+	}
+	if err != nil {
+		return time.Time{}, err
+	}
+	saved := f.lastMark.Load()
+	if latest.Number == 0 || saved.Time < latest.Time || !events.unbrokenSince(latest) {
+		return time.Time{}, errNoBaseYet
+	}
+	return time.UnixMilli(saved.UnixMilli).UTC(), nil
+}

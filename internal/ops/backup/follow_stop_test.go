@@ -1,0 +1,28 @@
+package backup
+
+import (
+	"testing"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+)
+
+func TestAStopWaitsUntilTheLastCutHasItsGoal(t *testing.T) {
+	mark := func(timestampMilli clock.Timestamp, unixMilli int64) backuplog.Mark {
+		return backuplog.Mark{Time: timestampMilli * 1000, UnixMilli: unixMilli}
+	}
+	// In each case only the last mark reaches the goal, which is at 5,000 ms.
+	for name, marks := range map[string][]backuplog.Mark{
+		"a mark before the goal does not count": {mark(4999, 4999), mark(6000, 6000), mark(6001, 6001)},
+		"a mark that is seen twice counts once": {mark(6000, 6000), mark(6000, 6000), mark(6001, 6001)},
+		"the last mark must clear the margin":   {mark(5000, 5000), mark(5099, 5099), mark(5100, 5100)},
+		"the time of day must have moved on":    {mark(5000, 9000), mark(6000, 9000), mark(7000, 9001)},
+	} {
+		goal := stopGoal{timestamp: 5000 * 1000}
+		for i, m := range marks {
+			if got, want := goal.reachedBy(m), i == len(marks)-1; got != want {
+				t.Errorf("%s: mark %d gave %v, want %v", name, i, got, want)
+			}
+		}
+	}
+}
