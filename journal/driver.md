@@ -1,5 +1,7 @@
 # The driver
 
+[A later entry](driver-ticks.md) changes who turns the loop and the length of a tick, finds what held a large node back, and has the present figures.
+
 ## The problem
 
 A request cost about 200 µs of CPU with 48 clients, against a floor of about 28. Each frame woke a thread to read it, a worker to run it and a third

@@ -1,5 +1,7 @@
 # Fewer packets to peers
 
+Later entries have [two more steps and the present figures](driver-ticks.md#packets), and [replication without the Raft library](steady-replication.md).
+
 ## The problem
 
 Each of 15 nodes sent its peers about 3,500 packets a second at the peak's rate of posts. A third were TCP's bare acknowledgements. On separate machines packets cost much CPU, and the target is half as many.
