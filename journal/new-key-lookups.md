@@ -73,3 +73,19 @@ Row blocks would save about 4% of a node's CPU on `night`. They were not taken. 
 version gate. To try them, make `EnableColumnarBlocks` return false in `tuning.go`.
 
 Each entry is still rewritten about ten times, at 4 to 5 ns a byte spread over dozens of functions. Only [tiered runs](full-stores.md#writing) would change that.
+
+## The whole release against 0.2
+
+**The target of 0.6 was missed.** These are three alternating runs of 6 s on a quiet machine: five nodes with 1.6 to 1.9 GB each, 60 ranges, TLS, 48 clients and the sizes divided by 256.
+They have all of 0.3, with its history of changes for the feed, so they do not show which change gains or costs what.
+
+    GOMAXPROCS=4 go run ./test/bench/fullsize cost --binary $PWD/lk --dir /tmp/full --entries 350 --rate 22220 --clients 48 --warmup 5s --duration 6s
+
+| | 0.2 | 0.3 | Ratio of the medians |
+|---|---|---|---|
+| CPU a request on `day`, µs | 345, 367, 364 | 218, 259, 257 | 0.71 |
+| On `night` | 728, 708, 735 | 625, 592, 622 | 0.85 |
+| A balance's p99 on `day`, ms | 2.8, 4.2, 7.2 | **5.4, 7.7, 6.6** | |
+| On `night` | 12.1, 4.8, 7.0 | 9.2, 4.9, 5.3 | |
+| A post's p99 on `day` | 58, 65, 185 | 63, 53, 66 | |
+| On `night` | 311, 61, 64 | 395, 66, 67 | |
