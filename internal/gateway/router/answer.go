@@ -97,7 +97,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		if a.req.Forward {
 			c.noteTried(node) // it may be the detour that is full, and not the holder
 		}
-		c.backOff(now)
+		r.backOff(c, now)
 	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:
 		c.noteTried(node)
 		if refusal.Code == api.Code_CODE_NOT_HOLDER {

@@ -49,4 +49,7 @@ type Config struct {
 	// Locate when it has no route. A client sends the request to a node instead.
 	Node  ranges.NodeID
 	Store Store
+
+	// Host is nil except in a simulation.
+	Host Host
 }

@@ -44,8 +44,8 @@ type connection struct {
 	redialled   bool
 }
 
-func (c *connection) begin(hangUp context.CancelCauseFunc, now clock.Mono) {
-	c.hangUp, c.active, c.established, c.closing, c.timeout = hangUp, now, false, false, jitter(redialAfter)
+func (c *connection) begin(hangUp context.CancelCauseFunc, timeout time.Duration, now clock.Mono) {
+	c.hangUp, c.active, c.established, c.closing, c.timeout = hangUp, now, false, false, timeout
 }
 
 // hear takes any frame, and reports whether it is the stream's first.
@@ -102,7 +102,7 @@ func (r *Router) closeWhenIdle(ctx context.Context, dest *destination) (timer *t
 		defer r.mu.Unlock()
 		switch c := &dest.connection; {
 		case ctx.Err() != nil:
-		case len(dest.pending) == 0 && monotonic().Sub(c.active) >= idleAfter:
+		case len(dest.pending) == 0 && r.monotonic().Sub(c.active) >= idleAfter:
 			c.closing, dest.owed = true, 0
 			c.hangUp(errIdle)
 		default:

@@ -21,7 +21,7 @@ func TestTheTimeoutGrowsOnlyIfARedialDoesNotBringTheAnswers(t *testing.T) {
 		now, hungUp := clock.Mono(time.Hour), false
 		dial := func() {
 			hungUp = false
-			c.begin(func(error) { hungUp = true }, now)
+			c.begin(func(error) { hungUp = true }, new(Router).jitter(redialAfter), now)
 			c.hear(now)
 			c.reviewRedial()
 		}

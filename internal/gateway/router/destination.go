@@ -22,6 +22,7 @@ type destination struct {
 	open      bool                // a goroutine is running the stream
 	gathering bool                // that goroutine is waiting for the queue to be ripe
 	wake      chan struct{}       // wakes that goroutine
+	hosted    HostedStream        // takes the place of that goroutine under a Host
 
 	liveness
 	connection  connection

@@ -56,7 +56,7 @@ func (r *Router) Learn(space api.Space, answer *api.LocateResponse) (routes.Page
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.ids.guess(answer.UnixMilli, clock.System{}.Now())
+	r.ids.guess(answer.UnixMilli, r.now())
 	// An answer with no ranges is from a cache, and lists the whole cluster.
 	whole := len(answer.Ranges) == 0
 	if whole {
@@ -67,7 +67,7 @@ func (r *Router) Learn(space api.Space, answer *api.LocateResponse) (routes.Page
 	for _, node := range answer.Nodes {
 		dest := r.destination(ranges.NodeID(node.Id))
 		dest.addr, dest.region, dest.member = node.Addr, node.Region, dest.member || whole
-		r.gateways.add(dest)
+		r.addGateway(dest)
 	}
 	for _, located := range answer.Ranges {
 		if len(located.Range.GetRecoveries()) > 0 {
@@ -151,7 +151,7 @@ func (r *Router) locate(c *call, now clock.Mono) {
 		c.wake = now.Add(sweepEvery)
 	case l.err != nil:
 		c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "cannot locate the key: " + l.err.Error()}
-		c.wake = now.Add(jitter(lookupRest))
+		c.wake = now.Add(r.jitter(lookupRest))
 	default:
 		c.wake = clock.Never
 		l.waiting = append(l.waiting, c)
@@ -168,15 +168,26 @@ func (r *Router) lookUp(c *call, pageSize uint32, limit int) *lookup {
 	if l == nil && len(c.dir.lookups) < limit {
 		l = &lookup{}
 		c.dir.lookups[string(start)] = l
-		go r.fetch(l, string(start), &api.LocateRequest{Space: c.req.Space, Key: c.shape.Key, Before: c.shape.Before, Limit: pageSize})
+		r.fetch(l, string(start), &api.LocateRequest{Space: c.req.Space, Key: c.shape.Key, Before: c.shape.Before, Limit: pageSize})
 	}
 	return l
 }
 
+// fetch runs a lookup in the background.
 func (r *Router) fetch(l *lookup, start string, req *api.LocateRequest) {
-	ctx, cancel := context.WithTimeout(r.ctx, lookupTimeout)
-	defer cancel()
-	page, err := r.cfg.Locate(ctx, req)
+	done := func(page *api.LocateResponse, err error) { r.fetched(l, start, req, page, err) }
+	if r.cfg.Host != nil {
+		r.cfg.Host.Locate(req, done)
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(r.ctx, lookupTimeout)
+		defer cancel()
+		done(r.cfg.Locate(ctx, req))
+	}()
+}
+
+func (r *Router) fetched(l *lookup, start string, req *api.LocateRequest, page *api.LocateResponse, err error) {
 	if err == nil {
 		_, err = r.Learn(req.Space, page)
 	}
@@ -191,13 +202,13 @@ func (r *Router) fetch(l *lookup, start string, req *api.LocateRequest) {
 	if err == nil && req.Limit == PageSize {
 		delete(dir.lookups, start)
 	} else {
-		time.AfterFunc(lookupRest, func() {
+		r.after(lookupRest, func() {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(dir.lookups, start)
 		})
 	}
-	now := monotonic()
+	now := r.monotonic()
 	for _, c := range l.waiting {
 		if !c.finished {
 			r.dispatch(c, now)

@@ -55,7 +55,7 @@ func (r *Router) dispatch(c *call, now clock.Mono) {
 		r.refresh(c)
 	}
 	if via == nil {
-		c.avoid, c.wake = 0, now.Add(jitter(c.longestPause(now)))
+		c.avoid, c.wake = 0, now.Add(r.jitter(c.longestPause(now)))
 		return
 	}
 	if via.suspect && !r.onNode() {
@@ -86,7 +86,7 @@ func (r *Router) dispatchHop(c *call, now clock.Mono) {
 		if holder := r.destination(c.redirect); r.heard(holder, now) && c.mayTry(holder, now) {
 			dest = holder
 		} else {
-			c.redirect, c.wake = 0, now.Add(jitter(c.longestPause(now)))
+			c.redirect, c.wake = 0, now.Add(r.jitter(c.longestPause(now)))
 			return
 		}
 	}

@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -33,11 +32,12 @@ type gateways struct {
 	connected map[string]*destination
 }
 
-func (g *gateways) add(dest *destination) {
+func (r *Router) addGateway(dest *destination) {
 	if dest.gateway {
 		return
 	}
-	dest.gateway, g.all = true, slices.Insert(g.all, rand.N(len(g.all)+1), dest)
+	g := &r.gateways
+	dest.gateway, g.all = true, slices.Insert(g.all, randomBelow(r, len(g.all)+1), dest)
 }
 
 // keep forgets the nodes that are not wanted.
@@ -63,7 +63,7 @@ func (r *Router) Enter(node ranges.NodeID) {
 	dest := r.destination(node)
 	r.gateways.region, r.gateways.current = cmp.Or(r.cfg.Region, dest.region), dest
 	r.gateways.noteConnected(dest)
-	r.probe(dest, monotonic())
+	r.probe(dest, r.monotonic())
 }
 
 // dispatchUnrouted makes a client's attempt without a route.
@@ -76,7 +76,7 @@ func (r *Router) dispatchUnrouted(c *call, now clock.Mono) {
 		r.refresh(c)
 	}
 	if gateway == nil {
-		c.astray, c.wake = false, now.Add(jitter(c.longestPause(now)))
+		c.astray, c.wake = false, now.Add(r.jitter(c.longestPause(now)))
 		return
 	}
 	r.send(c, gateway, nil, unrouted, now)
@@ -93,7 +93,7 @@ func (r *Router) gateway(c *call, now clock.Mono) *destination {
 	}
 	var best *destination
 	var bestRank [3]int
-	for i, first := 0, rand.N(len(g.all)+1); i < len(g.all) && (best == nil || bestRank != [3]int{}); i++ {
+	for i, first := 0, randomBelow(r, len(g.all)+1); i < len(g.all) && (best == nil || bestRank != [3]int{}); i++ {
 		dest := g.all[(first+i)%len(g.all)]
 		if !c.mayTry(dest, now) {
 			continue

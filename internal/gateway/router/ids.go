@@ -3,6 +3,7 @@ package router
 import (
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -20,9 +21,13 @@ type idSource struct {
 	observed  clock.Time
 }
 
-func newIDSource() idSource {
+func newIDSource(host Host) idSource {
 	var s idSource
-	rand.Read(s.next[:])
+	if host != nil {
+		binary.BigEndian.PutUint64(s.next[:], uint64(host.Int64N(math.MaxInt64)))
+	} else {
+		rand.Read(s.next[:])
+	}
 	return s
 }
 
@@ -57,7 +62,7 @@ func (s *idSource) make(now clock.Time) *api.RequestID {
 
 // newID returns the ID for a write's first attempt.
 func (r *Router) newID() *api.RequestID {
-	now := clock.System{}.Now()
+	now := r.now()
 	if r.cfg.Store != nil {
 		r.ids.observe(r.cfg.Store.Now().UnixMilli(), now)
 	}
@@ -70,7 +75,7 @@ func (r *Router) replaceID(c *call, refusal *api.Error) bool {
 	if refusal.IdUnixMilli == 0 || c.req.Id != nil || c.unknown || len(c.left) > 0 || c.newIDs == maxNewIDs {
 		return false
 	}
-	now := clock.System{}.Now()
+	now := r.now()
 	r.ids.observe(refusal.IdUnixMilli, now)
 	c.id = r.ids.make(now)
 	c.newIDs++

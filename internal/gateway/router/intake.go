@@ -39,7 +39,7 @@ func (r *Router) takeIn() (more bool) {
 	in.calls = in.spare[:0]
 	in.mu.Unlock()
 
-	now := monotonic()
+	now := r.monotonic()
 	for _, c := range calls {
 		switch {
 		case !c.begun:

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (r *Router) around(c *call, rt routes.Entry, holder *destination, now clock
 	fit := 0
 	for node := range rt.Voters().All() {
 		if dest := r.destination(node); node != r.cfg.Node && now >= dest.avoidUntil && r.heard(dest, now) {
-			if fit++; rand.N(fit) == 0 {
+			if fit++; randomBelow(r, fit) == 0 {
 				via = dest
 			}
 		}

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -45,14 +44,14 @@ func (r *Router) retry(c *call, now clock.Mono) {
 		r.dispatch(c, now)
 		return
 	}
-	c.wake = now.Add(jitter(min(doubled(sweepEvery/2, max(c.retries-promptRetries, 1)), c.longestPause(now))))
+	c.wake = now.Add(r.jitter(min(doubled(sweepEvery/2, max(c.retries-promptRetries, 1)), c.longestPause(now))))
 }
 
 // backOff pauses c after a refusal for load, for at least as long as the node asked.
-func (c *call) backOff(now clock.Mono) {
+func (r *Router) backOff(c *call, now clock.Mono) {
 	c.overloads++
 	asked := min(time.Duration(c.fault.retryAfterMillis)*time.Millisecond, longestBackOff)
-	c.wake = now.Add(jitter(max(min(doubled(sweepEvery, c.overloads), longestBackOff), 2*asked)))
+	c.wake = now.Add(r.jitter(max(min(doubled(sweepEvery, c.overloads), longestBackOff), 2*asked)))
 }
 
 // longestPause is short while a failover may be about to end, and grows once
@@ -63,7 +62,7 @@ func (c *call) longestPause(now clock.Mono) time.Duration {
 
 func doubled(d time.Duration, times int) time.Duration { return d << min(times, 10) }
 
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d/2) }
+func (r *Router) jitter(d time.Duration) time.Duration { return d/2 + randomBelow(r, d/2) }
 
 func (r *Router) startSweeping(now clock.Mono) {
 	s := &r.sweeper
@@ -71,17 +70,25 @@ func (r *Router) startSweeping(now clock.Mono) {
 		return
 	}
 	s.due = now.Add(sweepEvery)
-	if s.timer == nil {
-		s.timer = time.AfterFunc(sweepEvery, r.sweep)
-	} else {
-		s.timer.Reset(sweepEvery)
+	r.sweepIn(sweepEvery)
+}
+
+// sweepIn is called only when no sweep is scheduled.
+func (r *Router) sweepIn(d time.Duration) {
+	switch s := &r.sweeper; {
+	case r.cfg.Host != nil:
+		r.cfg.Host.After(d, r.sweep)
+	case s.timer == nil:
+		s.timer = time.AfterFunc(d, r.sweep)
+	default:
+		s.timer.Reset(d)
 	}
 }
 
 func (r *Router) sweep() {
 	r.mu.Lock()
 	defer r.unlock()
-	now := monotonic()
+	now := r.monotonic()
 	s := &r.sweeper
 	paused := now.Sub(s.due) > ownPause
 	if s.left == 0 {
@@ -89,7 +96,7 @@ func (r *Router) sweep() {
 		r.forgetDeparted()
 		r.earnForSweep()
 	}
-	for _, dest := range r.destinations {
+	for dest := range valuesOf(r, r.destinations) {
 		r.tend(dest, now, paused)
 	}
 	// Backwards, because finishing a call moves the last one into its place.
@@ -98,21 +105,21 @@ func (r *Router) sweep() {
 		r.check(r.calls[s.left-1], now)
 	}
 	// Room also comes without a frame, as calls end and refusals are forgotten.
-	for _, dest := range r.destinations {
+	for dest := range valuesOf(r, r.destinations) {
 		if r.release(dest, now); s.left == 0 {
 			dest.windows.tidy(now)
 		}
 	}
 	if s.left > 0 {
-		end := monotonic()
+		end := r.monotonic()
 		rest := 2 * end.Sub(now)
 		s.due = end.Add(rest)
-		s.timer.Reset(rest)
+		r.sweepIn(rest)
 		return
 	}
 	s.due = 0
 	if len(r.calls) > 0 {
-		r.startSweeping(monotonic())
+		r.startSweeping(r.monotonic())
 	}
 }
 
@@ -132,7 +139,7 @@ func (r *Router) check(c *call, now clock.Mono) {
 	case a != nil:
 		r.checkSlow(a, now)
 	case !r.pay(c):
-		c.wake = now.Add(jitter(c.longestPause(now)))
+		c.wake = now.Add(r.jitter(c.longestPause(now)))
 	default:
 		r.dispatch(c, now)
 	}

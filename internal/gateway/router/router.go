@@ -62,7 +62,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(),
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(cfg.Host),
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   newDirectory(),
 			api.Space_SPACE_SYSTEM: newDirectory(),
@@ -105,7 +105,7 @@ func (r *Router) Forward(ctx context.Context, req *api.Request, redirect *api.Er
 }
 
 func (r *Router) start(c *call) {
-	now := monotonic()
+	now := r.monotonic()
 	c.shape, c.err = batch.Check(c.req)
 	c.started, c.deadline, c.timeout = now, clock.Never, firstTimeout
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "the request was not sent"}
@@ -166,5 +166,3 @@ func (r *Router) unlock() {
 }
 
 func (r *Router) onNode() bool { return r.cfg.Store != nil }
-
-func monotonic() clock.Mono { return clock.Monotonic() }

@@ -43,7 +43,7 @@ func (s *stamper) hear(sample *api.ClockSample) {
 func (s *stamper) breakOff() { s.askedAt = clock.Time{} }
 
 // stamp returns one for reads that began before now, or nil if no sample is left.
-func (s *stamper) stamp(now clock.Time) *api.Stamp {
+func (s *stamper) stamp(now clock.Time, machine clock.Machine) *api.Stamp {
 	best := s.samples.Best(now)
 	if !best.Valid() {
 		return nil
@@ -53,6 +53,6 @@ func (s *stamper) stamp(now clock.Time) *api.Stamp {
 		sample api.ClockSample
 	})
 	both.sample.NodeId, both.sample.Process, both.sample.Nanos = s.node, s.process, int64(best.Sampled)
-	both.stamp.Sample, both.stamp.ElapsedNanos, both.stamp.Machine = &both.sample, int64(best.Elapsed), uint64(clock.ThisMachine())
+	both.stamp.Sample, both.stamp.ElapsedNanos, both.stamp.Machine = &both.sample, int64(best.Elapsed), uint64(machine)
 	return &both.stamp
 }

@@ -12,11 +12,11 @@ var stampsBegin = clock.Time{Wall: 1e18, Mono: 1}
 
 func TestSampleIsTimedFromTheFirstFrameThatAskedForIt(t *testing.T) {
 	var s stamper
-	if !s.ask(stampsBegin) || s.ask(stampsBegin.Add(time.Second)) || s.stamp(stampsBegin) != nil {
+	if !s.ask(stampsBegin) || s.ask(stampsBegin.Add(time.Second)) || s.stamp(stampsBegin, clock.ThisMachine()) != nil {
 		t.Fatal("it must ask once, and make no stamp until it is answered")
 	}
 	s.hear(&api.ClockSample{NodeId: 3, Process: 7, Nanos: 55})
-	got := s.stamp(stampsBegin.Add(2 * time.Second))
+	got := s.stamp(stampsBegin.Add(2*time.Second), clock.ThisMachine())
 	if sample := got.GetSample(); sample.GetNodeId() != 3 || sample.GetProcess() != 7 || sample.GetNanos() != 55 || got.ElapsedNanos < int64(2*time.Second) {
 		t.Errorf("got %v", got)
 	}
@@ -33,7 +33,7 @@ func TestStamperFollowsARestartedNode(t *testing.T) {
 		t.Fatal("it does not ask on the new stream")
 	}
 	s.hear(&api.ClockSample{NodeId: 3, Process: 8, Nanos: 22})
-	if got := s.stamp(stampsBegin.Add(3 * time.Second)).GetSample(); got.GetProcess() != 8 || got.GetNanos() != 22 {
+	if got := s.stamp(stampsBegin.Add(3*time.Second), clock.ThisMachine()).GetSample(); got.GetProcess() != 8 || got.GetNanos() != 22 {
 		t.Errorf("it stamps from %v", got)
 	}
 }

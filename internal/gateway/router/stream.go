@@ -45,10 +45,8 @@ func (r *Router) transmitSoon(dest *destination, a *attempt) {
 
 func (r *Router) rouse(dest *destination) {
 	if !dest.open {
-		ctx, hangUp := context.WithCancelCause(r.ctx)
 		dest.open = true
-		dest.connection.begin(hangUp, monotonic())
-		go r.run(ctx, hangUp, dest, dest.addr)
+		dest.connection.begin(r.startStream(dest), r.jitter(redialAfter), r.monotonic())
 	}
 	if dest.gathering && !dest.ripe() {
 		return
@@ -57,18 +55,33 @@ func (r *Router) rouse(dest *destination) {
 }
 
 func (dest *destination) signal() {
+	if dest.hosted != nil {
+		dest.hosted.Wake()
+		return
+	}
 	select {
 	case dest.wake <- struct{}{}:
 	default:
 	}
 }
 
-// run carries dest's requests until its stream breaks, and then retries them.
-func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *destination, addr string) {
-	err := r.carry(ctx, hangUp, dest, addr)
+// startStream starts carrying dest's requests, and returns the function that hangs up.
+func (r *Router) startStream(dest *destination) context.CancelCauseFunc {
+	if r.cfg.Host != nil {
+		dest.hosted = r.cfg.Host.Open(dest.node, StreamEnd{r, dest})
+		return dest.hosted.HangUp
+	}
+	ctx, hangUp := context.WithCancelCause(r.ctx)
+	addr := dest.addr
+	go func() { r.streamEnded(dest, r.carry(ctx, hangUp, dest, addr)) }()
+	return hangUp
+}
+
+// streamEnded retries the requests that dest's stream was carrying.
+func (r *Router) streamEnded(dest *destination, err error) {
 	r.mu.Lock()
 	defer r.unlock()
-	now := monotonic()
+	now := r.monotonic()
 	dest.stamper.breakOff()
 	dest.transit, dest.largeAt = transit{}, 0
 	dest.windows.spare, dest.windows.parked, dest.windows.roundTrip = 0, 0, 0
@@ -86,7 +99,7 @@ func (r *Router) run(ctx context.Context, hangUp context.CancelCauseFunc, dest *
 	}
 	broken := dest.pending
 	dest.pending, dest.queue, dest.open = map[uint64]*attempt{}, nil, false
-	for _, a := range broken {
+	for a := range valuesOf(r, broken) {
 		c, awaited := a.call, a.call.current == a
 		a.sent = a.sent && refusal == nil // A stream that was refused was never read.
 		a.abandon()
@@ -147,16 +160,16 @@ func (r *Router) transmit(ctx context.Context, dest *destination, stream Stream)
 			n, size := frameLength(requests)
 			if size >= longFrame {
 				r.mu.Lock()
-				dest.transit.sending(size, monotonic())
+				dest.transit.sending(size, r.monotonic())
 				if size > frameBytes {
-					dest.largeAt = monotonic()
+					dest.largeAt = r.monotonic()
 				}
 				r.mu.Unlock()
 			}
 			if stream.Send(&api.Requests{Requests: requests[:n], SampleClock: sample}) != nil {
 				return
 			}
-			requests, probe, sample, lastFrame = requests[n:], false, false, monotonic()
+			requests, probe, sample, lastFrame = requests[n:], false, false, r.monotonic()
 		}
 	}
 }
@@ -168,7 +181,7 @@ func (r *Router) gather(dest *destination, lastFrame clock.Mono) {
 	if r.cfg.Node != 0 {
 		gap = nodeFrameGap
 	}
-	wait := lastFrame.Add(gap).Sub(monotonic())
+	wait := lastFrame.Add(gap).Sub(r.monotonic())
 	if wait <= 0 {
 		return
 	}
@@ -206,10 +219,10 @@ func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sampl
 	}
 	// The time is read under the lock, and so after every queued call began. A node shares
 	// its own store's clock, so its stamps would prove nothing there.
-	now, remote := clock.System{}.Now(), dest.node != r.cfg.Node
+	now, remote := r.now(), dest.node != r.cfg.Node
 	var stamp *api.Stamp
 	if remote {
-		stamp = dest.stamper.stamp(now)
+		stamp = dest.stamper.stamp(now, r.machine())
 	}
 	requests = make([]*api.Request, 0, len(dest.queue))
 	for _, a := range dest.queue {
@@ -256,7 +269,7 @@ func (r *Router) receive(dest *destination, stream Stream) error {
 func (r *Router) deliver(dest *destination, frame *api.Responses) {
 	r.mu.Lock()
 	defer r.unlock()
-	now := monotonic()
+	now := r.monotonic()
 	dest.notePassage(frame, now)
 	dest.stamper.hear(frame.Clock)
 	dest.transit.hear()
@@ -269,7 +282,7 @@ func (r *Router) deliver(dest *destination, frame *api.Responses) {
 		dest.hear(now)
 	}
 	if len(frame.Responses) > 0 && frame.Responses[0].Error == nil {
-		r.ids.observe(frame.UnixMilli, clock.System{}.Now())
+		r.ids.observe(frame.UnixMilli, r.now())
 	}
 	for _, resp := range frame.Responses {
 		if a := dest.pending[resp.Tag]; a != nil {

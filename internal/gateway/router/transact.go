@@ -38,7 +38,7 @@ func (r *Router) Transact(ctx context.Context, req *api.Request) (*api.Response,
 			return resp, err
 		}
 		select {
-		case <-time.After(jitter(min(doubled(firstAbortPause, aborts), longestAbortPause))):
+		case <-time.After(r.jitter(min(doubled(firstAbortPause, aborts), longestAbortPause))):
 		case <-ctx.Done():
 			failure.Cause = ctx.Err()
 			return nil, failure

@@ -202,7 +202,7 @@ func (r *Router) release(dest *destination, now clock.Mono) {
 		return
 	}
 	r.releaseFrom(dest, &dest.windows.own, now)
-	for _, w := range dest.windows.others {
+	for w := range valuesOf(r, dest.windows.others) {
 		r.releaseFrom(dest, w, now)
 	}
 }

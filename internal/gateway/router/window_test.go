@@ -37,7 +37,7 @@ func withScriptedNode(t *testing.T, test func(*scriptedNode)) {
 			t.Fatal(err)
 		}
 		// The fake clock starts long before the process did, and the router takes times to be positive.
-		time.Sleep(time.Hour - time.Duration(monotonic()))
+		time.Sleep(time.Hour - time.Duration(clock.Monotonic()))
 		n.router.Enter(1)
 		n.tell(&api.Responses{})
 		test(n)
