@@ -9,6 +9,7 @@ go test ./internal/testkit/sim                                     # 24 seeds, e
 go test ./internal/testkit/sim -run Seeds -seeds 10000 -timeout 0  # on GOMAXPROCS cores
 go test ./internal/testkit/sim -run Seeds -seed 7 -seeds 1 -timeline -v
 go test ./internal/testkit/sim -run Scripts -script-seeds 20
+go test ./internal/testkit/sim -run WithRouters -router-seeds 100   # with real routers, each seed twice
 ```
 
 ## A seed
@@ -82,10 +83,49 @@ Bugs were planted one at a time, and each run against 100 seeds and the scripts.
 The simulation gives no evidence for the last three rules. An attempt to script the last one failed: a returning holder
 pings its followers, and learns of its successor before a new streak reaches it.
 
+## The real router
+
+The simulation's own clients choose nodes by themselves, so they show nothing about the router's retries. The script
+command `routers` and `TestRandomRunsWithRouters` send the calls through `internal/gateway/router` instead. Each region's
+clients get a router, and each process gets one to forward with. The same checks judge the history. The router makes each
+write's ID, a write that it reports as not having happened must be absent from the data, and every call must end exactly
+once. Random traffic also cancels a quarter of its calls within 500 ms.
+
+The seam is `router.Config.Host`, which is nil in the product. A host supplies the clock, random numbers, timers and
+lookups, and moves each stream's frames, so the router starts no goroutine. Two other designs were considered, and not built:
+
+- **`testing/synctest`** would run the streams' goroutines too. But it does not fix the order of goroutines that wake
+  together, and its one clock cannot be frozen or skewed for a single node.
+- **Replacing the simulation's own clients** would lose the check of each attempt, since a router's attempts all carry the
+  same batch. It would also change every seed. As it is, 12 seeds and all the earlier scripts were compared before and
+  after, and kept their traces.
+
+Seeds 1 to 100 passed with 69,567 successful calls, and each gave the same trace when run again. The five `router_` scripts
+passed 20 seeds each. They found no bug in the router. Those scripts and the four default seeds run 76% of its statements.
+Each of these bugs was then planted, and run against them:
+
+| Planted | Seeds that failed, of 4 | Scripts that failed, of 5 | Reported as |
+|---|---|---|---|
+| A new ID for each attempt | 4 | 2 | A write applied twice |
+| Forgetting that an unanswered attempt may have applied | 4 | 0 | A refused write applied |
+| A read shares a request that has already left | 0 | 4 | Not linearizable |
+| An attempt that was left keeps its room in the window | 0 | 1 | A call waited 3.8 s |
+| Silence does not make a node suspect | 0 | 1 | A call waited 1.3 s |
+| A result does not update the cached holder | 0 | 1 | A call waited 1.5 s |
+
+The scripts missed the last three at first. Their limit of 3 s hid a slow detour, and none went back to a node that had been
+left. So `router_partition` now allows 700 ms, and `router_backlog` returns the lease to the paused node.
+
+A hosted router must walk its maps in key order: without that, three of four seeds did not repeat. The first script for shared
+reads kept about fifty reads of one key in flight among writes, and had not finished after 40 s, probably in Porcupine's search.
+The present one keeps about six.
+
 ## What it leaves out
 
-- Only the store runs. The transport, the router, the directory and the allocator are stand-ins, and CPU costs nothing
+- The transport, the sessions, the directory and the allocator are stand-ins, and CPU costs nothing
   unless a fault says so. Scale and overload need real processes.
+- Runs with routers leave out the router's goroutines, the gathering and splitting of frames, slow links under its streams,
+  idle connections and recovery epochs. Transactions, the ledger and feeds still use the simulation's own clients.
 - A turn, a read and a disk job are each atomic, except that a process can die at any sync of its log. Races between a
   read's goroutine and the loop are for the race detector and the lab.
 - At most two disks are lost in a run, and one clock is far off. That node is never also frozen: no lease is safe when

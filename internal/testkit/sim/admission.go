@@ -37,11 +37,15 @@ func (p *process) SetTimer(d time.Duration, tick func()) {
 
 // admit stands for a session. It queues a request, or answers it with the controller's refusal.
 func (p *process) admit(region int, req *api.Request, done func(*api.Response)) {
-	controller := p.store.Server.Admission()
 	if p.connections[region] == nil {
-		p.connections[region] = controller.NewClient(nil)
+		p.connections[region] = p.store.Server.Admission().NewClient(nil)
 	}
-	a := &admitted{process: p, connection: p.connections[region], req: req, done: done}
+	p.admitOn(p.connections[region], req, done)
+}
+
+func (p *process) admitOn(connection *admission.Client, req *api.Request, done func(*api.Response)) {
+	controller := p.store.Server.Admission()
+	a := &admitted{process: p, connection: connection, req: req, done: done}
 	if refused := a.connection.Add(&a.ticket, a, req, a.connection.Now()); refused != nil {
 		done(controller.Refuse(refused))
 	}

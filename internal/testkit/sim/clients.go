@@ -76,6 +76,12 @@ func (c *clients) sendRandom(g group) {
 		v = scanOne
 	}
 	call := c.newCall(g, v, c.random.Int64N(1000))
+	if c.routing.started() {
+		if cancel := call.route(); c.chance(0.25) {
+			c.after(c.between(0, attemptTimeout), cancel)
+		}
+		return
+	}
 	call.patience = pick(c.world, 1, 3, maxAttempts, maxAttempts)
 	call.unstamped = c.chance(0.5)
 	call.try(c.caches[call.region][g])

@@ -97,6 +97,14 @@ var commands = map[string]func(s *script, args []string){
 	"probe":  (*script).probe,
 	"probed": (*script).probed,
 
+	// routers [window=N] [beside=NODE] sends later traffic, gets and puts through real routers. It may cap
+	// the nodes' spare windows, and have the clients of NODE's region suffer whatever NODE's links do.
+	"routers": (*script).routers,
+	// series get|add GROUP REGION [every=TIME] [burst=N] gives calls to that region's router. Every series
+	// goes on until served within=LIMIT [requests-per-100=N] judges the longest wait, and the requests sent for 100 calls.
+	"series": (*script).startSeries,
+	"served": (*script).served,
+
 	// queue-requests NODES NODE TIME has their routers report for so long that requests take 1 s to reach it.
 	"queue-requests": (*script).queueRequests,
 
@@ -189,6 +197,8 @@ func (s *script) call(v verb, argument int64, args []string) {
 	if at := setting(args, "at", ""); at != "" {
 		c.patience, c.region = 1, s.one(at).region
 		c.try(s.one(at).node)
+	} else if s.routing.started() {
+		c.route()
 	} else {
 		c.patience = int(scriptWait / (attemptTimeout / 10))
 		c.try(0)

@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/cpu"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/history"
@@ -29,6 +30,7 @@ type process struct {
 	engine  *state.Engine
 	history *history.Log
 	driver  *transact.Driver
+	router  *router.Router
 	// dead means that nothing it does is seen any more, and stopped that it takes no input.
 	dead, stopped bool
 

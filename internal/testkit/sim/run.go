@@ -76,7 +76,15 @@ func (t *Tally) Add(other Tally) {
 // Run draws a cluster and its faults from the seed. After a spell of chaos the
 // cluster must recover with no traffic, and then get over one more fault. With
 // verbose, the timeline covers every range whatever the outcome.
-func Run(seed uint64, verbose bool) Result {
+func Run(seed uint64, verbose bool) Result { return runSeed(seed, verbose, func(*world) {}) }
+
+// RunWithRouters is Run with the clients' calls going through real routers.
+func RunWithRouters(seed uint64, verbose bool) Result {
+	return runSeed(seed, verbose, func(w *world) { w.startRouters(pick[uint32](w, 0, 1, 4), nil) })
+}
+
+// runSeed calls prepare just before the faults and the traffic begin.
+func runSeed(seed uint64, verbose bool, prepare func(*world)) Result {
 	w := newWorld(seed)
 	v := attempt(func() {
 		w.found(layout{
@@ -86,6 +94,7 @@ func Run(seed uint64, verbose bool) Result {
 			version: pick(w, version.V2, version.V3, version.V3, version.V3, version.V3),
 		})
 		w.advance(w.between(0, 4*time.Second))
+		prepare(w)
 		w.rage(w.between(10*time.Second, 40*time.Second))
 		w.ease()
 		w.settle()

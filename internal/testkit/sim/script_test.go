@@ -66,6 +66,8 @@ type script struct {
 	*world
 	// prober is set from probe until probed.
 	prober *prober
+	// series is set from the command series until served.
+	series *series
 	line   int
 	said   []string
 	names  map[string]*machine

@@ -128,6 +128,9 @@ func (w *world) settle() {
 	for _, p := range w.running() {
 		w.replicas.audit(p)
 	}
+	if w.routing.unfinished > 0 {
+		violated(0, "routers have kept %d calls past their timeout", w.routing.unfinished)
+	}
 	w.owners.judge(w)
 	w.bank.judge()
 	for g := range everyGroup.all() {
