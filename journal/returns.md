@@ -69,4 +69,11 @@ Traces of the nine nodes on the busy machine show three things that remain.
 - After such a turn the node's promises have lapsed, and it revives its leases all at once: 3,267 in half a second. Reviving only those that requests wait for was not tried.
 - Rounds lengthen by only 0.2 ms each, so they were still 4 ms long while turns took over 100 ms. Catching up then sends a batch in every turn.
 
+Three later runs of the nine nodes added to that.
+
+- With [flow control](flow-control.md), a region's return cost 1.4 s, failed nothing, and had its leases home after 9 s. A survivor in west went from 0.6 to 0.85 of a core, all that it had, and held its clients for 543 ms.
+- **Catching up more slowly was tried, and not kept.** The [patch](attempts/flood-trials.patch) leaves 100 ms between batches after a late round. On a noisy machine it failed 29,889 requests in one run and none in
+  two, against 23, 2,838 and 15,432 without it. The worst run never recovered. The likely reason is that overloaded survivors get relief only when leases go home, and those wait for catching up.
+- Once starved nodes shed leases, three survivors did so just after the heal, since the returned nodes looked idle. That return cost 2.7 s, and 13% of the leases were not home after 16 s.
+
 One node also served a third of its load for three seconds while its loop did little. No profile of that was taken.
