@@ -12,4 +12,7 @@ whose turns then outlast the timeout.
 
 With [windows](../windows.md), service was normal after 2 to 4 s in four floods of four, and the leases kept within their limit in two of two. That is too few runs to remove the mark.
 
+With [flow control](../flow-control.md), it was normal after 4 to 6 s in three floods of three. But disk pauses cost 196 and 370 leases in the two that had them, and in the second
+1,587 changed hands against a limit of 412. That was not traced.
+
 **Test.** Those two assertions of `TestOverload`, marked as `flood-aftermath`.
