@@ -27,12 +27,14 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [election-storms](election-storms.md) | Where a failover's time goes, relayed entries, quicker moves, and two ways of ordering elections that did not help |
 | [slow-is-not-dead](slow-is-not-dead.md) | Why load no longer lengthens a timeout or sends clients away, and which control loops between nodes stay |
 | [returns](returns.md) | Why a region's return hurt more than its loss, the repairs that fed a lag, and what still misses the target |
-| [flow-control](flow-control.md) | Quotas for leaders, which were built and showed no gain |
+| [flow-control](flow-control.md) | A follower that cannot keep up serves its own clients first, and leaders pause it |
 | [packets-to-peers](packets-to-peers.md) | One connection for both directions, hurrying one follower, and what an idle node spends |
 | [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
 | [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 | [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
+| [hot-clients](hot-clients.md) | Why one client's backlog drained slowly |
+| [flood-waste](flood-waste.md) | Work that a flood wastes, and the trials that did not help |
 
 ## The store
 
@@ -74,6 +76,9 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [change-feed](change-feed.md) | Each node's history, how a feed finds it, and what it costs |
 | [new-key-lookups](new-key-lookups.md) | Asking the tables' filters directly, and what else the engine costs on full stores |
 | [lending-by-a-dry-run](lending-by-a-dry-run.md) | How a stopped replica lends records, and gives up only what every replica lacks |
+| [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
+| [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
+| [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |
 
 ## The cluster
 
