@@ -71,14 +71,28 @@ func twins(r *round, s strike) episode {
 }
 
 // oldMachines moves each victim to a copy of its directory, and later starts the
-// original too.
+// original too. The original is refused only while its node answers, since it would otherwise be
+// a restored disk that replaces a dead machine. So if the round kills that node, it starts after the heal.
 func oldMachines(r *round, s strike) episode {
-	var originals []lab.OutsiderOptions
-	e := r.refused("an old machine", func() []lab.OutsiderOptions { return originals })
+	var ofRunning, ofKilled []lab.OutsiderOptions
+	e := r.refused("an old machine", func() []lab.OutsiderOptions { return ofRunning })
+	afterHeal := r.refused("an old machine", func() []lab.OutsiderOptions { return ofKilled })
+	e.judge = func(ctx context.Context) error {
+		if err := afterHeal.strike(ctx); err != nil || len(ofKilled) == 0 {
+			return err
+		}
+		sleep(ctx, r.hold)
+		return afterHeal.end(ctx)
+	}
 	e.prepare = func(ctx context.Context) error {
 		for _, id := range s.victims {
 			n, original, copied := r.cluster.Nodes[id-1], r.scratch(fmt.Sprint("old-", id)), r.scratch(fmt.Sprint("new-", id))
-			originals = append(originals, lab.OutsiderOptions{Dir: original, Region: n.Region})
+			options := lab.OutsiderOptions{Dir: original, Region: n.Region}
+			if r.hits(id, func(other strike) bool { return other.leavesDead(id) }) {
+				ofKilled = append(ofKilled, options)
+			} else {
+				ofRunning = append(ofRunning, options)
+			}
 			r.log.note("%s: moving node %d to a copy", s.kind, id)
 			err := r.restart(ctx, n, func() error {
 				if err := errors.Join(r.lab.CopyDiskTo(ctx, id, copied), r.lab.DetachDisk(ctx, id, original)); err != nil {
