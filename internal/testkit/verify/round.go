@@ -187,8 +187,7 @@ func (r *round) diskOf(id lab.NodeID) harm {
 	return unharmed
 }
 
-// judgeNodes sees the cluster repaired. A node that gives up an honest disk is a
-// fault, since a power cut could make a majority do so.
+// judgeNodes sees the cluster repaired.
 func (r *round) judgeNodes(ctx context.Context) error {
 	began := r.log.now()
 	ids, err := r.awaitWhole(ctx)
@@ -197,6 +196,13 @@ func (r *round) judgeNodes(ctx context.Context) error {
 	}
 	r.record.Whole = r.record.Home + seconds(r.log.now()-began)
 	r.log.note("the cluster is whole")
+	r.judgeIdentities(ids)
+	return nil
+}
+
+// judgeIdentities compares the nodes' IDs, by address, with those last seen. A node that gives up
+// an honest disk is a fault, since a power cut could make a majority do so.
+func (r *round) judgeIdentities(ids map[string]uint32) {
 	for _, n := range r.cluster.Nodes {
 		switch same, fate := ids[n.Addr] == r.ids[n.Addr], r.diskOf(n.ID); {
 		case !same && fate == unharmed:
@@ -206,7 +212,6 @@ func (r *round) judgeNodes(ctx context.Context) error {
 		}
 	}
 	r.ids = ids
-	return nil
 }
 
 func (r *round) judgeTraffic(report workload.Report) {

@@ -82,7 +82,15 @@ func oldMachines(r *round, s strike) episode {
 			return err
 		}
 		sleep(ctx, r.hold)
-		return afterHeal.end(ctx)
+		if err := afterHeal.end(ctx); err != nil {
+			return err
+		}
+		// The members were judged before these old machines started, and this round may be the last.
+		ids, err := r.awaitWhole(ctx)
+		if err == nil {
+			r.judgeIdentities(ids)
+		}
+		return err
 	}
 	e.prepare = func(ctx context.Context) error {
 		for _, id := range s.victims {
