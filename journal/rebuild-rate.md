@@ -41,14 +41,19 @@ These were measured only together.
 
 ## Results
 
-Each group is three alternating runs.
+Each pair of rows is three alternating runs.
 
 | | Steady rate, MB/s | From first snapshot to last, s | The new node's CPU, s | Worst wait, ms |
 |---|---|---|---|---|
 | Before | 164, 174, 198 | 15.3, 16.7, 18.4 | 30, 32, 34 | 219, 214, 201 |
 | Tolerating 5 ms | 208, 214, 181 | 11.2, 11.5, 14.7 | 23, 25, 30 | 179, 173, 215 |
+| Tolerating 5 ms, in a later series | 114, 208, 234 | 17.3, 10.7, 10.5 | 31, 23, 22 | 236, 217, 163 |
+| **Tolerating 10 ms** | **327, 268, 331** | 8.1, 9.0, 9.2 | 20, 20, 22 | 158, 195, 217 |
 
-**That is 33 to 39 minutes for a full node, so the target was not shown.** The present tolerance of 10 ms has not been measured in this way.
+**That is 21 to 27 minutes for a full node.** From first snapshot to last, the same runs averaged 228 to 239 MB/s.
+
+The faster rebuild has a price. Over each whole run of the later series, which includes the node's kill, a balance's p99 rose from between 8 and 11 ms to between 10 and 15, and a post's from about 71 ms to 77.
+Both are over their budgets in either case. An operator who prefers the slower rebuild can set `--snapshot-rate`.
 
 | With the new node's disk capped, one run each, tolerating 5 ms | Rate, MB/s | Worst wait, ms |
 |---|---|---|
@@ -78,8 +83,8 @@ So 240 MB/s takes over two of the receiver's cores. A node with two will be held
 
 ## Cold caches
 
-A follower never reads its ranges, so after a node's failure its successors' caches are cold. In thirteen kills, with and without these changes, the worst wait was 98 to 440 ms. In one more, with them, it was **655 ms**, which was not traced.
+A follower never reads its ranges, so after a node's failure its successors' caches are cold. In nineteen kills, with and without these changes, the worst wait was 98 to 515 ms. In one more, with them, it was **655 ms**, which was not traced.
 
 The driver did wait on cold reads, until its watchdog replaced it after 2 to 3 ms. The engine now times its reads of tables. While about one in eight is slow it warns before each, and a new driver takes over at once.
 Asking the kernel whether a block is cached would be exact, but would cost every store a system call for each miss. The first few cold reads after a warm spell still wait for the watchdog.
-**No gain was shown:** a balance's p99 was 5.4 to 9.6 ms with the change and 6.4 to 13.3 ms without, apart from one run with the change in which the failover itself set it, at 61 ms. This machine's disk is quick, and a network disk was not tried.
+**No gain was shown:** in two series of three runs, a balance's p99 was 5.4 to 9.6 ms with the change and 6.4 to 13.3 ms without, apart from one run with the change in which the failover itself set it, at 61 ms. This machine's disk is quick, and a network disk was not tried.
