@@ -68,5 +68,5 @@ The last three also [hold requests back](attempts/elections-before-requests.patc
 
 **The targets of 0.8, 1.5 and 0.6 s are missed.** With CPU to spare a kill cost 0.47 s and a pause 0.46 s, in one run on a noisy host, against a target of 0.40.
 
-What is left in a failure is the CPU of 650 to 1,300 elections on each successor, and its votes in the others', on a core with a fifth to spare. The next step is to make an election cheaper, perhaps with one request for all of a node's ranges.
+What is left in a failure is the CPU of 650 to 1,300 elections on each successor, and its votes in the others', on a core with a fifth to spare. The next step was [to make an election cheaper](cheaper-takeovers.md).
 In a return, the traces show moves that took up to a second, and healthy nodes that lost leases. Those have not been traced further.

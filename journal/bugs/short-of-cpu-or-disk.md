@@ -7,7 +7,7 @@
 **How it shows.** Five nodes on one core won 4,299 leases of 24,000, and then lost them all. On two cores, 48,000 ranges had not settled after 150 s.
 
 **Cause.** In that longer run a node's allowance of elections was often at its least, and its syncs still took up to 1.4 s, which ended all its leases. By the measured cost of an idle node,
-so many ranges would need about all of those cores for renewals alone. That is an estimate: no profile was taken. A fix would have to stop acquiring, or renew less often, and none was tried.
+so many ranges would need about all of those cores for renewals alone. [A later profile](../starved-cold-starts.md) agrees, and two rules ended the same churn in clusters that have the cores for their renewals. This one would have to stop acquiring, or renew less often, and neither was tried.
 
 **Test.** `TestAColdStartOnOneCoreKeepsItsLeases`.
 
