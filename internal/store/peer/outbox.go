@@ -198,5 +198,6 @@ func (o *Outbox) echoed(sent, now clock.Mono, trip, best time.Duration) {
 	}
 }
 
-// reset forgets all that was queued for a peer that has fallen silent.
-func (o *Outbox) reset() { *o = Outbox{window: startWindow} }
+// reset forgets all that was queued for a peer that has fallen silent. The window starts again
+// from its least: if a full link was the cause, a larger one would silence the peer again as soon as it was heard.
+func (o *Outbox) reset() { *o = Outbox{window: chunkBytes} }
