@@ -75,6 +75,16 @@ These are one run each on 90 four-core machines at 400,000 requests a second. Th
   The request then paused before it followed the redirect, which it no longer does. Cutting the 232 ms would let a voter depose a slow winner, so that was left.
 - The region's worst wait was 1.74 s. The slowest requests spent 1.4 to 1.6 s of that before their last attempt was sent, so the rest is the draining of the clients' backlog.
 
+On one quiet machine, in one shortened run each at the end, with no request failed:
+
+| Nine nodes, 12,000 ranges | Worst wait | Earlier runs | Target |
+|---|---|---|---|
+| Spare CPU at 40,000 a second: a kill and a pause | 0.53 and 0.54 s | 0.42 to 0.52 s | 0.40 s |
+| One core each, 70% busy at 45,000 a second: a pause, and its end | 0.73 and 0.30 s | 0.7 to 5.2 s | 0.8 and 0.6 s |
+| The same: a region's cut, and its return | 1.93 and 1.25 s | 1.1 to 2.8 s | 1.5 and 0.6 s |
+
+So with spare CPU there is no sign of a gain, and it may be worse. That run was not traced, and no old build ran beside it.
+
 ## The client's side, and reset connections
 
 With 300 ranges and little load, the worst waits were 367 ms for a pause, 374 for a kill and 353 for a stalled disk. The takeovers themselves took 333, 353 and 354 ms.

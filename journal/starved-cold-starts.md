@@ -15,9 +15,13 @@ These are one run each, on a busy shared host.
 | A node that lags and is short of CPU finds no peer too late | 21 nodes on 2 cores | All home in 32 s, with 117 such lines |
 | Such a node does not hurry to renew idle leases | 111 nodes and 45,000 ranges on 12 cores | All home in 71 s |
 | | 5 nodes and 24,000 ranges on 1 core | Up to 8,225 leases, and then none |
+| | 300 nodes and 120,000 ranges on 32 quiet cores | 2,400 to 18,000 leases between 108 and 140 s, and no system range |
 
 The third change came from the last cluster. When promises lapsed, a holder renewed every lease at once, which took long enough for them to lapse again.
 One node logged 11,530 renewals in 15 s, and stepped down 1,215 times. With the change those were 6,295 and 25. It was not measured by itself on the larger clusters.
+
+**300 nodes still do not settle**, although they have nearly the same share of a core as the 111. All 32 cores stayed full. No profile was taken, so it is not known whether
+they are just past the same edge, or whether some work grows with the cluster while it has no system range.
 
 **24,000 ranges on one core [still fail](bugs/short-of-cpu-or-disk.md).** The core was full at about 2,100 renewals a second, and they need 4,800.
 
