@@ -32,6 +32,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
 | [refusing-requests](refusing-requests.md) | Why a saturated loop refused nothing, and four ways to refuse |
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
+| [cheaper-takeovers](cheaper-takeovers.md) | What a takeover costs for each range, what was cut, and why a successor was late |
+| [starved-cold-starts](starved-cold-starts.md) | Why nodes that share few cores never finished their first elections |
 | [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
 | [hot-clients](hot-clients.md) | Why one client's backlog drained slowly |
 | [flood-waste](flood-waste.md) | Work that a flood wastes, and the trials that did not help |

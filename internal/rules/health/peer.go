@@ -264,6 +264,12 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 	return was
 }
 
+// Resting reports whether the peer keeps falling silent, says itself that it is unfit for leases, and has only
+// lately been heard again. The traffic that each return sets off may be what silences it, so any that can wait should.
+func (p *Peer) Resting(now clock.Mono) bool {
+	return p.probation == maxProbation && p.Latest.Flags&Willing == 0 && since(p.silencedAt, now) < maxProbation
+}
+
 // Wall returns what the peer's wall clock reads at now, if that is known.
 func (p *Peer) Wall(now clock.Mono) (clock.Wall, bool) {
 	return clock.Wall(now).Add(p.wallAhead), p.wallAhead != 0 && p.condition != Silent

@@ -159,6 +159,22 @@ func TestProbationDoublesWhileAPeerFlaps(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUnwillingPeerThatKeepsFallingSilentIsRested(t *testing.T) {
+	r := fit(t)
+	for i, want := range []bool{false, false, true} {
+		r.wait(Silence)
+		if r.tick(Tick); r.Resting(r.now) {
+			t.Errorf("return %d: a willing peer is rested", i+1)
+		}
+		if r.Latest.Flags &^= Willing; r.Resting(r.now) != want {
+			t.Errorf("return %d: resting is not %t", i+1, want)
+		}
+	}
+	if r.Resting(r.now.Add(maxProbation)) {
+		t.Error("the rest never ends")
+	}
+}
+
 func TestWallAllowsForTheTrip(t *testing.T) {
 	r := fit(t)
 	if got, ok := r.Wall(r.now); !ok || got != clock.Wall(r.now)+1e18 {

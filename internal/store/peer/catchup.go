@@ -59,7 +59,7 @@ func (l *Link) TakesPings() bool {
 func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 	w := &l.CatchUp
 	window := min(max(firstCatchUps/max(senders, 1), minCatchUpWindow)+w.extra, maxCatchUpWindow)
-	return l.TakesPings() && w.sent.flying+w.Reading < window &&
+	return l.TakesPings() && !l.Resting(now) && w.sent.flying+w.Reading < window &&
 		(l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= w.ResumesAt)
 }
 
