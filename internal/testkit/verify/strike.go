@@ -109,19 +109,22 @@ func (r *round) heal(ctx context.Context) (home time.Duration, err error) {
 		return 0, err
 	}
 	r.log.note("healing")
+	began := time.Now()
+	waiting, cancel := context.WithTimeout(ctx, patience*drill.HomeLimit)
+	defer cancel()
 	var healed errgroup.Group
 	healed.Go(func() error { return r.runSteps(ctx, func(e episode) step { return e.healed }) })
 	defer func() { err = errors.Join(err, healed.Wait()) }()
-	back, err := drill.Revive(ctx, r.lab)
-	// One victim can have its leases back long before another does.
-	r.watch.disbelieve(nil)
-	if err != nil {
-		return time.Since(back.At), err
+	// A victim may say that it is ready while its fault is in force, so the faults end before it is asked.
+	if err := r.lab.Heal(waiting); err != nil {
+		return time.Since(began), err
 	}
-	waiting, cancel := context.WithDeadline(ctx, back.At.Add(patience*drill.HomeLimit))
-	defer cancel()
+	healed.Go(func() error { return r.watch.believeOnceReady(waiting, r.cluster.Nodes) })
+	if _, err := drill.Revive(waiting, r.lab); err != nil {
+		return time.Since(began), err
+	}
 	err = r.lab.AwaitHome(waiting, r.watch.userRanges())
-	return time.Since(back.At), err
+	return time.Since(began), err
 }
 
 // hits reports whether a node is the victim of a fault of some sort.

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
@@ -99,14 +101,30 @@ func (w *watch) born(id ranges.ID) {
 	w.user.See(id, w.log.now())
 }
 
-// disbelieve adds to the disbelieved nodes. Nil clears them.
+// disbelieve adds to the disbelieved nodes.
 func (w *watch) disbelieve(nodes []lab.NodeID) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.disbelieved = append(w.disbelieved, nodes...)
-	if nodes == nil {
-		w.disbelieved = nil
+}
+
+// believeOnceReady follows a heal. It counts each disbelieved node's leases again from the moment when
+// that node is ready. It does not wait for the others, because a node whose link was clogged is not
+// ready for 15 s or more, and the other victims have their leases back long before then.
+func (w *watch) believeOnceReady(ctx context.Context, nodes []lab.Node) error {
+	var waits errgroup.Group
+	for _, n := range nodes {
+		waits.Go(func() error {
+			if err := n.AwaitReady(ctx); err != nil {
+				return err
+			}
+			w.mu.Lock()
+			defer w.mu.Unlock()
+			w.disbelieved = slices.DeleteFunc(w.disbelieved, func(id lab.NodeID) bool { return id == n.ID })
+			return nil
+		})
 	}
+	return waits.Wait()
 }
 
 // overlook ignores one node's polls until the next call. Its responses still count.
