@@ -87,7 +87,7 @@ func (c cluster) slowest(t *testing.T, kv *client.Client, keys []string, during 
 	return read, write
 }
 
-//lanes:disk
+//lanes:quiet
 func TestNoRequestWaitsLongForABackup(t *testing.T) {
 	const limit = 400 * time.Millisecond
 	c := newClusterOf(t, 5, *pauseRanges)

@@ -57,7 +57,7 @@ func together(t *testing.T, n, atOnce int, do func(i int) error) {
 	}
 }
 
-//lanes:wide
+//lanes:quiet
 func TestNewClientsDoNotWaitForTheDirectory(t *testing.T) {
 	c := newClusterOf(t, 5, 12_000)
 	c.hold(t, 3*time.Second) // Nodes mirror the directory in the seconds after it has a lease.

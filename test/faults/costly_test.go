@@ -106,7 +106,7 @@ func (c costly) unwantedChanges(t *testing.T) int {
 // never wait long, no lease may be lost, and no node may outgrow its memory. A lease may
 // still be handed over to even out the load.
 //
-//lanes:wide
+//lanes:quiet
 func (c costly) harmless(t *testing.T, work func()) {
 	other := c.connect(t)
 	var posts atomic.Int64
@@ -206,7 +206,6 @@ func TestThousandScansOverDeletedKeys(t *testing.T) {
 	})
 }
 
-//lanes:disk
 func TestDrainedQueueBecomesCheapToPoll(t *testing.T) {
 	c := newCostly(t)
 	queue := c.group(0) + "q/"
@@ -245,7 +244,6 @@ func TestManyRangeDeletesAtOnce(t *testing.T) {
 	})
 }
 
-//lanes:disk
 func TestHundredsOfLargePutsInFlight(t *testing.T) {
 	c, value := newCostly(t), noise(1<<20)
 	c.harmless(t, func() {
@@ -319,7 +317,6 @@ func TestStreamsThatAskForMegabytesAndNeverRead(t *testing.T) {
 	}
 }
 
-//lanes:disk
 func TestResultsKeptForRetriesAreBounded(t *testing.T) {
 	c := newCostly(t)
 	data, counter := c.group(0)+"data/", c.group(0)+"calls"
@@ -344,8 +341,6 @@ func TestResultsKeptForRetriesAreBounded(t *testing.T) {
 
 // Each caller draws batches that read, write or delete as much as the limits allow, over
 // groups of many small keys, a few large ones, and deleted ones.
-//
-//lanes:disk
 func TestCostlyRequestsAtRandom(t *testing.T) {
 	seed := *costlySeed
 	if seed == 0 {

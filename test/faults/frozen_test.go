@@ -209,6 +209,8 @@ func TestFrozenMachineAnswersNoStaleRead(t *testing.T) {
 
 // One node hears nothing, while a holder in another region is cut off from the other regions.
 // The holder's neighbours still support it, and some of its ranges need one's answer.
+//
+//lanes:quiet
 func TestTwoFaultsCostUnderTwoSeconds(t *testing.T) {
 	const limit = 2 * time.Second
 	c := newClusterOf(t, 9, 300)

@@ -177,6 +177,7 @@ func TestLostRegionIsRebuiltOnlyOnCommand(t *testing.T) {
 	t.Logf("%d replicas moved, for %d lost", c.added(t), c.Ranges*4/3)
 }
 
+//lanes:quiet
 func TestOneMerchantMoves(t *testing.T) {
 	c := newLiving(t)
 	c.awaitEven(t, nodes)

@@ -13,7 +13,7 @@ import (
 // gets no lease early, no request waits long, and then the leases go home. The
 // benchmark makes the checks, here with a thirtieth of its data.
 //
-//lanes:disk
+//lanes:quiet
 func TestLaggingTransferee(t *testing.T) {
 	bench := t.TempDir() + "/fullsize"
 	if out, err := exec.CommandContext(suite, "go", "build", "-o", bench, "../bench/fullsize").CombinedOutput(); err != nil {

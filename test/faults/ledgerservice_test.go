@@ -187,6 +187,7 @@ func TestTheLedgerServicePagesAStatementByBookmarks(t *testing.T) {
 	}
 }
 
+//lanes:quiet
 func TestAnImportIsQuickAndInOrder(t *testing.T) {
 	const count = 30_000
 	c := newClusterOf(t, 5, 3)

@@ -235,7 +235,7 @@ func TestReplicasLeaveANodeBelowItsDiskReserve(t *testing.T) {
 	check(t, expectValue(c.ctx, kv, leftHalf+"1", value))
 }
 
-//lanes:disk
+//lanes:quiet
 func TestNewDiskIsFilledAt64MBASecond(t *testing.T) {
 	const ranges, each = 6, 56
 	c := newClusterOf(t, 5, ranges)

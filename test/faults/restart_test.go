@@ -41,6 +41,8 @@ func TestEveryAcknowledgedPostSurvivesKillingAllNodes(t *testing.T) {
 
 // The limit is the one that deploy/leasekeeper.service states. A node that overruns its own
 // deadline exits without logging that it has stopped, so time alone would not show that.
+//
+//lanes:quiet
 func TestALoadedNodeStopsCleanlyInTime(t *testing.T) {
 	const limit = 8 * time.Second
 	c := newCluster(t)

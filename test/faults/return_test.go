@@ -126,7 +126,7 @@ func (f *fleet) Audit(ctx context.Context, m ledger.Merchant, visit func(ledger.
 // Of five nodes, the one in west has a replica of every range, and a third of the
 // leases have no other home.
 //
-//lanes:wide
+//lanes:quiet
 func TestNodeFarBehindReturnsOnACappedDisk(t *testing.T) {
 	const (
 		// From the restart on, 99% wait no longer than for planned work, and none longer

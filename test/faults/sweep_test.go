@@ -25,7 +25,7 @@ func (c cluster) groupBytes(t *testing.T, kv *client.Client, m ledger.Merchant) 
 
 // About 100 MB are posted, so the archive's ranges split meanwhile.
 //
-//lanes:disk
+//lanes:quiet
 func TestABusyMerchantsGroupStaysSmallThroughFaults(t *testing.T) {
 	c := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3})
 	kv := c.connect(t)
@@ -58,6 +58,7 @@ func TestABusyMerchantsGroupStaysSmallThroughFaults(t *testing.T) {
 	check(t, report.Err())
 }
 
+//lanes:quiet
 func TestArchivingIsQuickAndCheap(t *testing.T) {
 	const count = 25_000 // This is just too little to start a sweep.
 	c := newClusterOf(t, 5, 3)

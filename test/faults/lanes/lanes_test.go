@@ -57,16 +57,17 @@ func TestBoth(t *testing.T) { first(t) }
 }
 
 func TestThePlanHasEveryTestOnceAndTheLongestFirst(t *testing.T) {
-	inLanes, wholeMachine := plan(
+	jobs := plan(
 		[]string{"short", "small", "long", "storm", "new", "tiny"},
-		map[string]needs{"small": parallel, "tiny": parallel | machine, "storm": machine, "long": wide},
+		map[string]needs{"small": parallel, "tiny": parallel | machine, "storm": machine, "long": wide | quiet},
 		readSeconds("# a comment\n   0 short PASS\n  90 long PASS\n  50 gone PASS\n"),
 	)
-	if want := []job{{[]string{"new"}, 0}, {[]string{"long"}, wide}, {[]string{"short"}, 0}}; !reflect.DeepEqual(inLanes, want) {
-		t.Errorf("the lanes get %v", inLanes)
+	want := []job{
+		{[]string{"storm"}, machine}, {[]string{"new"}, small}, {[]string{"long"}, quiet}, {[]string{"short"}, small},
+		{[]string{"small", "tiny"}, parallel},
 	}
-	if want := []job{{[]string{"storm"}, machine}, {[]string{"small", "tiny"}, parallel}}; !reflect.DeepEqual(wholeMachine, want) {
-		t.Errorf("the whole machine gets %v", wholeMachine)
+	if !reflect.DeepEqual(jobs, want) {
+		t.Errorf("the plan is %v", jobs)
 	}
 }
 
@@ -77,42 +78,41 @@ func someCPUs(count int) (cpus []uint64) {
 	return cpus
 }
 
-func TestJobsThatOverlapShareNeitherACoreNorTheDisk(t *testing.T) {
+func TestJobsThatOverlapCannotDisturbEachOther(t *testing.T) {
+	mayOverlap := func(a, b needs) bool {
+		return slices.Contains([][2]needs{{small, small}, {wide, wide}, {wide, disk}, {disk, wide}}, [2]needs{a, b})
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		cpus := someCPUs(rapid.IntRange(1, 40).Draw(t, "cores"))
-		lanes := rapid.IntRange(1, maxLanes(len(cpus))).Draw(t, "lanes")
+		lanes := rapid.IntRange(1, len(cpus)).Draw(t, "lanes")
 		var jobs []job
 		seconds := rapid.SliceOf(rapid.IntRange(1, 300)).Draw(t, "seconds")
 		for i := range seconds {
-			jobs = append(jobs, job{[]string{strconv.Itoa(i)}, rapid.SampledFrom([]needs{0, wide, disk, wide | disk}).Draw(t, "needs")})
+			need := rapid.SampledFrom([]needs{small, wide, disk, quiet, machine, parallel}).Draw(t, "needs")
+			jobs = append(jobs, job{[]string{strconv.Itoa(i)}, need})
 		}
 		rapid.SyncTest(t, func(t *rapid.T) {
-			const theDisk = 0 // No CPU has this number.
 			var mu sync.Mutex
-			busy, runs := map[uint64]bool{}, make([]int, len(jobs))
-			mark := func(resources []uint64, taken bool) {
-				mu.Lock()
-				defer mu.Unlock()
-				for _, r := range resources {
-					if busy[r] == taken {
-						t.Errorf("two jobs have %d", r)
-					}
-					busy[r] = taken
-				}
-			}
-			runInLanes(jobs, cpus, lanes, func(j job, l lane) {
-				if len(l.cpus) == 0 || j.needs != 0 && len(l.cpus) < len(cpus)/2 {
+			running, runs := map[int]lane{}, make([]int, len(jobs))
+			runInLanes(slices.Clone(jobs), cpus, lanes, func(j job, l lane) {
+				if len(l.cpus) == 0 || j.needs != small && len(l.cpus) < len(cpus)/2 || j.needs.has(machine|parallel) && len(l.cpus) < len(cpus) {
 					t.Errorf("a %v job got the cores %v", j.needs, l)
 				}
-				resources := slices.Clone(l.cpus)
-				if j.needs.has(disk) {
-					resources = append(resources, theDisk)
-				}
 				i, _ := strconv.Atoi(j.tests[0])
+				mu.Lock()
+				for other, its := range running {
+					shareACore := slices.ContainsFunc(l.cpus, func(cpu uint64) bool { return slices.Contains(its.cpus, cpu) })
+					if shareACore || l.only || its.only || !mayOverlap(j.needs, jobs[other].needs) {
+						t.Errorf("a %v job on %v overlaps a %v job on %v", j.needs, l, jobs[other].needs, its)
+					}
+				}
+				running[i] = l
 				runs[i]++
-				mark(resources, true)
+				mu.Unlock()
 				time.Sleep(time.Duration(seconds[i]) * time.Second)
-				mark(resources, false)
+				mu.Lock()
+				delete(running, i)
+				mu.Unlock()
 			})
 			if slices.ContainsFunc(runs, func(n int) bool { return n != 1 }) {
 				t.Errorf("the jobs ran so many times: %v", runs)
@@ -121,18 +121,24 @@ func TestJobsThatOverlapShareNeitherACoreNorTheDisk(t *testing.T) {
 	})
 }
 
-func TestTheNarrowLanesJoinWhenTheSmallJobsAreDone(t *testing.T) {
+func TestBulkWritersRunLastAndBesideTheWideJobs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began, got := time.Now(), map[string]string{}
-		jobs := []job{{[]string{"a"}, wide}, {[]string{"b"}, disk}, {[]string{"c"}, disk}, {[]string{"d"}, 0}, {[]string{"e"}, 0}}
-		runInLanes(jobs, someCPUs(32), 3, func(j job, l lane) {
+		jobs := []job{
+			{[]string{"a"}, wide}, {[]string{"b"}, disk}, {[]string{"c"}, disk}, {[]string{"d"}, small}, {[]string{"e"}, small},
+			{[]string{"f"}, quiet}, {[]string{"g"}, parallel},
+		}
+		runInLanes(jobs, someCPUs(32), defaultLanes, func(j job, l lane) {
 			mu.Lock()
 			got[j.tests[0]] = fmt.Sprint(len(l.cpus), " cores at ", time.Since(began))
 			mu.Unlock()
 			time.Sleep(time.Second)
 		})
-		want := map[string]string{"a": "16 cores at 1s", "b": "16 cores at 0s", "c": "16 cores at 1s", "d": "8 cores at 0s", "e": "8 cores at 0s"}
+		want := map[string]string{
+			"d": "8 cores at 0s", "e": "8 cores at 0s", "f": "16 cores at 1s", "g": "32 cores at 2s",
+			"a": "16 cores at 3s", "b": "16 cores at 3s", "c": "16 cores at 4s",
+		}
 		if !maps.Equal(got, want) {
 			t.Errorf("the jobs got %v", got)
 		}

@@ -2,8 +2,17 @@
 // with the same sizes, rates and node threads.
 //
 // The tests that judge time run one at a time in each of a few lanes, which are
-// disjoint sets of cores. Those that need the whole machine follow, and the parallel
-// ones come last. It fails unless every test that go test lists has run to its end.
+// disjoint sets of cores. A directive on a test, or on a function that it calls, says
+// where and when it runs. These are the kinds, in the order in which they run:
+//
+//	no directive      a narrow lane, beside other such tests
+//	//lanes:quiet     half of the cores and nothing beside it, if a slow sync could fail it
+//	//lanes:machine   every core, and nothing beside it
+//	t.Parallel()      every core, shared with the other parallel tests
+//	//lanes:disk      half of the cores, for a test that writes in bulk
+//	//lanes:wide      the other half, beside the tests that write in bulk
+//
+// It fails unless every test that go test lists has run to its end.
 package main
 
 import (
@@ -36,7 +45,7 @@ import (
 const (
 	suiteDir = "./test/faults"
 	// A growing cluster of full size uses up to 16 cores, and a lane has at most half of the machine.
-	leastCoresForLanes, defaultLanes = 32, 3
+	leastCoresForLanes, defaultLanes = 32, 4
 	// Some of the parallel tests' clusters take 3 GB of disk, so only so many run at a time.
 	parallelTests = 10
 
@@ -56,7 +65,7 @@ What follows -- is passed to each go test.
 var recordedSeconds string
 
 var (
-	laneCount    = flag.Int("lanes", 0, fmt.Sprintf("how many tests that judge time run at once (default %d with %d cores or more, and otherwise 1)", defaultLanes, leastCoresForLanes))
+	laneCount    = flag.Int("lanes", 0, fmt.Sprintf("how many small tests that judge time run at once (default %d with %d cores or more, and otherwise 1)", defaultLanes, leastCoresForLanes))
 	pattern      = flag.String("run", "", "run only the top-level tests that match this `regexp`")
 	failuresPath = flag.String("failures", "", "write what led to each failure to this `file` (default standard error)")
 	planOnly     = flag.Bool("n", false, "print the plan, and run no test")
@@ -89,8 +98,8 @@ func run(ctx context.Context) error {
 			*laneCount = defaultLanes
 		}
 	}
-	if *laneCount < 0 || *laneCount > maxLanes(len(cpus)) {
-		return fmt.Errorf("-lanes must be from 1 to %d on %d cores", maxLanes(len(cpus)), len(cpus))
+	if *laneCount < 0 || *laneCount > len(cpus) {
+		return fmt.Errorf("-lanes must be from 1 to the number of cores, which is %d", len(cpus))
 	}
 	tests, err := listTests(ctx)
 	if err != nil {
@@ -100,9 +109,9 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	inLanes, wholeMachine := plan(tests, needsOf, readSeconds(recordedSeconds))
+	jobs := plan(tests, needsOf, readSeconds(recordedSeconds))
 	if *planOnly {
-		for _, j := range slices.Concat(inLanes, wholeMachine) {
+		for _, j := range jobs {
 			fmt.Printf("%-8v %s\n", j.needs, strings.Join(j.tests, " "))
 		}
 		return nil
@@ -117,13 +126,11 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	runJob := func(j job, l lane) {
+	runInLanes(jobs, cpus, *laneCount, func(j job, l lane) {
 		if ctx.Err() == nil {
 			s.run(j, l)
 		}
-	}
-	runInLanes(inLanes, cpus, *laneCount, runJob)
-	runInLanes(wholeMachine, cpus, 1, runJob)
+	})
 	return s.report()
 }
 

@@ -10,27 +10,42 @@ import (
 	"strings"
 )
 
-// needs is what a test asks of the machine. With none of these, any lane will do.
+// needs is what a test asks of the machine.
 type needs uint8
+
+// small tests ask for nothing. They get a narrow lane, beside other small tests only.
+const small needs = 0
 
 const (
 	// parallel tests call t.Parallel, and so share one process and the whole machine.
 	parallel needs = 1 << iota
 	// wide tests get half of the machine, since a narrow lane could not carry them.
 	wide
-	// disk tests are wide, and never overlap with each other. They write in bulk, or have
-	// little margin for a slow sync.
+	// disk tests write in bulk, which can make every sync on the machine a hundred times slower.
+	// They are wide and run last. Only a wide test runs beside one, so it must allow for slow syncs.
 	disk
+	// quiet tests have little margin for a slow sync. They get half of the machine, while the other half idles.
+	quiet
 	// machine tests run with nothing beside them, on every core.
 	machine
 )
 
 const directivePrefix = "//lanes:"
 
-var directives = map[string]needs{"wide": wide, "disk": disk, "machine": machine}
+var directives = map[string]needs{"wide": wide, "disk": disk, "quiet": quiet, "machine": machine}
 
 // has reports whether n has any of need.
 func (n needs) has(need needs) bool { return n&need != 0 }
+
+// strictest returns the one need that decides where and when a test runs.
+func (n needs) strictest() needs {
+	for _, need := range []needs{parallel, machine, quiet, disk, wide} {
+		if n.has(need) {
+			return need
+		}
+	}
+	return small
+}
 
 func (n needs) String() string {
 	switch {
@@ -38,6 +53,8 @@ func (n needs) String() string {
 		return "parallel"
 	case n.has(machine):
 		return "machine"
+	case n.has(quiet):
+		return "quiet"
 	case n.has(disk):
 		return "disk"
 	case n.has(wide):
@@ -92,7 +109,7 @@ func declaredNeeds(fn *ast.FuncDecl) (declared needs, err error) {
 	for _, comment := range fn.Doc.List {
 		if word, ok := strings.CutPrefix(comment.Text, directivePrefix); ok {
 			if directives[word] == 0 {
-				return 0, fmt.Errorf("%s has %q, and the directives are wide, disk and machine", fn.Name.Name, comment.Text)
+				return 0, fmt.Errorf("%s has %q, and the directives are wide, disk, quiet and machine", fn.Name.Name, comment.Text)
 			}
 			declared |= directives[word]
 		}

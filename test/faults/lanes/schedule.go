@@ -12,13 +12,14 @@ import (
 // A job is one run of go test.
 type job struct {
 	tests []string
+	// needs has only the strictest of the tests' needs.
 	needs needs
 }
 
 // A lane is a set of CPUs that runs one job at a time.
 type lane struct {
 	cpus []uint64
-	// only means that there is no other lane, so output can be shown as it comes.
+	// only means that no other lane is running, so output can be shown as it comes.
 	only bool
 }
 
@@ -27,19 +28,15 @@ func (l lane) String() string {
 	return strings.ReplaceAll(strings.Trim(fmt.Sprint(l.cpus), "[]"), " ", ",")
 }
 
-// plan sorts the tests into jobs. Those in lanes come longest first, so that the lanes
-// end together. A test with no recorded time may be long, and so comes before them all.
-// The others have the whole machine, one after another.
-func plan(tests []string, needsOf map[string]needs, seconds map[string]int) (inLanes, wholeMachine []job) {
+// plan sorts the tests into jobs. The longest come first, so that the lanes end together.
+// A test with no recorded time may be long, and so comes before them all.
+func plan(tests []string, needsOf map[string]needs, seconds map[string]int) (jobs []job) {
 	together := job{needs: parallel}
 	for _, test := range tests {
-		switch alone := (job{[]string{test}, needsOf[test]}); {
-		case alone.needs.has(parallel):
+		if need := needsOf[test].strictest(); need == parallel {
 			together.tests = append(together.tests, test)
-		case alone.needs.has(machine):
-			wholeMachine = append(wholeMachine, alone)
-		default:
-			inLanes = append(inLanes, alone)
+		} else {
+			jobs = append(jobs, job{[]string{test}, need})
 		}
 	}
 	length := func(j job) int {
@@ -48,48 +45,43 @@ func plan(tests []string, needsOf map[string]needs, seconds map[string]int) (inL
 		}
 		return math.MaxInt
 	}
-	slices.SortStableFunc(inLanes, func(a, b job) int { return cmp.Compare(length(b), length(a)) })
+	slices.SortStableFunc(jobs, func(a, b job) int { return cmp.Compare(length(b), length(a)) })
 	if len(together.tests) > 0 {
-		wholeMachine = append(wholeMachine, together)
+		jobs = append(jobs, together)
 	}
-	return inLanes, wholeMachine
+	return jobs
 }
 
 // runInLanes runs every job once, with at most so many at a time, on CPUs of their own.
 //
-// One half of the CPUs runs the jobs that need the disk, so that no two of those overlap.
-// The other half is divided among the remaining lanes for the small jobs, and is one
-// lane again when those are done. Both halves then take what is left.
+// The lanes share one disk, so the jobs run in phases, each of which ends before the next begins.
+// The bulk writers come last, because a disk may stay slow for a while after them.
 func runInLanes(jobs []job, cpus []uint64, lanes int, run func(job, lane)) {
 	q := &queue{jobs: jobs, run: run}
-	if lanes == 1 {
-		q.drain(lane{cpus: cpus, only: true}, anyJob)
-		return
+	whole := lane{cpus: cpus, only: true}
+	firstHalf, secondHalf := whole, lane{}
+	if lanes > 1 {
+		firstHalf, secondHalf = lane{cpus: cpus[:len(cpus)/2]}, lane{cpus: cpus[len(cpus)/2:]}
 	}
-	first, second := cpus[:len(cpus)/2], cpus[len(cpus)/2:]
-	var firstHalf, narrowLanes sync.WaitGroup
-	firstHalf.Go(func() {
-		q.drain(lane{cpus: first}, func(n needs) bool { return n.has(disk) })
-		q.drain(lane{cpus: first}, anyJob)
-	})
-	for i := range lanes - 1 {
-		narrow := lane{cpus: second[i*len(second)/(lanes-1) : (i+1)*len(second)/(lanes-1)]}
-		narrowLanes.Go(func() { q.drain(narrow, func(n needs) bool { return !n.has(wide | disk) }) })
-	}
-	narrowLanes.Wait()
-	q.drain(lane{cpus: second}, func(n needs) bool { return !n.has(disk) })
-	firstHalf.Wait()
-}
 
-// maxLanes leaves each lane at least one CPU.
-func maxLanes(cpus int) int {
-	if cpus == 1 {
-		return 1
+	var running sync.WaitGroup
+	for i := range lanes {
+		narrow := lane{cpus: cpus[i*len(cpus)/lanes : (i+1)*len(cpus)/lanes], only: lanes == 1}
+		running.Go(func() { q.drain(narrow, small) })
 	}
-	return 1 + (cpus+1)/2
-}
+	running.Wait()
 
-func anyJob(needs) bool { return true }
+	q.drain(lane{cpus: firstHalf.cpus, only: true}, quiet)
+	q.drain(whole, machine)
+	q.drain(whole, parallel)
+
+	if lanes > 1 {
+		running.Go(func() { q.drain(secondHalf, wide) })
+	}
+	q.drain(firstHalf, disk)
+	q.drain(firstHalf, wide)
+	running.Wait()
+}
 
 // queue hands out jobs in order, to any goroutine.
 type queue struct {
@@ -99,17 +91,17 @@ type queue struct {
 	jobs []job
 }
 
-// drain runs jobs in a lane until none is left that fits.
-func (q *queue) drain(l lane, fits func(needs) bool) {
-	for j, ok := q.take(fits); ok; j, ok = q.take(fits) {
+// drain runs jobs in a lane until none with the given need is left.
+func (q *queue) drain(l lane, need needs) {
+	for j, ok := q.take(need); ok; j, ok = q.take(need) {
 		q.run(j, l)
 	}
 }
 
-func (q *queue) take(fits func(needs) bool) (job, bool) {
+func (q *queue) take(need needs) (job, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	i := slices.IndexFunc(q.jobs, func(j job) bool { return fits(j.needs) })
+	i := slices.IndexFunc(q.jobs, func(j job) bool { return j.needs == need })
 	if i < 0 {
 		return job{}, false
 	}
