@@ -147,6 +147,7 @@ func TestBulkWritersRunLastAndBesideTheWideJobs(t *testing.T) {
 
 func TestTheSuitePassesOnlyIfEveryTestRanAndNoneFailed(t *testing.T) {
 	const first = "=== RUN   TestA\n--- PASS: TestA (1.00s)\n=== RUN   TestB\n"
+	long := "    b_test.go:2: its output\n" + strings.Repeat("        more of it\n", 100)
 	exited := errors.New("exit status 1")
 	for name, c := range map[string]struct {
 		output   string
@@ -158,6 +159,8 @@ func TestTheSuitePassesOnlyIfEveryTestRanAndNoneFailed(t *testing.T) {
 		"one never starts":      {"=== RUN   TestA\n--- PASS: TestA (1.00s)\nPASS\n", nil, "TestB did not finish"},
 		"only its subtest ends": {first + "    --- PASS: TestB/part (1.00s)\n", nil, "TestB did not finish"},
 		"one fails":             {first + "    b_test.go:1: the cause\n--- FAIL: TestB (2.00s)\n", exited, "the cause"},
+		"a message ends in why": {first + long + "        the cause\n    b_test.go:3: exit status 1\n--- FAIL: TestB (2.00s)\n", exited, "the cause"},
+		"a log follows why":     {first + "    b_test.go:1: the cause\n" + long + "--- FAIL: TestB (2.00s)\n", exited, "the cause"},
 		"a repeat passes":       {first + "--- FAIL: TestB (2.00s)\n=== RUN   TestB\n--- PASS: TestB (2.00s)\n", exited, "TestB failed"},
 		"one panics":            {first + "--- FAIL: TestB (2.00s)\npanic: why\n" + strings.Repeat("a frame\n", 100), exited, "panic: why"},
 		"go test fails later":   {first + "--- PASS: TestB (2.00s)\nFAIL\n", exited, "exit status 1"},

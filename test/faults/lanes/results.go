@@ -12,14 +12,16 @@ import (
 )
 
 // These bound what is repeated of each failure, since the suite prints thousands of lines.
-const repeatedLines, repeatedWidth = 40, 200
+// Of a long message, only the first line and the last messageTail are repeated. A table or a node's log
+// would crowd out the cause, and a program's output ends with its error.
+const repeatedLines, repeatedWidth, messageTail = 60, 200, 5
 
 var (
 	// Only a top-level test's verdict is at the start of a line.
 	verdictLine = regexp.MustCompile(`^--- (PASS|FAIL|SKIP): (\S+) \(([0-9.]+)s\)`)
 	// With one of these, go test says whose output follows.
 	speakerLine = regexp.MustCompile(`^=== (?:RUN|PAUSE|CONT|NAME) +([^/\s]+)`)
-	// A message's later lines are left out, since a table or a node's log would crowd out the cause.
+	// This is the first line of a message, or a failed test's verdict.
 	tellingLine = regexp.MustCompile(`_test\.go:\d+: |--- FAIL`)
 	crashLine   = regexp.MustCompile(`^(panic|fatal error): `)
 )
@@ -29,6 +31,23 @@ type outcome struct {
 	verdict string
 	seconds float64
 	lines   []string
+	// tail is how many of the lines follow the first line of the last message.
+	tail int
+}
+
+// note keeps a line of the test's output if it may be worth repeating.
+func (o *outcome) note(line string) {
+	const laterLineIndent = "        "
+	switch {
+	case tellingLine.MatchString(line):
+		o.lines, o.tail = append(o.lines, line), 0
+	case !strings.HasPrefix(line, laterLineIndent) || strings.TrimSpace(line) == "":
+	case o.tail < messageTail:
+		o.lines, o.tail = append(o.lines, line), o.tail+1
+	default:
+		oldest := len(o.lines) - o.tail
+		o.lines = append(slices.Delete(o.lines, oldest, oldest+1), line)
+	}
 }
 
 // results has an outcome for each test that must run.
@@ -63,8 +82,8 @@ func (r *results) add(output string, err error) {
 				speaker.seconds, _ = strconv.ParseFloat(m[3], 64) // go test wrote the number.
 			}
 		}
-		if speaker != nil && tellingLine.MatchString(line) {
-			speaker.lines = append(speaker.lines, line)
+		if speaker != nil {
+			speaker.note(line)
 		}
 	}
 	if crash := slices.IndexFunc(lines, crashLine.MatchString); err != nil && crash >= 0 {
