@@ -68,7 +68,9 @@ func (c *Claim) covers(group []byte) bool {
 }
 
 // excludedBy reports whether the request cannot run at all while the given part is open.
-func (c *Claim) excludedBy(r *Record) bool { return (r.locked() || !c.shares) && c.covers(r.Group) }
+func (c *Claim) excludedBy(r *Record) bool {
+	return (r.locked() || r.Restored || !c.shares) && c.covers(r.Group)
+}
 
 // ExcludedByAny reports whether one of the given parts would keep the request out.
 func (c *Claim) ExcludedByAny(parts []*Record) bool { return slices.ContainsFunc(parts, c.excludedBy) }

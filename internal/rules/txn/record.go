@@ -85,6 +85,9 @@ type Record struct {
 	ExpectedEpochs []uint64
 	// Part is nil once it has committed.
 	Part *api.Part
+	// Restored means that the part came from a backup. Its transaction may have been acknowledged
+	// in the original cluster, so no request may overtake it.
+	Restored bool
 
 	// footprint is set for an open part that commutes.
 	footprint *footprint
@@ -101,12 +104,19 @@ func Request(id ID, step *api.Step) *api.Request {
 	return &api.Request{Id: id.Proto(), Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Step{Step: step}}}}}
 }
 
+// restoredBit shares a stored record's byte for its standing.
+const restoredBit = 0x80
+
 // Encode returns r as it is stored. Backups keep this form, so later versions must go on reading it.
 func (r *Record) Encode() []byte {
 	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs}
 	size := step.SizeVT()
 	buf := wire.AppendBytes(make([]byte, 0, 64+size), r.ID[:])
-	buf = wire.Append(wire.Append(wire.Append(buf, uint8(r.Standing)), r.Time), r.Epoch)
+	standing := uint8(r.Standing)
+	if r.Restored {
+		standing |= restoredBit
+	}
+	buf = wire.Append(wire.Append(wire.Append(buf, standing), r.Time), r.Epoch)
 	_, _ = step.MarshalToSizedBufferVT(buf[len(buf) : len(buf)+size]) // It fails only for lack of room.
 	return buf[:len(buf)+size]
 }
@@ -123,7 +133,8 @@ func DecodeRecord(data []byte) (*Record, error) {
 	wire.Read(&from, &standing)
 	wire.Read(&from, &r.Time)
 	wire.Read(&from, &r.Epoch)
-	if r.Standing = api.Standing(standing); copy(r.ID[:], id) != len(r.ID) || r.Standing < Prepared || r.Standing > Committed {
+	r.Standing, r.Restored = api.Standing(standing&^restoredBit), standing&restoredBit != 0
+	if copy(r.ID[:], id) != len(r.ID) || r.Standing < Prepared || r.Standing > Committed {
 		from.Fail()
 	}
 	err := errors.Join(step.UnmarshalVT(from.Rest()), from.Err())

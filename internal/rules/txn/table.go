@@ -99,7 +99,8 @@ func (t *Table) remove(r *Record) {
 
 // excludes reports whether some open part keeps out a request with the given claim.
 func (t *Table) excludes(c *Claim) bool {
-	// A locked part is alone in its group, so a group's first part speaks for them all.
+	// A locked part is alone in its group, and no new part joins restored ones. So a group's
+	// first part speaks for them all.
 	if c.group != nil {
 		open := t.OpenIn(c.group)
 		return len(open) > 0 && c.excludedBy(open[0])

@@ -133,6 +133,9 @@ func (l *Locks) importPart(e *state.Evaluator, req *api.Request, shape batch.Sha
 	if err == nil && !bytes.Equal(record.Group, shape.Key) {
 		record = nil
 	}
+	if record != nil {
+		record.Restored = true
+	}
 	out, err := e.ImportPart(record, now)
 	if err == nil && out.Response.Error == nil {
 		l.mu.Lock()

@@ -239,3 +239,30 @@ func TestANewHolderTakesOverStoredAndInheritedParts(t *testing.T) {
 		t.Fatalf("%d requests were refused after the longest wait", h.refused)
 	}
 }
+
+// The original cluster may have acknowledged the part's transaction, so even a request
+// that asks to overtake must see it.
+func TestNothingOvertakesARestoredPart(t *testing.T) {
+	for name, failsOver := range map[string]bool{"the first holder": false, "a later holder": true} {
+		t.Run(name, func(t *testing.T) {
+			original := newHolder(t)
+			original.runs(original.prepare(1, true, 5))
+			record := original.locks.table.Find([]byte("a}"), id(1))
+
+			h := newHolder(t)
+			h.evaluator = h.engine.NewEvaluator(&replica.State{Desc: &ranges.Descriptor{ID: 1}, Importing: true})
+			part := &api.Import{Part: &api.PartRecord{Group: record.Group, Record: record.Encode()}}
+			h.runs(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Import{Import: part}}}}})
+			h.apply()
+			if failsOver {
+				h.acquire(true)
+			}
+			write := h.waits(h.request(`overtake:true then_ops{add{key:"a}n" delta:1}}`))
+			read := h.waits(h.request(`overtake:true ` + getBalance))
+			h.runs(commit(1))
+			h.expectResumed(write)
+			h.apply()
+			h.expectResumed(read)
+		})
+	}
+}
