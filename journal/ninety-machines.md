@@ -91,3 +91,11 @@ A request at 400,000 a second cost the nodes 168 µs, against 221. The machines 
 - **Shedding is busy at the limit.** It started 21 times at 800,000 a second, when 16,000 leases moved in 42 s, and 11,000 moved during the region's
   cut. Some nodes shed leases that they had just been given. Whether fewer moves would do better was not tried.
 - **These runs are short.** Stores held a few GB at most, and CPU rose as compactions began. Holding 800,000 a second for 44 s does not show that it can be held for an hour.
+
+## Two-core machines, and a thousand nodes
+
+One machine has no more than 32 cores, so it cannot answer these questions:
+
+1. Do 90 two-core machines hold 400,000 requests a second through a node's loss? A request's 168 µs comes to 0.75 core a node, and the tunnels take about one more.
+2. Do 1,000 nodes with 1.3 million ranges hold that load through a region's loss and return? Several nodes share each machine, to keep the cluster small.
+3. Do the last changes to shedding shorten the wait when a region returns to 90 four-core machines?
