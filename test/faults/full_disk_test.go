@@ -68,7 +68,10 @@ func TestFullDisksKeepRunningAndDeletesFreeSpace(t *testing.T) {
 			d.fillTo(t, reserve*9/10)
 		}
 	}
-	// A full node first gives up the log that it can spare, which may be enough. That space is taken too.
+	// A node first deletes the feed's history. If it is still full, it gives up the log that it
+	// can spare. Either may be enough, so the space that each frees is taken too.
+	fill()
+	c.hold(t, 5*time.Second)
 	fill()
 	c.hold(t, 15*time.Second)
 	fill()
