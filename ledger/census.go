@@ -4,10 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/big"
-	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -86,7 +83,7 @@ func (l *Ledger) readHeads(ctx context.Context, span client.Span) (*headCensus, 
 
 func (r headReader) read(ctx context.Context, rest client.Span) error {
 	for rest.End == "" || rest.Start < rest.End {
-		page, err := r.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: censusPageKeys})
+		page, err := r.scanOneRange(ctx, rest, client.ScanOptions{MaxKeys: censusPageKeys})
 		if err != nil {
 			return err
 		}
@@ -135,25 +132,4 @@ func (r headReader) count(ctx context.Context, m Merchant, kvs []*client.KeyValu
 	}
 	r.census.add(m, currency, h)
 	return err
-}
-
-// firstNumber matches a key up to the first merchant's number in it.
-var firstNumber = regexp.MustCompile(`^([^}]+?/\{)(\d{8})`)
-
-// secondHalf divides rest by the first merchant's number in its start. That may be in the name of a region.
-func secondHalf(rest client.Span) (_ client.Span, worthwhile bool) {
-	match := firstNumber.FindStringSubmatch(rest.Start)
-	if match == nil {
-		return client.Span{}, false
-	}
-	first, _ := strconv.ParseUint(match[2], 10, 32) // It is eight digits.
-	end := uint64(MaxMerchant)
-	if digits, sameRegion := strings.CutPrefix(rest.End, match[1]); sameRegion {
-		// The end of a prefix, such as east/{0001, may have too few digits.
-		if number, err := strconv.ParseUint((digits + "00000000")[:merchantDigits], 10, 32); err == nil {
-			end = number
-		}
-	}
-	half := client.Span{Start: string(appendPadded([]byte(match[1]), int64(first+end)/2, merchantDigits)), End: rest.End}
-	return half, end >= first+2*leastShare && (half.End == "" || half.Start < half.End)
 }

@@ -5,13 +5,20 @@ import (
 	"iter"
 	"regexp"
 	"strconv"
+	"sync"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
-// merchantPageKeys is how many keys Merchants reads at a time. That finds several small
-// accounts in one read, and wastes little on a large one, whose other keys are skipped.
-const merchantPageKeys = 256
+const (
+	// merchantPageKeys is how many keys Merchants reads at a time. That finds several small
+	// accounts in one read, and wastes little on a large one, whose other keys are skipped.
+	merchantPageKeys = 256
+	// listerReads is the most reads that one lister makes, one after another. A large account takes up to five.
+	listerReads = 8
+	// maxListers bounds the reads that one listing has in flight, and the pages that wait for its caller.
+	maxListers = 64
+)
 
 // ledgerKey matches the start of a key that only a ledger has: the region, the merchant's number, and
 // either one of the group's main names or one of the archive's. The region is the shortest that fits,
@@ -32,29 +39,90 @@ func (l *Ledger) MerchantsAfter(ctx context.Context, prefix string, after Mercha
 	return l.merchantsIn(ctx, span)
 }
 
+// merchantsIn reads ahead of its caller, since each read may take a round trip to another region.
+// It adds listers only as the listing grows long, so a caller that stops early wastes few reads.
 func (l *Ledger) merchantsIn(ctx context.Context, span client.Span) iter.Seq2[Merchant, error] {
 	return func(yield func(Merchant, error) bool) {
-		for rest := span; rest.End == "" || rest.Start < rest.End; {
-			page, err := l.kv.Scan(ctx, rest, client.ScanOptions{MaxKeys: merchantPageKeys, KeysOnly: true})
-			if err != nil {
-				yield(Merchant{}, err)
-				return
+		var running sync.WaitGroup
+		defer running.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		start := func(parts ...client.Span) (started []lister) {
+			for _, part := range parts {
+				next := lister{part, make(chan merchantPage, listerReads)}
+				running.Go(func() { next.run(ctx, l) })
+				started = append(started, next)
 			}
-			for _, kv := range page.KeyValues {
-				if string(kv.Key) < rest.Start {
-					continue
-				}
-				m, isAccount, next := merchantAt(string(kv.Key))
-				if rest.Start = next; isAccount && !yield(m, nil) {
+			return started
+		}
+
+		// The listers' spans are in order, and cover all that has yet to be yielded.
+		for listers, reads := start(span), 0; len(listers) > 0; {
+			first, rest := listers[0], listers[0].span
+			for page := range first.pages {
+				if page.err != nil {
+					yield(Merchant{}, page.err)
 					return
 				}
+				for _, m := range page.merchants {
+					if !yield(m, nil) {
+						return
+					}
+				}
+				rest, reads = page.rest, reads+1
 			}
-			if page.Rest == nil {
-				return
+			if listers = listers[1:]; !isEmpty(rest) {
+				parts := nextParts(first.span.Start, rest, min(reads/2, maxListers)-len(listers))
+				listers = append(start(parts...), listers...)
 			}
-			rest.Start = max(rest.Start, page.Rest.Start)
 		}
 	}
+}
+
+// lister reads the start of a span in the background. Its channel has room for all its pages, so it never waits for the caller.
+type lister struct {
+	span  client.Span
+	pages chan merchantPage
+}
+
+// merchantPage is the result of one read.
+type merchantPage struct {
+	merchants []Merchant
+	// rest is what is left of the lister's span, and may be empty.
+	rest client.Span
+	err  error
+}
+
+func (r lister) run(ctx context.Context, l *Ledger) {
+	defer close(r.pages)
+	page := merchantPage{rest: r.span}
+	for reads := 0; reads < listerReads && page.err == nil && !isEmpty(page.rest); reads++ {
+		page = l.readMerchants(ctx, page.rest)
+		r.pages <- page
+	}
+}
+
+func (l *Ledger) readMerchants(ctx context.Context, span client.Span) merchantPage {
+	found, err := l.scanOneRange(ctx, span, client.ScanOptions{MaxKeys: merchantPageKeys, KeysOnly: true})
+	if err != nil {
+		return merchantPage{err: err}
+	}
+	page := merchantPage{rest: span}
+	for _, kv := range found.KeyValues {
+		if string(kv.Key) < page.rest.Start {
+			continue
+		}
+		m, isAccount, next := merchantAt(string(kv.Key))
+		if page.rest.Start = next; isAccount {
+			page.merchants = append(page.merchants, m)
+		}
+	}
+	if found.Rest == nil {
+		page.rest = emptySpan
+	} else {
+		page.rest.Start = max(page.rest.Start, found.Rest.Start)
+	}
+	return page
 }
 
 // merchantAt returns the merchant whose account a key shows, if any, and the first key that could show another.
