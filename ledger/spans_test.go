@@ -17,7 +17,7 @@ import (
 
 const roundTrip = 50 * time.Millisecond
 
-// manyRanges answers scans as a distant cluster does. Under synctest, the time that a call takes counts its round trips.
+// manyRanges answers reads as a distant cluster does. Under synctest, the time that a call takes counts its round trips.
 type manyRanges struct {
 	// keys and splits are sorted. Each balance has the value head, and every other key has a currency.
 	keys, splits []string
@@ -30,6 +30,9 @@ type manyRanges struct {
 func (s *manyRanges) do(ctx context.Context, req *api.Request) (*api.Response, error) {
 	s.reads.Add(1)
 	time.Sleep(roundTrip)
+	if get := req.Batch.ThenOps[0].GetGet(); get != nil {
+		return responseWith(&api.OpResult{Kvs: []*api.KeyValue{{Key: get.Key, Value: []byte("EUR")}}}), nil
+	}
 	scan, found := req.Batch.ThenOps[0].GetScan(), new(api.OpResult)
 	start, end := string(scan.Start), string(scan.End)
 	if s.downFrom != "" && start >= s.downFrom {
@@ -50,7 +53,11 @@ func (s *manyRanges) do(ctx context.Context, req *api.Request) (*api.Response, e
 		}
 		found.Kvs = append(found.Kvs, kv)
 	}
-	return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{found}}}, nil
+	return responseWith(found), nil
+}
+
+func responseWith(found *api.OpResult) *api.Response {
+	return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{found}}}
 }
 
 // add gives m an account with the given number of live entries, and as many archived ones. Call it in the order of the keys.
