@@ -8,6 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 )
 
 type (
@@ -53,6 +54,18 @@ type Descriptor struct {
 
 // System reports whether the range holds the cluster's own records.
 func (d *Descriptor) System() bool { return d.Space == api.Space_SPACE_SYSTEM }
+
+// Prefetch fetches the descriptor, and then its members and bounds.
+func (d *Descriptor) Prefetch(depth prefetch.Depth) {
+	switch depth {
+	case 0:
+		prefetch.Value(d)
+	case 1:
+		prefetch.Slice(d.Replicas)
+		prefetch.Slice(d.Span.Start)
+		prefetch.Slice(d.Span.End)
+	}
+}
 
 // Replica returns the member with the given ID.
 func (d *Descriptor) Replica(id ReplicaID) (Replica, bool) {

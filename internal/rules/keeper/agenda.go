@@ -56,6 +56,10 @@ func (a *Agenda[T]) Take() T {
 	return first
 }
 
+// AppendDue appends the items that are due by now, in no order, until list is at its capacity.
+// They stay on the agenda.
+func (a *Agenda[T]) AppendDue(list []T, now clock.Mono) []T { return a.items.appendDue(list, 0, now) }
+
 // appointment keeps the time in the heap itself. Reading it from each item on the way
 // would be a cache miss at every step.
 type appointment[T any] struct {
@@ -73,6 +77,15 @@ func (h items[T]) Less(i, j int) bool { return h[i].due < h[j].due }
 func (h items[T]) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
 	h[i].slot.place, h[j].slot.place = i+1, j+1
+}
+
+// appendDue searches the part of the heap that is under i.
+func (h items[T]) appendDue(list []T, i int, now clock.Mono) []T {
+	if i >= len(h) || h[i].due > now || len(list) == cap(list) {
+		return list
+	}
+	list = h.appendDue(append(list, h[i].item), 2*i+1, now)
+	return h.appendDue(list, 2*i+2, now)
 }
 
 func (h *items[T]) Push(any) { panic("keeper: Set adds to the agenda by itself") }

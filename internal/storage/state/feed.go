@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
@@ -15,7 +16,8 @@ import (
 // WithoutRequestID leaves out the record of the write's request ID, which is always its last
 // effect. No feed needs that, and it can be as large as all that the write has read.
 func (x Effects) WithoutRequestID() Effects {
-	prefetch(x)
+	// An entry has left the processor's cache by the time it commits, and parsing would wait for each line in turn.
+	prefetch.Slice(x)
 	for rest := []byte(x); len(rest) > 0; {
 		start, r := len(x)-len(rest), wire.NewReader(rest[1:])
 		b, isID := bucketOfKey(r.Bytes())
@@ -25,18 +27,6 @@ func (x Effects) WithoutRequestID() Effects {
 		}
 	}
 	return x
-}
-
-// prefetch loads the start of data into the CPU's cache. An entry has left that by the time it
-// commits, and a parser would wait for each line in turn, where these loads overlap.
-//
-//go:noinline
-func prefetch(data []byte) (sum byte) {
-	const lineBytes, maxBytes = 64, 2 << 10
-	for i := 0; i < min(len(data), maxBytes); i += lineBytes {
-		sum += data[i]
-	}
-	return sum
 }
 
 // Change returns what x does to the users' keys that the filter lets through, or nil if it does

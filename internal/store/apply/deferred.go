@@ -150,6 +150,7 @@ func (all *DeferredQueues) emptyNext() {
 	if all.startPass(); len(all.Sweep) == 0 {
 		return
 	}
+	all.prefetchSweep()
 	if c := all.Sweep[0].owner; c != nil {
 		c.ApplyDeferred()
 	}

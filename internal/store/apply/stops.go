@@ -52,7 +52,11 @@ type TaskWriter struct {
 }
 
 func (w *TaskWriter) write(tasks []Task) error {
+	fetched := 0
 	for i := range tasks {
+		for ; fetched < min(i+1+tasksAhead, len(tasks)); fetched++ {
+			tasks[fetched].prefetch()
+		}
 		if err := w.take(&tasks[i]); err != nil {
 			return err
 		}

@@ -53,15 +53,33 @@ func (s *Set) Receive(a Arrival) {
 	s.receiveMessages(l, &r)
 }
 
+// receiveMessages dispatches the messages in order, up to the first that is malformed. It decodes
+// several at a time, so that their replicas can be fetched from memory together.
 func (s *Set) receiveMessages(l *Link, r *wire.Reader) {
-	var m consensus.Message
 	for r.More() && s.loop.Failure == nil {
-		if m.Decode(r) != nil {
+		messages, err := decodeMessages(r, s.decoded[:])
+		s.Hooks.Replicas.PrefetchReceivers(messages)
+		for i := 0; i < len(messages) && s.loop.Failure == nil; i++ {
+			s.Hooks.Dispatch(&messages[i], l)
+		}
+		clear(messages) // They share the frame's memory.
+		if err != nil {
 			s.loop.Counters.BadFrames++
 			return
 		}
-		s.Hooks.Dispatch(&m, l)
 	}
+}
+
+// decodeMessages fills as much of room as it can. With an error it returns the sound messages before the bad one.
+func decodeMessages(r *wire.Reader, room []consensus.Message) ([]consensus.Message, error) {
+	n := 0
+	for ; n < len(room) && r.More(); n++ {
+		if err := room[n].Decode(r); err != nil {
+			room[n] = consensus.Message{}
+			return room[:n], err
+		}
+	}
+	return room[:n], nil
 }
 
 // hear takes in a frame's header, and reports whether to heed its messages.

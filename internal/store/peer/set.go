@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -33,6 +34,8 @@ type Set struct {
 
 	Frames    loop.Queue[Arrival]
 	Published Published
+	// decoded is reused by receiveMessages.
+	decoded [prefetch.Batch]consensus.Message
 }
 
 // Published is what the loop and other goroutines leave for each other.
@@ -75,6 +78,8 @@ type Replicas interface {
 	AnyRange(func(*ranges.Descriptor) bool) bool
 	// Region returns the node's own, which it knows if it has a replica.
 	Region() string
+	// PrefetchReceivers is shown messages that are about to be dispatched. It changes nothing.
+	PrefetchReceivers([]consensus.Message)
 
 	// Vetted follows the moment from which the node may take part.
 	Vetted()

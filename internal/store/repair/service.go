@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -79,6 +80,9 @@ func Of(r *replicas.Replica) *Upkeep {
 	}
 	return r.Upkeep.(*Upkeep)
 }
+
+// Prefetch implements replicas.Upkeep.
+func (r *Upkeep) Prefetch() { prefetch.Value(r) }
 
 // Close follows the replica's closing.
 func (r *Upkeep) Close() {

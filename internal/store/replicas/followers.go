@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
@@ -72,7 +73,10 @@ func (s *Set) CheckFollowers() {
 			l.BehindAt = s.Loop.Now.Mono
 		}
 	}
-	for len(s.watched) > 0 && s.watched[0].due <= s.Loop.Now.Mono {
+	for checked := 0; len(s.watched) > 0 && s.watched[0].due <= s.Loop.Now.Mono; checked++ {
+		if checked%prefetch.Batch == 0 {
+			s.prefetchWatched()
+		}
 		w := s.watched[0]
 		s.watched = s.watched[1:]
 		r := w.replica

@@ -46,6 +46,8 @@ type Cuts interface {
 
 // Upkeep looks after one replica's stored data, and sends it to the followers that need it.
 type Upkeep interface {
+	// Prefetch fetches it into the processor's cache.
+	Prefetch()
 	// Damaged reports whether the replica waits to be refilled, and MarkDamaged makes it so.
 	Damaged() bool
 	MarkDamaged()

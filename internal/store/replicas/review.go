@@ -124,6 +124,7 @@ func (s *Set) Review() {
 		if plan.agenda.Next() > now || pass == reviewPasses {
 			return
 		}
+		s.prefetchDue()
 		for plan.agenda.Next() <= now {
 			r := plan.agenda.Take()
 			r.releaseVote()

@@ -6,6 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/measure"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -44,6 +45,7 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 		return
 	}
 	r, priority := s.byID[p.Desc.ID], consensus.Soon
+	prefetch.All([]*Replica{r}, (*Replica).prefetch)
 	if e.GetBackground() {
 		priority = consensus.Lazy
 	}
