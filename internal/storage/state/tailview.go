@@ -6,7 +6,11 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 )
+
+// recordsAhead is how far the fetching of a tail's records runs ahead of reading them.
+const recordsAhead = 2
 
 // tailUse is what a view does with the tails during a request that is one reverse scan.
 // The zero value does nothing with them.
@@ -58,7 +62,12 @@ func (v *view) walkData(x extent, reverse bool, visit func(key, value []byte) (b
 }
 
 func (v *view) walkTail(visit func(key, value []byte) (bool, error)) error {
-	for _, r := range slices.Backward(v.tail.records) {
+	for i, r := range slices.Backward(v.tail.records) {
+		if i >= recordsAhead {
+			next := v.tail.records[i-recordsAhead]
+			prefetch.Slice(next.key)
+			prefetch.Slice(next.data)
+		}
 		if err := v.spent.count(r.size()); err != nil {
 			return err
 		}
