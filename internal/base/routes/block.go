@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"sort"
+
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 )
 
 const (
@@ -89,6 +91,10 @@ func (b *block) replicas(i int) (generation uint64, voters Voters) {
 // search returns the last route that starts at or before key, or with before, strictly
 // before it. The first route must be such a one.
 func (b *block) search(key []byte, before bool) int {
+	// The search would otherwise wait for a cache miss at each step.
+	prefetch.Slice(b.offsets)
+	prefetch.Slice(b.records)
+	prefetch.Slice(b.hints)
 	rest, within := bytes.CutPrefix(key, b.first[:b.shared])
 	if !within {
 		return len(b.offsets) - 1
