@@ -73,6 +73,7 @@ These shares leave out the kernel's later writing of the history to disk.
 On `day` the client and generator spend 20% in socket calls and 18% in Go's scheduler. No function of ours takes 2% by itself.
 
 Before these changes an idle node spent 32% in the loop, 21% in Go's scheduler and monitor, 12% on the data directory's pulse and 10% on garbage. It needs to lose a third, which means waking less often.
+In two pairs of runs, under the profiler on a busy machine, it took 0.094 and 0.093 core with prefetching, and 0.103 and 0.099 without. **The target of 0.05 is missed.**
 
 ## 10,000 clients
 
