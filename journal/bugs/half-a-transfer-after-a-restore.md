@@ -15,3 +15,13 @@ the acknowledgement was given by another cluster.
 | Nothing overtakes a restored part | Chosen. It is one bit in the part's record, so it lasts through a failover, and a live cluster's transactions pay nothing |
 
 `TestNothingOvertakesARestoredPart` covers the first leaseholder and a later one. With the fix, the same checker found no such read among 451, against 34 among 1,107 in the runs that had shown it.
+
+## A trial balance was not zero either
+
+The checker then got totals of -317 and 252 from restored books that were whole a second later. Those backups came from a cluster whose clocks had been
+a year ahead. A restored record kept its timestamp, so an open leg committed a year after the trial balance's cut and was taken off, while its sibling
+was among the restored keys and counted.
+
+Raising the new cluster's timestamps to the backup's would have carried the wrong clocks into it for good. Giving each record the time of its own import
+would still let a part outside a feed's prefix lift the commit above that feed's first mark. A restored record now has the earliest timestamp instead.
+No mark can pass it while it is open, and it commits before all of them. The backup that had failed in two of three tries then gave zero in four of four.

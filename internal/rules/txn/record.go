@@ -93,6 +93,11 @@ type Record struct {
 	footprint *footprint
 }
 
+// MarkRestored adapts a record from a backup to the new cluster. The transaction's other parts may
+// already be among the restored keys, which precede every mark of a feed. So it must commit before
+// every mark too, even if the original cluster's clocks were ahead.
+func (r *Record) MarkRestored() { r.Restored, r.Time = true, 1 }
+
 // Open reports whether the part has yet to be resolved, and so holds its locks.
 func (r *Record) Open() bool { return r.Standing != Committed }
 

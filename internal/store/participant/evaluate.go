@@ -134,7 +134,7 @@ func (l *Locks) importPart(e *state.Evaluator, req *api.Request, shape batch.Sha
 		record = nil
 	}
 	if record != nil {
-		record.Restored = true
+		record.MarkRestored()
 	}
 	out, err := e.ImportPart(record, now)
 	if err == nil && out.Response.Error == nil {

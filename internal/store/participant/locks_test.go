@@ -241,7 +241,7 @@ func TestANewHolderTakesOverStoredAndInheritedParts(t *testing.T) {
 }
 
 // The original cluster may have acknowledged the part's transaction, so even a request
-// that asks to overtake must see it.
+// that asks to overtake must see it, and so must a feed's first mark.
 func TestNothingOvertakesARestoredPart(t *testing.T) {
 	for name, failsOver := range map[string]bool{"the first holder": false, "a later holder": true} {
 		t.Run(name, func(t *testing.T) {
@@ -259,6 +259,9 @@ func TestNothingOvertakesARestoredPart(t *testing.T) {
 			}
 			write := h.waits(h.request(`overtake:true then_ops{add{key:"a}n" delta:1}}`))
 			read := h.waits(h.request(`overtake:true ` + getBalance))
+			if closed := h.locks.Closable(record.Time - 1); closed != 0 {
+				t.Errorf("a feed could get a mark at %d, without the part", closed)
+			}
 			h.runs(commit(1))
 			h.expectResumed(write)
 			h.apply()
