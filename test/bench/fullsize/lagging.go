@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -120,13 +121,18 @@ func (l *lagging) bringBack(ctx context.Context, op *operator) error {
 		return err
 	}
 	began := time.Now()
-	if err := l.Start(ctx, absentee); err != nil {
-		return err
-	}
-	both, running := errgroup.WithContext(ctx)
-	both.Go(func() error { return op.pester(running) })
-	both.Go(func() error { return l.awaitSnapshots(running, op, began) })
-	if err := both.Wait(); err != nil {
+	all, running := errgroup.WithContext(ctx)
+	var ended atomic.Bool
+	all.Go(func() error { return l.watchQueue(running, &ended) })
+	all.Go(func() error {
+		defer ended.Store(true)
+		if err := l.Start(ctx, absentee); err != nil {
+			return err
+		}
+		all.Go(func() error { return op.pester(running) })
+		return l.awaitSnapshots(running, op, began)
+	})
+	if err := all.Wait(); err != nil {
 		return err
 	}
 	err := until(ctx, "all leases are home", 100*time.Millisecond, func(ctx context.Context) (bool, error) {
@@ -138,8 +144,19 @@ func (l *lagging) bringBack(ctx context.Context, op *operator) error {
 	return errors.Join(err, sleep(ctx, warmup))
 }
 
+// watchQueue notes the most snapshots that are queued at once. That peak lasts under a second,
+// and starting the node or asking it a question can take longer. So this waits only for its peers.
+func (l *lagging) watchQueue(ctx context.Context, ended *atomic.Bool) error {
+	return until(ctx, "the snapshots have been sent", 100*time.Millisecond, func(ctx context.Context) (bool, error) {
+		r, err := l.read(ctx, absentee)
+		l.mostQueued = max(l.mostQueued, r.sum(queued))
+		return ended.Load(), err
+	})
+}
+
 func (l *lagging) awaitSnapshots(ctx context.Context, op *operator, began time.Time) error {
 	var logged time.Time
+	var someQueued bool
 	return until(ctx, "the node has caught up", 100*time.Millisecond, func(ctx context.Context) (bool, error) {
 		hasSystem := l.systemAt != 0 || op.hasAll(ctx, api.Space_SPACE_SYSTEM)
 		r, err := l.read(ctx)
@@ -149,12 +166,12 @@ func (l *lagging) awaitSnapshots(ctx context.Context, op *operator, began time.T
 		if hasSystem && l.systemAt == 0 {
 			l.systemAt, l.queuedThen = time.Since(began), r.sum(queued)
 		}
-		l.mostQueued, l.mostResident = max(l.mostQueued, r.sum(queued)), max(l.mostResident, r.most(resident))
+		someQueued, l.mostResident = someQueued || r.sum(queued) > 0, max(l.mostResident, r.most(resident))
 		l.caughtUpAt = time.Since(began)
 		if time.Since(logged) > 10*time.Second {
 			logged = time.Now()
 			log.Printf("%d snapshots queued, %d installed, %d failed; at most %d MB resident", r.sum(queued), r.sum(installed), r.sum(failed), r.most(resident)/MB)
 		}
-		return l.mostQueued > 0 && r.sum(queued) == 0 && r[absentee][caughtUp] == 1, nil
+		return someQueued && r.sum(queued) == 0 && r[absentee][caughtUp] == 1, nil
 	})
 }
