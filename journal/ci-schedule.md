@@ -84,3 +84,39 @@ The first run of the new schedule on 32 cores passed in 33.7 minutes, with 172 f
 
 A quarter of the cores idle for the last five minutes of the race detector's run, so that is where to look next. The old schedule's steps were timed only on a busy machine,
 where its fault suite took 41.5 minutes.
+
+## The lanes share one disk
+
+Three tests failed in one later run. The guesses were a neighbour's writes, the deletion of its files on a disk mounted with `discard`, CPU that the host took away, and the product itself.
+
+| Test | Evidence |
+|---|---|
+| `TestNodeFarBehindReturnsOnACappedDisk`: p99 570 ms, usually 60 | It ran beside bulk writers. All four healthy nodes logged slow writes at the same instants, and missed none of each other's heartbeats. For five seconds the cluster in the other lane logged slow writes too |
+| `TestAnImportIsQuickAndInOrder`: 4,368 entries a second, usually 11,500 | It ran beside a rebuild. Its logs show nothing, so the disk is only the likely cause. The same code did 10,733 on a calm disk |
+| `TestLaggingTransferee` | Its message was lost. No request was slow during the node's return. See the next section |
+
+A probe then synced a file 20 times a second. It showed that the earlier finding, that bulk writes hardly slow a sync, holds only for a while.
+
+| The disk's work | Median sync of each second | Worst |
+|---|---|---|
+| Under 100 MiB/s | 0.5 ms | 25 ms |
+| Discarding 2,400 MiB/s | 0.7 ms | 4 ms |
+| Two bulk writers in their first 13 s, at about 1,600 MiB/s | Up to 10 ms | 50 ms |
+| The next 40 s, in which the disk mostly took only 500 to 900 MiB/s, and a third writer began | 9 to 101 ms | 362 ms |
+
+The host took about 0.1 cores meanwhile. Why the virtual disk slows down is not known.
+
+So the suite now runs in phases. The 19 small tests run first, in four lanes. The 19 with little margin follow, one at a time, under `//lanes:quiet`. Then come the parallel tests.
+The bulk writers run last, beside eight wide tests. Running those eight apart too would cost about five more minutes.
+
+By the recorded times, the phases add about five minutes. To pay for that, the longest packages start first, and the race detector has all the cores, which should save about four.
+Both figures are estimates.
+
+## A peak that the benchmark missed
+
+`TestLaggingTransferee` requires that 54 of the 57 snapshots are queued at once. Twelve runs saw 52, 54, 55, 56 three times, and 57 six times. In the run that saw 52, traces in the nodes showed all 57
+queued within 0.6 s. The benchmark had read the queue at 1.56 s and next at 2.81 s, since each reading also waited for the node on the slow link. A separate loop now reads only the peers.
+With it, twelve runs of twelve passed, ten of them on tmpfs. The old loop saw only 53 in one of them. Three saw exactly 54, so the margin is still thin.
+
+A smaller race remains. In the run that saw 54, on the slowed disk, eight snapshots were queued up to two seconds late. The likely cause is that their leases had moved during the absence,
+and a new leader must first probe the follower over the slow link. That was not changed.
