@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/stats"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
@@ -70,6 +72,9 @@ func (n *node) urgentSnapshot(st replica.State, to *node) []byte {
 	snap := n.loop.Engine.Snapshot(st, member.ID)
 	defer snap.Close()
 	snap.Urgent = true
+	if r := n.Replicas.Get(st.Desc.ID); r != nil && r.State == st {
+		snap.Lineage = r.Lineage
+	}
 	var stream bytes.Buffer
 	_, err := snap.WriteTo(&stream)
 	n.cluster.must(err)
@@ -266,7 +271,7 @@ func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
 
 // Nothing in the other history's entries shows it to be one, so this takes word of the old disk.
 func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
-	kept := keptOfLastWrite(t, true, func(c *site, holder, other *node) {
+	goOn := func(c *site, holder, other *node) {
 		c.result(holder.write("a", "first"))
 		r := holder.Replicas.Get(theRange)
 		r.Group.StepDown()
@@ -275,10 +280,15 @@ func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
 		c.await("a leader", r.Group.Leading)
 		c.halt(other)
 		c.advance(100 * time.Millisecond)
-	})
-	if !slices.Equal(kept, []string{"last"}) {
+	}
+	if kept := keptOfLastWrite(t, true, goOn); !slices.Equal(kept, []string{"last"}) {
 		t.Errorf("the kept histories have %v", kept)
 	}
+	var lost error
+	if kept := keptOfLastWrite(t, false, goOn); !slices.Equal(kept, []string{"last"}) {
+		lost = fmt.Errorf("with no word of the old disk, the kept histories have %v", kept)
+	}
+	known.Failure(t, "last-write-of-a-fork", lost)
 }
 
 // forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Our history

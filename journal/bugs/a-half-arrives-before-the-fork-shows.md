@@ -10,9 +10,8 @@ right halves sent urgent snapshots, which [took the parent for one that is behin
 
 **Fix.** Where disks are trusted, a user range's replica holds back its descendants' snapshots while it hears a quorum and has applied no lease of its present term, for at most 2 s.
 
-**Still open.** A snapshot that comes before the parent's election has begun is not held back. Nor is one for a system range.
+**What that left open.** A snapshot that comes before the parent's election has begun is not held back. Nor is one for a system range.
 
 **Test.** That test failed before the fix and passed with it. It meets the case only when that node happens to lead both histories, and no test forces that.
 
-**A stricter rule** is in [a patch](../attempts/no-snapshot-displaces-a-trusted-replica.patch) that has not been through the fault suite. Its tests force both open cases, under `--trust-disk` and
-before `upgrade finalize`. They also show a loss that it does not fix: a range's own snapshot from a later term overwrites the other history in the same way.
+**A stricter rule** has since closed both cases: [a snapshot proves its descent](../lineages.md). The wait remains for snapshots from release 0.2, which carry no proof.

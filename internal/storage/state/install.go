@@ -46,7 +46,7 @@ func (in *Incoming) installBatch() error {
 	w.fail(eachRecord(in.small, func(key, value []byte) error { return w.batch.Set(key, value, nil) }))
 	w.SaveDescriptor(in.State.Desc)
 	w.SaveProgress(&in.State)
-	w.SaveBirths(in.State.Desc.ID, in.Births)
+	w.SaveAncestry(in.State.Desc.ID, in.Births, in.Lineage)
 	e.installing.RLock()
 	err := w.Commit()
 	e.installing.RUnlock()
@@ -116,7 +116,7 @@ func (in *Incoming) stageState() error {
 	if err := in.tables.startTable(); err != nil {
 		return err
 	}
-	if err := in.tables.set(birthsKey(desc.ID), in.Births.Append(nil)); err != nil {
+	if err := in.tables.set(birthsKey(desc.ID), encodeAncestry(in.Births, in.Lineage)); err != nil {
 		return err
 	}
 	descriptor, progress := rangeKey(nil, desc.ID, descriptorSuffix), rangeKey(nil, desc.ID, progressSuffix)

@@ -15,6 +15,8 @@ type Header struct {
 	State  replica.State
 	To     ranges.ReplicaID
 	Births Births
+	// Lineage is empty unless the sender has kept one, which release 0.2 never does.
+	Lineage replica.Lineage
 	// Urgent means that the range may have no majority until the snapshot is installed.
 	Urgent bool
 	// Doubted means that the sender knows that the range may have two histories.
@@ -37,7 +39,7 @@ func (h *Header) encode(forgotten bucketSet) []byte {
 		flags |= doubtedFlag
 	}
 	buf = wire.AppendBytes(wire.Append(h.Births.Append(buf), flags), forgotten.encode())
-	return h.State.AppendProgress(wire.AppendBytes(buf, replica.EncodeDescriptor(h.State.Desc)))
+	return h.State.AppendProgress(wire.AppendBytes(buf, replica.EncodeAnnexed(h.State.Desc, h.Lineage.Append(nil))))
 }
 
 func (h *Header) decode(data []byte) (forgotten bucketSet, err error) {
@@ -51,8 +53,9 @@ func (h *Header) decode(data []byte) (forgotten bucketSet, err error) {
 	wire.Read(&r, &flags)
 	h.Urgent, h.Doubted = flags&urgentFlag != 0, flags&doubtedFlag != 0
 	forgotten, forgottenErr := decodeBucketSet(r.Bytes())
-	h.State.Desc, err = replica.DecodeDescriptor(r.Bytes())
-	if err = errors.Join(err, forgottenErr, h.State.DecodeProgress(r.Rest())); err != nil {
+	desc, annex, err := replica.DecodeAnnexed(r.Bytes())
+	h.State.Desc, h.Lineage = desc, replica.ReadLineage(&annex)
+	if err = errors.Join(err, annex.Err(), forgottenErr, h.State.DecodeProgress(r.Rest())); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return forgotten, nil

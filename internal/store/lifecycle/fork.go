@@ -48,6 +48,11 @@ func (s *Service) trustsDisks() bool {
 	return s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs)
 }
 
+// someDiskIsTrusted is trustsDisks, and is also true if only a peer says that it trusts its disk.
+func (s *Service) someDiskIsTrusted() bool {
+	return s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
+}
+
 // Doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
 // Whatever would overwrite the replica then counts as another history, since neither a snapshot nor
 // a removal shows that it is not. Once the range has removed that disk, a majority without it has agreed.
@@ -151,7 +156,7 @@ func (in *Incoming) checkForks() error {
 
 // awaitsSuccession reports whether the replica is about to apply a new leader's acquisition, where a fork is possible.
 // Two histories can have the same term at the same index, and then only that entry tells them apart. A snapshot of
-// the other history's right half would overwrite the keys first. A system range cannot afford the wait.
+// the other history's right half would overwrite the keys first, if it has no lineage. A system range cannot afford the wait.
 func (s *Service) awaitsSuccession(r *replicas.Replica) bool {
 	return s.trustsDisks() && !r.State.Desc.System() && r.State.Lease.Term < r.Group.Standing().Term &&
 		s.loop.Now.Mono.Sub(r.Since) < 2*support.MaxLength && r.HearsQuorum()
@@ -162,6 +167,8 @@ func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
 	ours, theirs, born := r.State.Desc, in.State.Desc, in.State.Born
 	switch {
 	case in.service.Doubted(r), in.Doubted, ranges.Diverged(ours, theirs):
+		return true
+	case in.service.descent(&in.Header, &r.State, r.Lineage) == replica.Diverges:
 		return true
 	case !ours.Span.Covers(theirs.Span):
 		return true // Ranges never merge.
@@ -252,8 +259,7 @@ func (s *Service) disown(r *replicas.Replica) {
 		left.Desc.Replicas = nil
 		// The remnant's roll records whether any disk was trusted, since that can change at a restart.
 		// The zero Roll is from before an upgrade was final.
-		trusted := s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
-		left.Roll.Strict = !trusted && left.Roll != proof.Roll{}
+		left.Roll.Strict = !s.someDiskIsTrusted() && left.Roll != proof.Roll{}
 		s.keepRemnant(left)
 		s.applier.Edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.Leftovers.logs[r.Group.Key()] = 0

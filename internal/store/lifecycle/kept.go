@@ -28,8 +28,9 @@ const (
 
 // The reasons for saving a copy, as the log gives them.
 const (
-	OfAnotherHistory = "a range has two histories: acknowledged writes may be in the file alone"
-	OfAnOlderEpoch   = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
+	OfAnotherHistory   = "a range has two histories: acknowledged writes may be in the file alone"
+	OfAnOlderEpoch     = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
+	ofAnUnknownHistory = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
 )
 
 // keptCopies tracks the files in ConflictsName. Only an operator deletes them.
@@ -45,7 +46,7 @@ type keptCopies struct {
 // has reports whether m has been saved, perhaps before some of it was cut off.
 func (k *keptCopies) has(m *state.Remnant) bool {
 	return stopped(m) || slices.ContainsFunc(k.saved, func(saved state.Remnant) bool {
-		return saved.State.Desc == m.State.Desc && saved.Span.Covers(m.Span)
+		return saved.State.Desc == m.State.Desc && saved.State.Head == m.State.Head && saved.Span.Covers(m.Span)
 	})
 }
 
@@ -102,7 +103,7 @@ func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
 	}
 	for _, m := range s.Leftovers.Remnants {
 		if RemnantOverlaps(&m, desc) && !s.kept.has(&m) && Lacks(desc, s.DescribeCopy(&m.State, m.Span)) {
-			s.saveRemnant(m)
+			s.saveRemnant(m, OfAnOlderEpoch)
 			some = true
 		}
 	}
@@ -110,7 +111,7 @@ func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
 }
 
 // saveRemnant leaves a remnant that cannot be saved as it is, so a full disk delays what would replace it.
-func (s *Service) saveRemnant(m state.Remnant) {
+func (s *Service) saveRemnant(m state.Remnant, why string) {
 	busy := &ranges.Descriptor{Space: m.State.Desc.Space, Span: m.Span}
 	if s.InstallingOver(busy) {
 		return
@@ -119,7 +120,7 @@ func (s *Service) saveRemnant(m state.Remnant) {
 	s.applier.AfterAll(func() {
 		var err error
 		s.loop.Work(loop.ChoreLane, func() error {
-			err = s.KeepHistory(m.State, m.Span, OfAnOlderEpoch)
+			err = s.KeepHistory(m.State, m.Span, why)
 			return nil
 		}, func() {
 			s.Installs = slices.DeleteFunc(s.Installs, func(d *ranges.Descriptor) bool { return d == busy })

@@ -80,13 +80,13 @@ func (s *Service) adoptLeftovers(notes state.Notes) {
 		}
 	}
 	for _, e := range s.replicas.All() {
-		births := notes.Births[e.Desc.ID]
+		births, lineage := notes.Births[e.Desc.ID], notes.Lineages[e.Desc.ID]
 		// Format 1 kept no births.
 		if notes.Damaged || e.Replica.State.Format1 {
-			births = births.WithGap()
-			s.applier.Edit(e.Desc, func(w *state.Writer) { w.SaveBirths(e.Desc.ID, births) })
+			births, lineage = births.WithGap(), replica.Lineage{}
+			s.applier.Edit(e.Desc, func(w *state.Writer) { w.SaveAncestry(e.Desc.ID, births, lineage) })
 		}
-		e.Replica.Births = births
+		e.Replica.Births, e.Replica.Lineage = births, lineage
 		s.claimLeftovers(e.Replica)
 	}
 }
@@ -116,13 +116,13 @@ func (s *Service) keepRemnant(st replica.State) {
 
 // adopt opens a replica that takes over any leftovers of its keys and log. It returns nil
 // if it has had to stop the store.
-func (s *Service) adopt(st replica.State, births state.Births) *replicas.Replica {
+func (s *Service) adopt(st replica.State, births state.Births, lineage replica.Lineage) *replicas.Replica {
 	r, err := s.replicas.Open(st)
 	if err != nil {
 		s.loop.Fail(err)
 		return nil
 	}
-	r.Births = births
+	r.Births, r.Lineage = births, lineage
 	s.claimLeftovers(r)
 	return r
 }
@@ -243,9 +243,9 @@ func (s *Service) Owns(desc *ranges.Descriptor) bool {
 }
 
 // TellRemoved gives a replica that has left the range the proof of that. In case that one is of
-// another history, it also says whether this one has a leader, and which disks are known to have gone back.
+// another history, it also gives this one's lineage, and says whether it has a leader and which disks are known to have gone back.
 func (s *Service) TellRemoved(r *replicas.Replica, gone ranges.Replica) {
-	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(r.State.Desc)))
+	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeAnnexed(r.State.Desc, encodeHistory(r))))
 	_, follows := r.LeaderElsewhere()
 	body = wire.AppendBool(body, follows || r.Group.Leading() && r.HearsQuorum())
 	for _, remote := range s.forks.oldDisks {
@@ -256,7 +256,8 @@ func (s *Service) TellRemoved(r *replicas.Replica, gone ranges.Replica) {
 
 // HearRemoved takes a peer's proof that a range has removed its replica on this node.
 func (s *Service) HearRemoved(a *peer.OutOfBand) {
-	proof, err := replica.DecodeDescriptor(a.Body.Bytes())
+	proof, annex, err := replica.DecodeAnnexed(a.Body.Bytes())
+	remote, annexErr := decodeHistory(proof, &annex)
 	births := state.ReadBirths(&a.Body)
 	a.Body.Bool() // Only 0.2 heeds whether the sender has a leader.
 	for a.Body.More() {
@@ -265,10 +266,10 @@ func (s *Service) HearRemoved(a *peer.OutOfBand) {
 			s.NoteOldDisk(remote)
 		}
 	}
-	if err != nil || proof.ID != a.Sender.Envelope.Range {
+	if err != nil || annexErr != nil || proof.ID != a.Sender.Envelope.Range {
 		a.Body.Fail()
 	}
-	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) {
+	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) && !s.stopDiverged(&remote) {
 		s.release(proof, births)
 	}
 }

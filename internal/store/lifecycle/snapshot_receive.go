@@ -153,6 +153,9 @@ func (in *Incoming) check() error {
 	if s.keepLaterWrites(desc) {
 		return fmt.Errorf("range %d would replace writes from an older recovery epoch, which are being saved first", desc.ID)
 	}
+	if in.accepted && in.keepUntraced() {
+		return fmt.Errorf("range %d would replace writes that its history may lack, which are being saved first", desc.ID)
+	}
 	return nil
 }
 
@@ -290,7 +293,7 @@ func (in *Incoming) open(later []raftlog.Entry, readErr, installErr error) {
 	case installErr != nil && !errors.Is(installErr, state.ErrNotInstalled):
 		s.loop.Fail(err)
 	case old != nil:
-		if r := s.adopt(old.State, old.Births); r != nil {
+		if r := s.adopt(old.State, old.Births, old.Lineage); r != nil {
 			r.Durable = old.Durable
 			if old.Damaged() {
 				r.Upkeep.MarkDamaged()
@@ -303,7 +306,7 @@ func (in *Incoming) open(later []raftlog.Entry, readErr, installErr error) {
 // adopt opens the replica that has been installed.
 func (in *Incoming) adopt() {
 	s, old := in.service, in.replaced
-	r := s.adopt(in.State, in.Births)
+	r := s.adopt(in.State, in.Births, in.Lineage)
 	if r == nil {
 		return
 	}

@@ -63,11 +63,11 @@ func (s *Service) restoreRecords() {
 	s.losses.restoring = true
 	mend := s.loop.Engine.MendingRecords()
 	for _, e := range s.replicas.All() {
-		desc, births := e.Replica.State.Desc, e.Replica.Births
+		desc, births, lineage := e.Replica.State.Desc, e.Replica.Births, e.Replica.Lineage
 		s.applier.ForceStops(desc)
 		e.Replica.Enqueue(apply.Task{Run: func(w *state.Writer) {
 			w.SaveDescriptor(desc)
-			w.SaveBirths(desc.ID, births)
+			w.SaveAncestry(desc.ID, births, lineage)
 		}})
 	}
 	s.lifecycle.SaveRemovals()

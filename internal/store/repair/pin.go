@@ -45,10 +45,10 @@ func (r *Upkeep) TakePins() {
 		if p.index != at.Applied.Index {
 			return false
 		}
-		births := r.Births
+		births, lineage := r.Births, r.Lineage
 		r.Enqueue(apply.Task{Alone: func() {
 			snap := s.loop.Engine.Snapshot(at, 0)
-			snap.Births = births
+			snap.Births, snap.Lineage = births, lineage
 			p.mu.Lock()
 			p.snap = snap
 			p.closeIfUnwanted()

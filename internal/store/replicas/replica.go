@@ -41,6 +41,8 @@ type Replica struct {
 	// halves of the splits in its log that are known never to have happened.
 	Births state.Births
 	Void   []ranges.ID
+	// Lineage lists the leases before State's. It is empty unless disks are trusted.
+	Lineage replica.Lineage
 	// Written counts the bytes of the writes that this process has applied.
 	Written uint64
 
@@ -268,7 +270,10 @@ func (r *Replica) Apply(e consensus.Entry) {
 			}
 		case replica.Request:
 			r.Enqueue(apply.Task{Request: command.Data})
-		case replica.Acquire, replica.Release:
+		case replica.Acquire:
+			r.Set.Lifecycle.ApplyAcquisition(r, before)
+			r.leaseChanged()
+		case replica.Release:
 			r.leaseChanged()
 		case replica.Split:
 			r.Set.Lifecycle.ApplySplit(r, outcome.Right)

@@ -59,6 +59,8 @@ var commands = map[string]func(s *script, args []string){
 	"confirm": (*script).confirm,
 	"waiting": (*script).waiting,
 	"epoch":   (*script).epoch,
+	// kept NODE says whether it has installed a snapshot since it started, and how many copies it keeps as conflicts.
+	"kept": (*script).kept,
 
 	// These take NODES and a GROUP. damage is noticed at once, and spoil is not.
 	"damage": (*script).damageOn,

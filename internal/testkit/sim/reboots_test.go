@@ -49,6 +49,11 @@ func (s *script) epoch(args []string) {
 	}
 }
 
+func (s *script) kept(args []string) {
+	status := s.one(args[0]).process.store.Monitor.Status()
+	s.say("%s: snapshots=%t kept=%d", args[0], status.SnapshotsInstalled > 0, status.Conflicts)
+}
+
 // A script that loses nothing under the rule shows nothing, unless it goes wrong without the rule. The
 // first sign of a fork is that two processes serve under one lease, or that the old value is read.
 func TestATrustedDiskThatGoesBackForksItsRanges(t *testing.T) {

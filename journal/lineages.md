@@ -1,0 +1,70 @@
+# A snapshot proves that it descends from what it replaces
+
+## The problem
+
+Disks are trusted under `--trust-disk`, and until an upgrade from 0.2 is final. If one is restored all the same, a range gets two histories, and both must be saved and reported.
+An append shows the conflict, because Raft compares the logs. A snapshot has no log. One with a later term and a higher index looked like the future of any replica, and replaced it.
+
+Earlier fixes had each recognised one more sign: [a parent that leads](bugs/halves-replace-the-other-history.md), [a parent in an election](bugs/a-half-arrives-before-the-fork-shows.md), and
+[word of the old disk](bugs/word-of-a-rollback-is-lost.md). With none of those signs, a test on a simulated clock lost acknowledged writes to a right half's snapshot, and to the range's own.
+
+## Options
+
+Only the first and the last were built.
+
+| Option | Why not, or why |
+|---|---|
+| [A half waits for its parent's own range](attempts/no-snapshot-displaces-a-trusted-replica.patch) | The parent's own snapshot then loses the same writes. And a right half has no majority for as long as the left half has none |
+| Save a copy before every snapshot | Each replica that is only behind raises an alarm, and takes twice its space |
+| Save one if the rolls name different incarnations | It does the same after any power cut, and there are no names until an upgrade is final |
+| A running hash of the log | The sender would need its value at every index where a follower may have stopped |
+| The first index of each term | Two histories often use the same terms at the same indexes |
+| A list of leases in the replicated state | Every write saves that state, and replicas compare its checksum, so it would cost every cluster and could not work beside 0.2 |
+| **A list of leases beside the replica** | It is written once for each lease, only where disks are trusted, and replicas need not agree on its length |
+
+## The rule
+
+One process that leads one term writes only one log, and a restored disk starts a new process. So two states under the same lease agree up to the earlier of their last writes.
+A *lineage* has two numbers for each of the last 128 leases: a checksum of its term and holder, and the index of the last write when it ended. Halves inherit it, and snapshots carry it.
+
+The receiver looks up its own lease, by sequence number. It needs no lineage itself, so this also protects remnants, and replicas that 0.2 wrote.
+
+| The snapshot's lineage | Then |
+|---|---|
+| has that lease, with at least the replica's last write | The snapshot is installed |
+| has another holder there, or ends the lease before that write | The replica is saved and stops. A remnant is saved and then replaced |
+| does not reach that lease, but the last write is the same | The snapshot is installed |
+| is full, and begins later | The replica is most likely only behind. It is saved and then replaced, and its range needs no operator. A system range is not saved |
+| was not being kept then | The snapshot is installed, as before. Otherwise every rolling upgrade would raise alarms |
+
+A peer's notice that a replica has been removed carries the lineage too, and stops a replica of another history before it deletes anything.
+
+## Wrong guesses
+
+- That such a proof needs a new format, and so could not work before an upgrade is final. Release 0.2 ignores bytes after a note's list of births, and unknown fields of a descriptor. It also
+  rewrites that note when it installs a snapshot, which is just when a lineage would become false.
+- That snapshots were the last way to lose a history. Removals lost it in the same way.
+
+## What it costs
+
+By default no lineage is kept, and nothing more is stored or sent. Each acquisition looks at the node's peers once, to see whether any trusts its disk.
+Where disks are trusted, each acquisition writes one record of about 8 bytes a lease, and a full lineage takes 2 KB of memory. The effect on a failover at full size was not measured.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `fork_lineage_test.go` in `internal/store`, under `--trust-disk` and at version 2: a range's own snapshot, a half's, a remnant, a peer's removal, and a replica that is too old | All pass. With the comparison turned off, all four tests fail |
+| The simulation's scripts and 100 seeds, with lineages forced on everywhere and each comparison of a snapshot counted | 6,576 proved descent, 127 were across epochs, and none raised an alarm |
+| The fault tests of forks, and those of upgrades, which run the real program of 0.2 | Three runs of each passed before removals carried lineages. Afterwards three more runs of the first passed, and one of the second |
+
+## What remains
+
+Each of these loses writes only if no node can tell of the restored disk. Each has a marked test and a row in the known issues.
+
+- A snapshot from 0.2 has no lineage, and one from 0.3 lacks the leases that ended while its sender ran 0.2.
+- A removal that is read in the directory is only a descriptor. To close this, a replica would have to fetch a lineage from the range's present members before it deletes anything. It may have no connection
+  to any of them, and its disk would stay full while they are down. That was not built.
+- A last write whose commit no surviving replica recorded looks exactly like one that was never acknowledged. Saving all of those would raise an alarm at ordinary failovers.
+
+From reading only: lineages are not compared across recovery epochs. If a range with an unnoticed fork is then recovered, its copies are compared by position, which can take the other history's for an earlier one.
