@@ -48,7 +48,7 @@ func ParseCursor(text string) (c Cursor, _ error) {
 	if data, err := cursorText.DecodeString(text); err == nil && len(data) == cursorFields+crc32.Size {
 		c = Cursor{ClusterTag(data[1:]), ranges.RecoveryEpoch(binary.BigEndian.Uint64(data[9:])), clock.Timestamp(binary.BigEndian.Uint64(data[17:]))}
 	}
-	if c.Time <= 0 || c.Time == present || c.String() != text {
+	if c.Time <= 0 || c.Time == Present || c.String() != text {
 		return Cursor{}, fmt.Errorf("%w: %.60q is not a cursor: give the whole cursor of a mark", ErrInvalid, text)
 	}
 	return c, nil

@@ -18,8 +18,8 @@ const (
 	// StepEvery is the longest that the caller may go without calling Step.
 	StepEvery = 100 * time.Millisecond
 	markEvery = 400 * time.Millisecond
-	// present is the position of a feed that has no cursor yet. No change comes after it.
-	present clock.Timestamp = math.MaxInt64
+	// Present is the position of a feed that has no cursor yet. No change comes after it.
+	Present clock.Timestamp = math.MaxInt64
 )
 
 // Tracker is the consumer's side of a feed. It knows how far each key has come, and which node
@@ -89,7 +89,7 @@ func NewTracker(cluster string, req *api.FeedRequest) (*Tracker, error) {
 	}
 	t := &Tracker{request: req, span: filter.Span, cursor: Cursor{Cluster: TagOf(cluster)}, starting: req.GetCursor() == ""}
 	if t.starting {
-		t.pieces.Set(t.span, progress{after: present})
+		t.pieces.Set(t.span, progress{after: Present})
 		return t, nil
 	}
 	if t.cursor, err = ParseCursor(req.Cursor); err != nil {
@@ -183,7 +183,7 @@ func (t *Tracker) end(p *progress, ended *api.EndedSubscription) {
 
 // advance moves some keys on. No change's timestamp is below its commit time, so closed is a position too.
 func (p *progress) advance(after, closed clock.Timestamp) {
-	if after = max(after, closed); after > p.after || closed > p.closed && p.after == present {
+	if after = max(after, closed); after > p.after || closed > p.closed && p.after == Present {
 		p.after, p.search = max(p.after, after), search{}
 	}
 	p.closed = max(p.closed, closed)
@@ -217,7 +217,7 @@ func (t *Tracker) Step(now clock.Mono) (sends []Send, mark *api.FeedMark, err er
 		return nil, nil, nil
 	}
 	t.nextStep, t.unassigned = now.Add(StepEvery/2), false
-	closed := present
+	closed := Present
 	for _, piece := range t.pieces.All() {
 		piece.State.takeClosed()
 		closed = min(closed, piece.State.closed)
@@ -250,7 +250,7 @@ func (t *Tracker) mark(closed clock.Timestamp, now clock.Mono) *api.FeedMark {
 		// Every leader has answered, and is now asked to close the latest of their timestamps. A node's
 		// clock would not do, since no range might reach a wrong one's reading for hours.
 		t.cursor.Time = t.latest
-		t.subscribeAgain(present, 0)
+		t.subscribeAgain(Present, 0)
 		return nil
 	case t.starting && closed < t.cursor.Time:
 		// The first mark waits like any other. Otherwise a write that was in flight could be

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
@@ -40,7 +41,13 @@ func (s *Session) survey(now clock.Mono) error {
 		if epoch := progress.Desc.RecoveryEpoch(); epoch > s.maxEpoch {
 			return rewritten(p.Span, epoch)
 		}
-		s.epoch, s.latest = max(s.epoch, progress.Desc.RecoveryEpoch()), max(s.latest, progress.Time)
+		// A new feed starts from the latest timestamp once all its keys have reported a closed one.
+		// A deposed leader lacks its successor's writes, so only a leaseholder may report.
+		if p.State.after == feed.Present && !s.holdsLease(r, p) {
+			progress.Closed = 0
+		}
+		// The timestamp is read after the lease, which may have begun only just now.
+		s.epoch, s.latest = max(s.epoch, progress.Desc.RecoveryEpoch()), max(s.latest, clock.Timestamp(r.Shared.Time.Load()))
 		if s.surveyReplica(p, ranges.NodeID(r.Shared.Leader.Load()), &progress); p.State.ended {
 			continue
 		}
@@ -55,6 +62,11 @@ func (s *Session) survey(now clock.Mono) error {
 		s.service.closeTime(slices.Compact(late))
 	}
 	return s.sumUp()
+}
+
+func (s *Session) holdsLease(r *replicas.Replica, p *piece) bool {
+	grant := r.Shared.Grant.Load()
+	return grant.Valid(s.service.loop.Clock.Now()) && grant.Desc.Span.Covers(p.Span)
 }
 
 // isolate shortens the piece at position i until one replica has all of its keys, or none has any.
