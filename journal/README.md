@@ -81,6 +81,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
 | [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
 | [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |
+| [prefetching](prefetching.md) | Overlapping the loop's cache misses, the last comparison with 0.2, the remaining profile, and 10,000 clients |
 
 ## The cluster
 
@@ -100,6 +101,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lost-log](lost-log.md) | A log that shows its own loss, and two histories when it cannot |
 | [lost-majority](lost-majority.md) | Rebuilding a range from its newest surviving copy |
 | [old-disks](old-disks.md) | Noticing a directory that was put back from a copy |
+| [lineages](lineages.md) | A snapshot proves that it descends from the replica that it replaces |
 | [reboot-marker](reboot-marker.md) | Telling a restart from a reboot with a file in tmpfs, and what `--moved` and `node confirm` say |
 | [proved-replicas](proved-replicas.md) | Counting a rebooted voter only once its range has named it, with Raft's library unchanged |
 | [recovery-epochs](recovery-epochs.md) | Fencing what an operator's override overlooked, keeping its writes, and why nothing arbitrates forks |
@@ -156,6 +158,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [library-review](library-review.md) | Reading our use of Raft, Pebble and gRPC against their source |
 | [verify](verify.md) | Checking the promises on real processes |
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
+| [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
 | [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |

@@ -99,3 +99,16 @@ One machine has no more than 32 cores, so it cannot answer these questions:
 1. Do 90 two-core machines hold 400,000 requests a second through a node's loss? A request's 168 µs comes to 0.75 core a node, and the tunnels take about one more.
 2. Do 1,000 nodes with 1.3 million ranges hold that load through a region's loss and return? Several nodes share each machine, to keep the cluster small.
 3. Do the last changes to shedding shorten the wait when a region returns to 90 four-core machines?
+4. With eleven nodes to a machine, that cluster collapsed. Is that for lack of CPU, or does it also happen with five?
+
+**Two cores are not enough.** At 200,000 a second none of 8.0 million requests failed through a kill, though waits reached 2.5 s. At 400,000, 302,852 of
+32.0 million failed, all in two of the 24 generators, and the first of them before the kill. The median node used 0.79 core and its machine had 0.32 idle.
+The host withheld 0.21, and the rest went to the tunnels and the sampler. Shedding and balancing moved 42,000 leases in 45 s with nowhere better to put them.
+
+**A thousand nodes on 90 eight-core machines collapsed.** `init` took 157 s. An idle node used 0.16 core, twice as much as in a small cluster, and a machine
+had 4.6 cores idle. The whole load then came at once, from clients with empty caches. Within two seconds the median machine had 0.2 core idle, and within
+five seconds nine tenths of the sampled leases were lost or away from home. TCP segments rose from 21,000 to 104,000 a second on each machine, with 1,900 retransmitted.
+The cluster did not recover in 110 s, and 39.4 of 44.0 million requests failed. So admission does not protect leases when a node has 0.7 core.
+
+**The fourth question is unanswered.** On 201 machines the cluster formed in 187 s and the load ran, but copying the results failed, and the machines had
+been released before that was noticed. The summary should have been printed by the run itself. The third was dropped, since [no change to shedding was kept](returns.md).
