@@ -25,3 +25,8 @@ Only a replica that holds the lease reports a closed timestamp to a feed that ha
 Without the fix, the first mark is 6.1 s before the write.
 
 The random seeds' feeds cover every key, so any range with a live leader raises their first mark. That hides the bug from them.
+
+## A frozen machine
+
+The fix judges the lease by the node's own clocks. A machine that was frozen with both of them passes that check for a moment after it thaws.
+`TestFirstMarkIsNotFromAThawedLeader` gets a first mark 6.2 s before an acknowledged write in that way. This is the known issue `first-mark-after-a-freeze`.
