@@ -77,3 +77,31 @@ Three later runs of the nine nodes added to that.
 - Once starved nodes shed leases, three survivors did so just after the heal, since the returned nodes looked idle. That return cost 2.7 s, and 13% of the leases were not home after 16 s.
 
 One node also served a third of its load for three seconds while its loop did little. No profile of that was taken.
+
+## Shedding is not what makes a return slow
+
+We guessed that [shedding](shedding.md) caused the worst wait, since idle returned nodes count as peers with room.
+A [patch](attempts/returned-peers-are-not-roomy.patch) counts a peer only once it holds half its share of leases. It was raced against its base on
+the nine one-core nodes at 45,000 requests a second, while other work ran on the machine's other cores. The rows are in the order run. No request failed.
+
+| Build | Worst wait in the cut | On return | 99% of leases home | Nodes began to shed, in seconds after the heal |
+|---|---|---|---|---|
+| Base | 2.05 s | 3.68 s | Not in 16 s | 1.3, 1.3 and 1.7 |
+| Patch | 1.23 s | 2.60 s | Not in 16 s | 6.9 |
+| Base | 2.34 s | 2.37 s | Not in 16 s | 2.8, and one in the cut |
+| Patch | 1.71 s | 2.02 s | Not in 16 s | 5.8 and 11.3, and one in the cut |
+| Base | 2.25 s | 2.24 s | Not in 16 s | 3.7 and 11.1, and two in the cut |
+| Patch | 3.11 s | 3.06 s | 15 s | Only two in the cut |
+
+The patch stopped shedding in the first five seconds, but the waits overlap, so **it was not kept**. The last run waited 3 s although no node began to shed after the heal.
+A wait that is counted for the cut may be that of a request which was due just before the heal.
+
+**The stall comes before the leases move.** In all six runs, central's three cores were 97 to 100% busy for the first two seconds after the heal, and its worst node served
+only 1,100 to 5,100 requests a second, of about 10,000. At most 66 leases moved in the first second. In five runs, 330 to 1,370 of the survivors' own 8,000 leases stopped counting as
+held at home in that second, which fits the lapsed promises described above. No profile was taken, so how that CPU divides between pings, catching up, garbage collection and revivals is not known.
+
+The logs of the [ninety machines](ninety-machines.md#the-second-run) agree. Nodes began to shed seven times during the cut, and only once in the ten seconds after the heal.
+That was 1.7 s after the first request that waited 2.5 s was due. Only the hottest merchant's client waited over 1.3 s.
+
+**A region's loss does set shedding off**, within 2 s, in four of these six runs and on four of the ninety machines. The rule assumes that a failover's backlog clears in a second, and a region's does not.
+Such a node takes no leases for at least 15 s, which may be why leases are slow to go home. A longer threshold was not tried.
