@@ -28,5 +28,11 @@ The random seeds' feeds cover every key, so any range with a live leader raises 
 
 ## A frozen machine
 
-The fix judges the lease by the node's own clocks. A machine that was frozen with both of them passes that check for a moment after it thaws.
-`TestFirstMarkIsNotFromAThawedLeader` gets a first mark 6.2 s before an acknowledged write in that way. This is the known issue `first-mark-after-a-freeze`.
+At first the fix judged the lease by the node's own clocks. A machine that was frozen with both of them passes that check for a moment after it thaws.
+`TestFirstMarkIsNotFromAThawedLeader` got a first mark 6.2 s before an acknowledged write in that way.
+
+So a holder now also has its lease confirmed by a peer's clock, as for an unstamped read, before it first reports to a new feed. The check begins after the subscription has arrived,
+so the holder has every write that was acknowledged before the feed began. It delays the first mark by a round trip to the nearest peer, rounded up to the 40 ms between surveys.
+
+A real read of each range would confirm the lease too. It was not built, because it would also read the disk, wait for transactions' locks and count as load.
+The outside checker's figures above are from before this second check.

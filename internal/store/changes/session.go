@@ -67,6 +67,8 @@ type subscription struct {
 	pass     uint64
 	// stuck means that the reader has found a gap, and ended that the consumer has been told.
 	stuck, ended bool
+	// check is nil unless the keys have waited for their lease to be confirmed.
+	check *leaseCheck
 }
 
 // NewSession returns a session with no subscriptions, which the caller must close. The error

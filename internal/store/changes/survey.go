@@ -2,6 +2,7 @@ package changes
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -9,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
+	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
 const (
@@ -43,8 +45,15 @@ func (s *Session) survey(now clock.Mono) error {
 		}
 		// A new feed starts from the latest timestamp once all its keys have reported a closed one.
 		// A deposed leader lacks its successor's writes, so only a leaseholder may report.
-		if p.State.after == feed.Present && !s.holdsLease(r, p) {
-			progress.Closed = 0
+		if p.State.after == feed.Present {
+			switch grant := r.Shared.Grant.Load(); {
+			case !grant.Valid(s.service.loop.Clock.Now()) || !grant.Desc.Span.Covers(p.Span):
+				progress.Closed = 0
+			case s.closeThrough == 0 && !s.confirmLease(r, grant, &p.State):
+				// The consumer has yet to choose its time, and a machine that was frozen passes Valid.
+				s.surveyAt = now.Add(urgentSurveyEvery)
+				continue
+			}
 		}
 		// The timestamp is read after the lease, which may have begun only just now.
 		s.epoch, s.latest = max(s.epoch, progress.Desc.RecoveryEpoch()), max(s.latest, clock.Timestamp(r.Shared.Time.Load()))
@@ -64,9 +73,21 @@ func (s *Session) survey(now clock.Mono) error {
 	return s.sumUp()
 }
 
-func (s *Session) holdsLease(r *replicas.Replica, p *piece) bool {
-	grant := r.Shared.Grant.Load()
-	return grant.Valid(s.service.loop.Clock.Now()) && grant.Desc.Span.Covers(p.Span)
+// leaseCheck is the outcome of one call of ConfirmLease. Neither field is set until that is known.
+type leaseCheck struct{ held, failed atomic.Bool }
+
+// confirmLease reports whether this node is known to have held the lease at some moment since sub
+// arrived. If not, it starts to find out, unless it is doing so already.
+func (s *Session) confirmLease(r *replicas.Replica, grant *serve.Grant, sub *subscription) bool {
+	if sub.check == nil || sub.check.failed.Load() {
+		check := new(leaseCheck)
+		sub.check = check
+		s.service.server.ConfirmLease(&r.Shared, grant, func(held bool) {
+			check.held.Store(held)
+			check.failed.Store(!held)
+		})
+	}
+	return sub.check.held.Load()
 }
 
 // isolate shortens the piece at position i until one replica has all of its keys, or none has any.

@@ -9,7 +9,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestFirstMarkIsNotFromADeposedLeader(t *testing.T) {
@@ -22,7 +21,9 @@ func TestFirstMarkIsNotFromADeposedLeader(t *testing.T) {
 // A machine that was frozen with both of its clocks believes for a moment that its lease still runs.
 func TestFirstMarkIsNotFromAThawedLeader(t *testing.T) {
 	t.Parallel()
-	known.Failure(t, "first-mark-after-a-freeze", firstMarkAfter(t, "cut H <-> others", "freeze-machine H", "put east/{00} 7", "lift"))
+	if err := firstMarkAfter(t, "cut H <-> others", "freeze-machine H", "put east/{00} 7", "lift"); err != nil {
+		t.Error(err)
+	}
 }
 
 // firstMarkAfter runs commands that replace H, the holder of east/{00}, and write to that group.
