@@ -14,7 +14,7 @@ The first 20 runs made 685,889 calls through 124 sequences, delivered a million 
 |---|---|---|
 | Just after `restore` returned, reads showed one leg of a transfer and not the other. A second later the transfer was whole. | The new cluster opens before it has finished the transactions that were open in the backup, and the ledger's reads overtook those. | [Fixed](bugs/half-a-transfer-after-a-restore.md). Afterwards none of 1,599 such reads was wrong, in 39 restores. |
 | Just after `restore` returned, a trial balance was -317 where it had to be 0. One backup gave a wrong total in 7 of 9 restores. | Most of the original cluster's clocks had once been a year ahead, so its timestamps still were. The open legs kept those timestamps, while the new cluster's marks started from its own clock. The trial balance left those legs out, and counted the others. | Fixed. A restored transaction now commits before every mark of the new cluster. |
-| A trial balance of one region was wrong when it began just after that region had been cut off from its peers, while clients could still reach it. Some of them lacked acknowledged entries. Once the check aimed at this, 24 of 168 were wrong. | A new feed takes its first mark from the replicas that believe that they lead. A deposed leader still believes so, and may already have closed its latest timestamp, so the mark needs no majority and is old. A trial balance uses two such marks. They were equal, so it took no later entries off the balances that it had read. | [Fixed](bugs/a-first-mark-from-a-deposed-leader.md), except for a machine that was frozen. Afterwards none of 341 was wrong. |
+| A trial balance of one region was wrong when it began just after that region had been cut off from its peers, while clients could still reach it. Some of them lacked acknowledged entries. Once the check aimed at this, 24 of 168 were wrong. | A new feed takes its first mark from the replicas that believe that they lead. A deposed leader still believes so, and may already have closed its latest timestamp, so the mark needs no majority and is old. A trial balance uses two such marks. They were equal, so it took no later entries off the balances that it had read. | [Fixed](bugs/a-first-mark-from-a-deposed-leader.md). Afterwards none of 341 was wrong. |
 
 The first guess was that only reads were affected, since the trial balances of some thirty restores were right. The second bug showed only once a run had set most clocks wrong before its backup.
 
