@@ -23,10 +23,9 @@ helped, and each missed it:
 | A node that keeps delaying requests sheds the leases that others have room for | Chosen |
 
 The node judges itself, by the count of requests that waited over 100 ms. It sheds once those have gone on for a second, provided that it
-is short of CPU and most of its peers are under half of their capacity. So a flood, or a busy machine that all nodes share, moves nothing.
+is short of CPU, [through its machine's fault](#only-when-the-machine-is-at-fault), and most of its peers are under half of their capacity. So a flood, or a busy machine that all nodes share, moves nothing.
 
-The cause is either the machine or the traffic, and the node tells them apart by its load. If that is like its peers', the machine is at
-fault, and any lease may go, to another region if need be. If one range is most of it, the node keeps that range and gives the others to
+The traffic may still be part of the cause, and the node tells by its load. If that is like its peers', any lease may go, to another region if need be. If one range is most of it, the node keeps that range and gives the others to
 its own region only.
 
 ## Reproducing it
@@ -55,3 +54,26 @@ left by planned moves within 7 s, and none came back. In the second, balancing d
 In the [second run on ninety machines](ninety-machines.md#the-second-run) no request failed, but a hot merchant's lease was shed by a node that had
 only just been given it. Its callers were holding their backlog, so it looked lighter than it was. A range with over a tenth of its node's load now
 stays for 5 s, as it does before balancing may move it. That change has not been measured.
+
+## Only when the machine is at fault
+
+At first any busy node could shed. `TestThousandCallersScanMegabytesEach` then failed once, on a slow host, with five leases moved. With one or two threads
+for each node it failed every time, and the logs showed why. One client's scans filled the holder's cores, so it shed. In one run three nodes did so in turn,
+each shutting itself out for 15 s. Other clients gained nothing, since admission already kept their p99 at 60 to 70 ms.
+
+| Option | |
+|---|---|
+| Wait longer than a second | Not built. This was the first guess, but a costly client can go on for ever, and a starved node's callers would wait longer |
+| Count shed leases as moves for balance, which the test allows | Not built. The test would pass, and the leases would still travel |
+| Shed only if the node's used and spare CPU come to under two thirds of its cores | Chosen |
+
+The starved machines of the large run had 1.7 of their four cores, and the sound ones about three. A node that has filled its own cores is left to balancing.
+
+| Test | Before | After |
+|---|---|---|
+| The scans, with one or two threads for each node: leases moved | 10, 9, 9, 3 | 0 in six runs |
+| Four busy processes on one node's core, in alternating runs: worst wait | Over 5, 1.2, 3.1 and 3.7 s | 2.0, over 5 and 4.1 s |
+| Requests that passed their timeout of 5 s in those runs | 82, 0, 0, 0 | 0, 65, 0 |
+
+The starved node shed in every run of both builds. Those waits are longer than the ones above. Other work shared the machine this time, and each busy process had a session of its own.
+Without that, the kernel's grouping by session left the node half of its core, and nothing happened. The runs on ninety machines were made before this change.

@@ -72,7 +72,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	gauge("draining", "1 if the node is giving its leases away on request.", truth(s.Draining))
 	gauge("disk_full", "1 if free space is below the reserve.", truth(s.DiskFull))
 	gauge("cluster_version", "The cluster's version, as far as this node knows.", float64(s.Version))
-	gauge("overloaded", "1 if the node has lately been too short of CPU to keep up, while most of its peers were not.", truth(s.Overloaded))
+	gauge("overloaded", "1 if the node has lately been denied the CPU that it needed to keep up, while most of its peers had room.", truth(s.Overloaded))
 	gauge("degraded", "1 if most peers find the node slower than the rest of its region, or its link clogged.", truth(s.Degraded || s.Clogged))
 	gauge("disk_slow", "1 if the disk is too slow to hold leases.", truth(s.DiskSlow))
 	gauge("clock_astray", "1 if the wall clock disagrees with most peers'.", truth(s.ClockAstray))

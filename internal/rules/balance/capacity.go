@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 const (
@@ -14,6 +15,8 @@ const (
 	// leastWork is the least work, in tasks a second, that a node's CPU time is divided by. An idle node
 	// spends its time on heartbeats and renewals, which say nothing of what a request costs.
 	leastWork = 1000
+	// leastGranted is the share of its cores that a node can count on. The kernel and other programs may need the rest.
+	leastGranted = 2.0 / 3
 
 	// While a node's work stays within the share steady of its average, a change in its use of CPU is
 	// probably a compaction or a garbage collection. It is then averaged over longMemory, so that it moves no lease.
@@ -28,14 +31,16 @@ type Usage struct {
 	Served, Followed float64
 	// Used is how many cores it kept busy, and Spare how many more it could have had.
 	Used, Spare float64
+	// Cores is how many it would have had if nothing else had taken any.
+	Cores float64
 }
 
 // Gauge estimates a node's capacity from its Usage. The zero value knows of none.
 type Gauge struct {
 	// These are averages. busy is the share that its work took of the cores that it could have had for that.
 	served, followed, busy float64
-	// latestBusy is that share in the last interval alone.
-	latestBusy float64
+	// deprived means that in the last interval it was busy, and was denied much of its CPU.
+	deprived bool
 }
 
 // Add takes the usage in the time that has elapsed since the last.
@@ -45,15 +50,16 @@ func (g *Gauge) Add(u Usage, elapsed time.Duration) {
 	}
 	working := max(u.Used-overhead, u.Used/2)
 	busy := working / (working + u.Spare)
+	deprived := busy > keeper.Busy && u.Used+u.Spare < leastGranted*u.Cores
 	if g.busy == 0 {
-		*g = Gauge{u.Served, u.Followed, busy, busy}
+		*g = Gauge{u.Served, u.Followed, busy, deprived}
 		return
 	}
 	memory := shortMemory
 	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
 		memory = longMemory
 	}
-	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), busy}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), deprived}
 }
 
 // Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.

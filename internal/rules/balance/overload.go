@@ -15,10 +15,11 @@ const (
 	overloadedAfter = time.Second
 )
 
-// overload is a node's verdict on whether it has more leases than it can serve.
+// overload is a node's verdict on whether it has been left too little CPU for its leases.
 //
 // Utilization cannot tell. Callers keep their backlog to themselves, so the load of a node that is
-// drowning falls. What shows is that requests keep waiting for their turn.
+// drowning falls. What shows is that requests keep waiting for their turn. That counts only if the
+// machine is at fault, since traffic that fills a sound one would follow its leases to the next.
 type overload struct {
 	// delays is the node's count of delayed requests. The latest run of them lasted from firstAt to lastAt.
 	delays          uint64
@@ -37,7 +38,7 @@ func (p *Planner) WatchDelays(delays uint64, now clock.Mono) {
 		}
 		o.delays, o.lastAt = delays, now
 	}
-	outlier, behind := p.latestBusy > keeper.Busy && p.mostPeersHaveRoom(), now.Sub(o.lastAt) < behindFor
+	outlier, behind := p.deprived && p.mostPeersHaveRoom(), now.Sub(o.lastAt) < behindFor
 	o.spell.JudgeAtOnce(outlier && behind && o.lastAt.Sub(o.firstAt) >= overloadedAfter, p.Leases > 0, now)
 	o.overloaded = o.spell.Degraded(now)
 	o.shedding = o.overloaded && outlier && (behind || p.Own().Starved())

@@ -17,7 +17,7 @@ type watched struct {
 
 // These are from a machine whose host withheld two of its four cores, and from its peers.
 var (
-	starved = Usage{Served: 480, Followed: 6000, Used: 1.34, Spare: 0.36}
+	starved = Usage{Served: 480, Followed: 6000, Used: 1.34, Spare: 0.36, Cores: 4}
 	atEase  = health.Work{Leases: 1333, Load: 2200, Forecast: health.Forecast{Capacity: 14_000}}
 )
 
@@ -57,7 +57,7 @@ func TestAStarvedNodeShedsUntilItKeepsUpAndThenTakesNothingForAWhile(t *testing.
 }
 
 func TestANodeWithNoRoomAtAllShedsForItsWholeSpell(t *testing.T) {
-	w := newWatched(Usage{Served: 300, Used: 0.12}, atEase)
+	w := newWatched(Usage{Served: 300, Used: 0.12, Cores: 1}, atEase)
 	w.pass(2*time.Second, true)
 	if w.pass(10*time.Second, false); !w.Shedding() {
 		t.Error("it would keep a lease that it won meanwhile")
@@ -66,9 +66,10 @@ func TestANodeWithNoRoomAtAllShedsForItsWholeSpell(t *testing.T) {
 
 func TestNothingIsShedWhenMovesWouldNotHelp(t *testing.T) {
 	for name, w := range map[string]*watched{
-		"the node has CPU to spare": newWatched(Usage{Served: 4000, Used: 0.9, Spare: 1.8}, atEase),
-		"most peers are busy too":   newWatched(starved, health.Work{Load: 9000, Forecast: health.Forecast{Capacity: 10_000}}),
-		"all share a full machine":  newWatched(starved, health.Work{Load: 100, Forecast: health.Forecast{Capacity: health.LeastCapacity}}),
+		"the node has CPU to spare":      newWatched(Usage{Served: 4000, Used: 0.9, Spare: 1.5, Cores: 4}, atEase),
+		"costly requests fill its cores": newWatched(Usage{Served: 450, Used: 3.7, Spare: 0.1, Cores: 4}, atEase),
+		"most peers are busy too":        newWatched(starved, health.Work{Load: 9000, Forecast: health.Forecast{Capacity: 10_000}}),
+		"all share a full machine":       newWatched(starved, health.Work{Load: 100, Forecast: health.Forecast{Capacity: health.LeastCapacity}}),
 	} {
 		if w.pass(time.Minute, true) || w.Overloaded() {
 			t.Errorf("it sheds although %s", name)
