@@ -42,6 +42,8 @@ type damage struct {
 	// salvage is nil unless one is under way. No other starts before salvageAt.
 	salvage   *salvage
 	salvageAt clock.Mono
+	// overtaken means that the last salvage learned of a later write. The next starts whether or not the replica leads.
+	overtaken bool
 	// stranded means that the last salvage found some keys on no replica.
 	stranded bool
 	// mended means that a recovery has replaced some of the keys that the engine had lost.

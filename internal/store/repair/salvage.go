@@ -62,6 +62,8 @@ type salvage struct {
 	waiting []ranges.Replica
 	askedAt clock.Mono
 	pieces  []state.Piece
+	// later is the last entry that any replica with other data has said that it applied.
+	later replica.Position
 }
 
 // tendSalvage runs on each tick for a damaged replica.
@@ -71,7 +73,7 @@ func (r *Upkeep) tendSalvage() {
 	// keeps failing may need to send a snapshot before anybody can lead, and so may a leader
 	// whose first entry does not commit.
 	leads := r.LeaderState != nil && (r.LeaderState.Phase != keeper.Elected || s.loop.Now.Mono.Sub(r.Since) > salvageRetry || r.commitNeedsSnapshot())
-	needed := leads || r.Leader().ID == 0 && r.Keeping.Campaigns > 1
+	needed := leads || d.overtaken || r.Leader().ID == 0 && r.Keeping.Campaigns > 1
 	switch {
 	case d.salvage != nil:
 		d.salvage.advance()
@@ -79,7 +81,7 @@ func (r *Upkeep) tendSalvage() {
 	case needed && s.loop.Now.Mono >= d.salvageAt && (s.salvages < maxSalvages || r.State.Desc.System()):
 		s.salvages++
 		v := &salvage{replica: r, version: r.version()}
-		d.salvage = v
+		d.salvage, d.overtaken = v, false
 		v.copy = s.lifecycle.TrackCopy(s.loop.Engine.Assemble(r.State, r.Self), nil)
 		v.own = r.PinAt(r.State.Applied.Index, v.then(v.readOwn))
 	}
@@ -157,9 +159,27 @@ func (v *salvage) advance() {
 func (v *salvage) choose() {
 	if piece, ok := state.ChoosePiece(v.pieces); ok {
 		v.add(piece)
-	} else {
+	} else if !v.catchUp() {
 		v.fail(errNoGoodCopy)
 	}
+}
+
+// catchUp starts the salvage again at a later write, if another replica knows that one has committed, and reports
+// whether it has. A leader that needs a snapshot to commit anything would otherwise never learn of that write.
+func (v *salvage) catchUp() bool {
+	r, d := v.replica, v.replica.damage
+	if v.later.Index <= r.Group.Committed().Index {
+		return false
+	}
+	if r.LeaderState != nil {
+		r.Resign() // A leader takes nobody's word for a commit.
+	}
+	if !r.Group.CommitThrough(v.later) {
+		return false
+	}
+	v.fail(errDataChanged)
+	d.overtaken, d.salvageAt = true, 0
+	return true
 }
 
 func (v *salvage) add(piece state.Piece) {
@@ -240,8 +260,13 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 			return // It will have applied the entry when it is asked again.
 		}
 	}
-	if r == nil || r.Closed || r.version() != wanted {
+	if r == nil || r.Closed {
 		reply()
+		return
+	}
+	if applied := r.State.Applied; r.version() != wanted {
+		// Release 0.2 ignores what follows the piece.
+		a.Sender.Send(peer.PieceTopic, serial, wire.Append(wire.Append(piece.Encode(), applied.Index), applied.Term))
 		return
 	}
 	if s.unnoted > 0 || s.pieceReads == maxPieceReads || s.peers.Links.Find(a.Sender.Node).Out.Congested() {
@@ -275,6 +300,11 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 
 func (r *Upkeep) hearPiece(a *peer.OutOfBand) {
 	piece := state.DecodePiece(&a.Body)
+	var applied replica.Position
+	if a.Body.More() {
+		wire.Read(&a.Body, &applied.Index)
+		wire.Read(&a.Body, &applied.Term)
+	}
 	if a.Malformed() || !r.Damaged() {
 		return
 	}
@@ -284,6 +314,9 @@ func (r *Upkeep) hearPiece(a *peer.OutOfBand) {
 	}
 	if i := slices.IndexFunc(v.waiting, func(member ranges.Replica) bool { return member.ID == a.From() }); i >= 0 {
 		v.waiting, v.pieces = slices.Delete(v.waiting, i, i+1), append(v.pieces, piece)
+		if applied.Index > v.later.Index {
+			v.later = applied
+		}
 		v.advance()
 	}
 }
