@@ -73,12 +73,14 @@ func (c taskClient) Start(ctx context.Context, b client.Batch, done func(client.
 }
 
 // do stands in for a node's KV service. It gives each write an ID, and a new one to a transaction that was aborted.
+// Like a router, it also replaces an ID that a node refused as being from the future.
 func (l *ledgers) do(ctx context.Context, req *api.Request) (*api.Response, error) {
 	shape, err := batch.Check(req)
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: "the caller's time is up"}}
+	late := &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: "the caller's time is up"}}
+	resp := late
 	for began, deadline := l.now, l.now+l.timeLeft(ctx, ledgerbank.Timeout); l.now < deadline; {
 		if shape.Writes {
 			l.requests++
@@ -93,7 +95,9 @@ func (l *ledgers) do(ctx context.Context, req *api.Request) (*api.Response, erro
 				resume()
 			})
 		})
-		if resp.Error.GetCode() != api.Code_CODE_ABORTED {
+		if code := resp.Error.GetCode(); code == api.Code_CODE_INVALID && resp.Error.IdUnixMilli != 0 {
+			resp = late
+		} else if code != api.Code_CODE_ABORTED {
 			break
 		}
 		l.Sleep(ctx, l.between(0, 100*time.Millisecond))
