@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// dyingGrace is how long Start waits for a process that was killed from outside
+// dyingGrace is how long Start and Up wait for a process that was killed from outside
 // a moment before.
 const dyingGrace = 2 * time.Second
 

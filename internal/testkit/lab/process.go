@@ -115,6 +115,19 @@ func (n Node) await(ctx context.Context, want ...State) error {
 	})
 }
 
+// awaitIfDying returns once a running node has answered or ended, and with an error after dyingGrace.
+// A process that has been killed keeps its lock while the kernel takes it apart.
+func (n Node) awaitIfDying(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, dyingGrace)
+	defer cancel()
+	return poll(ctx, pollEvery, func() (string, error) {
+		if _, state, err := n.Process(); err != nil || state != Running || n.get(ctx, "/livez", discard) == nil {
+			return "", err
+		}
+		return fmt.Sprintf("node %d neither answers nor ends", n.ID), nil
+	})
+}
+
 // poll calls check until it fails or has nothing left to wait for.
 func poll(ctx context.Context, every time.Duration, check func() (waitingFor string, err error)) error {
 	for {

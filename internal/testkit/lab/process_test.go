@@ -1,6 +1,7 @@
 package lab_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -47,7 +49,14 @@ func standIn() error {
 	if slices.Contains(os.Args, "--fail") {
 		return errors.New("the disk is damaged")
 	}
-	return http.ListenAndServe(arg("--http"), http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	var dying atomic.Bool
+	return http.ListenAndServe(arg("--http"), http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/die" {
+			dying.Store(true)
+			time.AfterFunc(200*time.Millisecond, func() { os.Exit(1) })
+		} else if dying.Load() {
+			select {} // As after SIGKILL, it answers nothing but still has its lock.
+		}
 		now := h.Clock().Now()
 		fmt.Fprintf(w, `{"user":1,"leases":[{"range":1,"seq":%d,"start":"%d"}]}`, now.Wall, now.Mono)
 	}))
@@ -68,7 +77,7 @@ func oneNode(t *testing.T, pid int, flags ...string) (*lab.Lab, lab.Node) {
 	check(t, err)
 	addr := func(offset int) string { return fmt.Sprint("127.0.0.1:", port+offset) }
 	dir := t.TempDir()
-	file, err := json.Marshal(lab.Cluster{Port: port, StartFlags: flags, Nodes: []lab.Node{
+	file, err := json.Marshal(lab.Cluster{Created: true, Port: port, StartFlags: flags, Nodes: []lab.Node{
 		{ID: 1, Region: "east", Addr: addr(0), HTTP: addr(1), Control: addr(2), PID: pid},
 	}})
 	check(t, err)
@@ -204,5 +213,32 @@ func TestWaitsCountOnlyHealthyNodesAndNameWhatIsMissing(t *testing.T) {
 	}
 	if err := l.AwaitHome(ctx, 1); err == nil {
 		t.Fatal("no lease is home, and the wait ended")
+	}
+}
+
+func TestUpStartsANodeThatWasStillDying(t *testing.T) {
+	l, n := oneNode(t, 0)
+	check(t, l.Start(t.Context(), 1))
+	// A stand-in never gets leases, so Up is stopped once it has chosen what to start.
+	choice := func() (first string) {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_, err := lab.Up(ctx, lab.Options{Dir: filepath.Dir(n.Dir), Progress: func(text string) {
+			first = cmp.Or(first, text)
+			cancel()
+		}})
+		return cmp.Or(first, fmt.Sprint(err))
+	}
+	if got := choice(); got != "starting 0 nodes" {
+		t.Errorf("beside a running node: %s", got)
+	}
+
+	req, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+n.HTTP+"/die", nil)
+	check(t, err)
+	resp, err := http.DefaultClient.Do(req)
+	check(t, err)
+	check(t, resp.Body.Close())
+	if got := choice(); got != "starting 1 nodes" {
+		t.Errorf("beside a dying node: %s", got)
 	}
 }

@@ -140,6 +140,7 @@ func (l *Lab) startDead(ctx context.Context, opts Options) (c *Cluster, dead []N
 	if c, err = l.plan(opts); err != nil {
 		return nil, nil, err
 	}
+	_ = each(c.Nodes, func(n Node) error { return n.awaitIfDying(ctx) }) // One that does neither is left to run.
 	for _, n := range c.Nodes {
 		if _, state, err := n.Process(); err != nil {
 			return nil, nil, err
