@@ -19,6 +19,6 @@
 //   - A snapshot starts over if its sender or its target fails. It may also start over if the log that
 //     follows it outgrows what the other replicas can keep.
 //   - A salvage uses only replicas that have applied the range's last write. So a range is stranded if
-//     its one good copy is further behind than any log reaches.
+//     its one good copy is further behind than any log reaches, or has stopped for a write that an override lacks.
 //   - If only two sound copies are left and they differ, neither is sent.
 package repair
