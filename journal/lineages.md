@@ -58,13 +58,42 @@ Where disks are trusted, each acquisition writes one record of about 8 bytes a l
 | The simulation's scripts and 100 seeds, with lineages forced on everywhere and each comparison of a snapshot counted | 6,576 proved descent, 127 were across epochs, and none raised an alarm |
 | The fault tests of forks, and those of upgrades, which run the real program of 0.2 | Three runs of each passed before removals carried lineages. Afterwards three more runs of the first passed, and one of the second |
 
-## What remains
+## What a lineage cannot trace
 
-Each of these loses writes only if no node can tell of the restored disk. Each has a marked test and a row in the known issues.
+Lineages left four ways to lose writes, if no node could tell of the restored disk.
 
 - A snapshot from 0.2 has no lineage, and one from 0.3 lacks the leases that ended while its sender ran 0.2.
-- A removal that is read in the directory is only a descriptor. To close this, a replica would have to fetch a lineage from the range's present members before it deletes anything. It may have no connection
-  to any of them, and its disk would stay full while they are down. That was not built.
-- A last write whose commit no surviving replica recorded looks exactly like one that was never acknowledged. Saving all of those would raise an alarm at ordinary failovers.
+- A removal that is read in the directory, or heard from 0.2, is only a descriptor.
+- A last write whose commit no surviving replica recorded looks exactly like one that was never acknowledged.
+- Copies of different recovery epochs are compared by position, so `recover` took the other history for an earlier one. This was first only a guess from reading.
+  A test then lost the write in two ways: to the rebuilt range's snapshot, and to a range that the node rebuilt from other files.
 
-From reading only: lineages are not compared across recovery epochs. If a range with an unnoticed fork is then recovered, its copies are compared by position, which can take the other history's for an earlier one.
+| Option | Why not, or why |
+|---|---|
+| Fetch a lineage from the range's members before a removal | The node may have no connection to any of them, and its disk stays full while they are down. It closes only one of the four |
+| Let a lineage span a recovery's leap in the sequence | It would report the fourth, but it changes a stored format, and a removal from the directory would still lose the copy |
+| Make a kept copy of everything that is untraced | `status --check` would fail after ordinary failovers and in rolling upgrades, and a node that is far behind would need twice its disk |
+| Save it with no alarm, and delete the oldest files at a bound | A large node would delete its own evidence within a minute of returning |
+| **Save it with no alarm up to a bound, and delete no copy** | One rule covers all four. Beyond the bound a copy becomes a kept copy, except in an upgrade, which must not fill a disk |
+
+Only the last was built. While the node or a peer trusts its disk, user keys go only if something traces them into the history that replaces them. Otherwise they are first saved in `untraced/`. These count as traces:
+
+- A lineage, or the replica's own log.
+- A notice of removal from the very process that holds the replica's lease, in that lease's term. Without this, a move that a node of 0.2 leads could save a copy.
+- After a recovery, the same size and time of the last write. Without this, every survivor would save every rebuilt range. Version 2 has no such times.
+
+A snapshot waits for the file and is then installed, so it is not sent twice. The end of a log is saved in the background, because holding back the new leader's append would slow a failover.
+A node whose upgrade is final, and which knows of no trusted disk, does none of this.
+
+| Check | Result |
+|---|---|
+| `fork_untraced_test.go` and the tests of last writes, in `internal/store` | 20 runs of 20 pass. With the rule turned off, every test of a loss fails. With either of the last two traces turned off, the test of needless files fails |
+| The fault tests of forks and of upgrades | Two runs of each passed on four cores. A look at the nodes' directories every 2 s during the second found two untraced copies and one file of writes |
+
+The cost at full size was not measured.
+
+## What remains
+
+- An untraced copy raises no alarm, so the operator must know to look. That is `fork-without-an-alarm`. A crash just as a log is cut short also loses its last writes.
+- In an upgrade, copies beyond the bound are not saved. That is `large-fork-in-an-upgrade`.
+- From reading only: a node deletes the set-aside files of its former ID when its disk is nearly full, and still compares those by epoch and position alone.

@@ -26,7 +26,12 @@ const someEpoch = 9e14
 
 // recoverFrom does what the recover command does, with the source's copy of the first key. The
 // source and the others become the voters. It returns the new descriptor.
-func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ranges.Descriptor) {
+func (c *site) recoverFrom(source *node, forked bool, others ...*node) *ranges.Descriptor {
+	return c.recoverOnto(source, source, forked, others...)
+}
+
+// recoverOnto is recoverFrom, and gives the first replica to host, as if the source were its old files.
+func (c *site) recoverOnto(host, source *node, forked bool, others ...*node) (desc *ranges.Descriptor) {
 	epoch := ranges.NextRecoveryEpoch(c.now.Wall.Time(), 0)
 	c.await("the end of the lease", func() bool { return !source.serving() })
 	var firstReplica ranges.ReplicaID
@@ -56,7 +61,7 @@ func (c *site) recoverFrom(source *node, forked bool, others ...*node) (desc *ra
 			desc.NextReplica++
 		}
 		b := rebuild.Range{Desc: desc, Source: held, Term: uint64(epoch), Revision: int64(epoch)}
-		return errors.Join(source.Rebuilder.Prepare(ctx, []rebuild.Range{b}), source.Rebuilder.Rebuild(ctx, source.Rebuilder, b))
+		return errors.Join(source.Rebuilder.Prepare(ctx, []rebuild.Range{b}), host.Rebuilder.Rebuild(ctx, source.Rebuilder, b))
 	}
 	// Like the command, it goes on once the copy has been saved, if it must be.
 	c.call(func(ctx context.Context) (err error) {

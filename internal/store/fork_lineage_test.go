@@ -13,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const rightHalf = theRange + 1
@@ -142,22 +141,28 @@ func TestALaterSnapshotOfAnotherHistoryOverwritesNothing(t *testing.T) {
 	}
 }
 
+// removeThenRestore has first remove a node, which goes on to write "z" with a restored disk. It returns that node just as first comes back.
+func (c *site) removeThenRestore(first *node) (second *node) {
+	second, restored := c.around(first)[0], c.around(first)[1]
+	c.halt(second)
+	missed, rolledBack := c.image(second), c.image(restored)
+	c.result(first.write("z", "first"))
+	c.remove(first, second)
+	c.advance(10 * time.Second)
+	c.halt(first)
+
+	c.boot(second, missed)
+	c.boot(restored, rolledBack)
+	c.advance(5 * time.Second)
+	c.writeSecondHistory(api.Space_SPACE_USER, second, restored)
+	c.boot(first, c.image(first))
+	return second
+}
+
 // The second history's descriptor is a true ancestor of the first's, and no node knows of the restored disk.
 func TestAPeersWordOfARemovalDeletesNothingOfAnotherHistory(t *testing.T) {
 	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
-		second, restored := c.around(first)[0], c.around(first)[1]
-		c.halt(second)
-		missed, rolledBack := c.image(second), c.image(restored)
-		c.result(first.write("z", "first"))
-		c.remove(first, second)
-		c.advance(10 * time.Second)
-		c.halt(first)
-
-		c.boot(second, missed)
-		c.boot(restored, rolledBack)
-		c.advance(5 * time.Second)
-		c.writeSecondHistory(api.Space_SPACE_USER, second, restored)
-		c.boot(first, c.image(first))
+		second := c.removeThenRestore(first)
 		c.advance(20 * time.Second)
 		if got := second.keptValues("z"); !slices.Equal(got, []string{"second"}) {
 			t.Errorf("the kept values are %v, and the node has %d replicas", got, second.Replicas.Count())
@@ -253,32 +258,4 @@ func TestByDefaultNoLineageIsKept(t *testing.T) {
 	if lineage := holder.Replicas.Get(theRange).Lineage; !lineage.Empty() {
 		t.Errorf("the lineage is %v", lineage)
 	}
-}
-
-// Neither of these comes with a lineage, and no node knows of the restored disk.
-func TestWhatHasNoLineageDestroysNothingOfAnotherHistory(t *testing.T) {
-	lost := func(t *testing.T, v version.Cluster, meet func(c *site, first, second *node)) error {
-		c, first := newSiteIn(t, api.Space_SPACE_USER, v, v == version.V3)
-		second, restored := c.splitThenRestore(api.Space_SPACE_USER, first)
-		c.writeSecondHistory(api.Space_SPACE_USER, second, restored)
-		meet(c, first, second)
-		if c.advance(time.Second); second.Monitor.Status().Conflicts == 0 {
-			return fmt.Errorf("no copy is kept, and the key's values are %v", c.copiesOf("a", second))
-		}
-		return nil
-	}
-	t.Run("a snapshot from release 0.2", func(t *testing.T) {
-		known.Failure(t, "old-snapshot-hides-a-fork", lost(t, version.V2, func(c *site, first, second *node) {
-			first.Replicas.Get(theRange).Lineage = replica.Lineage{}
-			t.Log("the snapshot ended with", c.offerRange(theRange, first, second))
-		}))
-	})
-	t.Run("a removal that is read in the directory", func(t *testing.T) {
-		known.Failure(t, "removal-hides-a-fork", lost(t, version.V3, func(_ *site, first, second *node) {
-			without := *first.Replicas.Get(theRange).State.Desc
-			without.Generation++
-			without.Replicas = slices.DeleteFunc(slices.Clone(without.Replicas), func(r ranges.Replica) bool { return r.Node == second.loop.Node })
-			second.Lifecycle.Forget(&without)
-		}))
-	})
 }

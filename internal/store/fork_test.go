@@ -3,7 +3,6 @@ package store
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/stats"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
@@ -227,9 +225,9 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 	}
 }
 
-// keptOfLastWrite returns what the second history keeps of a key whose last write only the old disk knew to be committed.
+// lastWriteMeets returns the second history's node once it has met the first. Only the old disk knew its last write to be committed.
 // Both histories have had a lease in one term. The first's next term, which goOn starts, begins just at that write.
-func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *node)) []string {
+func lastWriteMeets(t *testing.T, told bool, goOn func(c *site, holder, other *node)) *node {
 	c, first := newTrustingSite(t, version.Latest, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
@@ -254,22 +252,22 @@ func keptOfLastWrite(t *testing.T, told bool, goOn func(c *site, holder, other *
 		second.Lifecycle.Doubt(forgetful.loop.Node)
 	}
 	c.advance(15 * time.Second)
-	return second.keptValues("z")
+	return second
 }
 
 func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
-	kept := keptOfLastWrite(t, false, func(c *site, holder, other *node) {
+	kept := lastWriteMeets(t, false, func(c *site, holder, other *node) {
 		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
 			move[0].Replicas.Transfer(theRange, move[1].loop.Node, func(error) {})
 			c.advance(time.Second)
 		}
-	})
+	}).keptValues("z")
 	if !slices.Equal(kept, []string{"last"}) {
 		t.Errorf("the kept histories have %v", kept)
 	}
 }
 
-// Nothing in the other history's entries shows it to be one, so this takes word of the old disk.
+// Nothing in the other history's entries shows it to be one, so the replica stops only on word of the old disk.
 func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
 	goOn := func(c *site, holder, other *node) {
 		c.result(holder.write("a", "first"))
@@ -281,14 +279,12 @@ func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
 		c.halt(other)
 		c.advance(100 * time.Millisecond)
 	}
-	if kept := keptOfLastWrite(t, true, goOn); !slices.Equal(kept, []string{"last"}) {
+	if kept := lastWriteMeets(t, true, goOn).keptValues("z"); !slices.Equal(kept, []string{"last"}) {
 		t.Errorf("the kept histories have %v", kept)
 	}
-	var lost error
-	if kept := keptOfLastWrite(t, false, goOn); !slices.Equal(kept, []string{"last"}) {
-		lost = fmt.Errorf("with no word of the old disk, the kept histories have %v", kept)
+	if saved := lastWriteMeets(t, false, goOn).tailValues("z"); !slices.Equal(saved, []string{"last"}) {
+		t.Errorf("with no word of the old disk, the saved writes are %v", saved)
 	}
-	known.Failure(t, "last-write-of-a-fork", lost)
 }
 
 // forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Our history

@@ -124,9 +124,14 @@ func (n *node) valueOf(key string) string {
 }
 
 // keptValues returns the key's value in each history that the node has kept.
-func (n *node) keptValues(key string) (values []string) {
+func (n *node) keptValues(key string) []string {
 	paths, err := n.Lifecycle.Conflicts()
 	n.cluster.must(err)
+	return n.valuesIn(paths, key)
+}
+
+// valuesIn returns the key's value in each of the saved copies that has one.
+func (n *node) valuesIn(paths []string, key string) (values []string) {
 	for _, path := range paths {
 		data, err := disk.ReadFile(n.loop.FS, path)
 		n.cluster.must(err)

@@ -5,4 +5,7 @@
 // that no longer lists the replica. A tombstone then keeps a late snapshot from bringing the replica
 // back without its votes. Each half of a split decides for itself which nodes it has, so a node that
 // hears of only one half keeps the other's keys as a remnant, which is never served.
+//
+// While any disk is trusted, keys and writes that cannot be traced into the history that replaces
+// them are first saved in a file, because they may be those of a second history.
 package lifecycle

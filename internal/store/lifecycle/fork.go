@@ -91,7 +91,11 @@ func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
 	if rival || r.Group.Contradicts(m, lastWrite) || bringsForeignEntries(r, m) {
 		s.StopForked(r)
 	}
-	return s.leaving(r)
+	if s.leaving(r) {
+		return true
+	}
+	s.saveOverwrittenTail(r, m)
+	return false
 }
 
 // bringsForeignEntries reports whether m would extend the log with entries that another holder

@@ -28,9 +28,10 @@ const (
 
 // The reasons for saving a copy, as the log gives them.
 const (
-	OfAnotherHistory   = "a range has two histories: acknowledged writes may be in the file alone"
-	OfAnOlderEpoch     = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
-	ofAnUnknownHistory = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
+	OfAnotherHistory    = "a range has two histories: acknowledged writes may be in the file alone"
+	OfAnOlderEpoch      = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
+	ofAnUnknownHistory  = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
+	ofAnUntracedHistory = "a copy cannot be compared with the range that replaces it: if a trusted disk was restored, acknowledged writes may be in the file alone"
 )
 
 // keptCopies tracks the files in ConflictsName. Only an operator deletes them.
@@ -43,9 +44,12 @@ type keptCopies struct {
 	saved []state.Remnant
 }
 
-// has reports whether m has been saved, perhaps before some of it was cut off.
-func (k *keptCopies) has(m *state.Remnant) bool {
-	return stopped(m) || slices.ContainsFunc(k.saved, func(saved state.Remnant) bool {
+// has reports whether m has been saved.
+func (k *keptCopies) has(m *state.Remnant) bool { return stopped(m) || anyCovers(k.saved, m) }
+
+// anyCovers reports whether m is among the copies, perhaps as it was before some of it was cut off.
+func anyCovers(copies []state.Remnant, m *state.Remnant) bool {
+	return slices.ContainsFunc(copies, func(saved state.Remnant) bool {
 		return saved.State.Desc == m.State.Desc && saved.State.Head == m.State.Head && saved.Span.Covers(m.Span)
 	})
 }
@@ -112,23 +116,32 @@ func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
 
 // saveRemnant leaves a remnant that cannot be saved as it is, so a full disk delays what would replace it.
 func (s *Service) saveRemnant(m state.Remnant, why string) {
+	s.holdStill(m, func() error { return s.KeepHistory(m.State, m.Span, why) }, func(err error) {
+		if err == nil {
+			s.kept.saved = append(s.kept.saved, m)
+		}
+	})
+}
+
+// holdStill runs save on a worker while nothing may replace or remove m's keys, and gives then the outcome.
+func (s *Service) holdStill(m state.Remnant, save func() error, then func(error)) {
 	busy := &ranges.Descriptor{Space: m.State.Desc.Space, Span: m.Span}
 	if s.InstallingOver(busy) {
+		then(fmt.Errorf("some of range %d's keys are being saved or replaced", m.State.Desc.ID))
 		return
 	}
 	s.Installs = append(s.Installs, busy)
 	s.applier.AfterAll(func() {
 		var err error
 		s.loop.Work(loop.ChoreLane, func() error {
-			err = s.KeepHistory(m.State, m.Span, why)
+			err = save()
 			return nil
 		}, func() {
 			s.Installs = slices.DeleteFunc(s.Installs, func(d *ranges.Descriptor) bool { return d == busy })
 			if err != nil {
-				s.loop.Logger.Error("cannot save a copy that has writes which the cluster lacks, so it stays in the way", "error", err)
-				return
+				s.loop.Logger.Error("cannot save a copy that may have writes which the cluster lacks, so it stays in the way", "error", err)
 			}
-			s.kept.saved = append(s.kept.saved, m)
+			then(err)
 		})
 	})
 }
@@ -144,30 +157,39 @@ func (s *Service) KeepHistory(st replica.State, span keys.Span, why string) erro
 
 // KeepHistoryFrom is KeepHistory for a copy in another engine.
 func (s *Service) KeepHistoryFrom(engine *state.Engine, st replica.State, span keys.Span, why string) error {
-	files := s.loop.FS
-	file, path, err := s.createHistory(&st)
+	path, err := s.writeHistory(s.conflictsDir(), engine, st, span)
 	if err != nil {
 		return err
+	}
+	s.loop.Logger.Error(why, "range", st.Desc.ID, "file", path)
+	_, err = s.Conflicts()
+	return err
+}
+
+// writeHistory durably saves the keys in span as a new file in dir.
+func (s *Service) writeHistory(dir string, engine *state.Engine, st replica.State, span keys.Span) (path string, _ error) {
+	files := s.loop.FS
+	file, path, err := s.createHistory(dir, &st)
+	if err != nil {
+		return "", err
 	}
 	st.Desc = new(*st.Desc)
 	st.Desc.Span = span
 	snap := engine.Snapshot(st, 0)
 	defer snap.Close()
 	damaged, err := snap.WriteReadable(file)
-	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, s.conflictsDir())); err != nil {
-		return fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, errors.Join(err, files.Remove(path)))
+	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, dir)); err != nil {
+		return "", fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, errors.Join(err, files.Remove(path)))
 	}
-	s.loop.Logger.Error(why, "range", st.Desc.ID, "file", path)
 	if len(damaged) > 0 {
 		s.loop.Logger.Error("a kept copy lacks the keys that were damaged in it", "file", path, "keys", damaged)
 	}
-	_, err = s.Conflicts()
-	return err
+	return path, nil
 }
 
 // createHistory never replaces a file, since two histories can have the same entry's number and term.
-func (s *Service) createHistory(st *replica.State) (_ vfs.File, path string, _ error) {
-	files, dir := s.loop.FS, s.conflictsDir()
+func (s *Service) createHistory(dir string, st *replica.State) (_ vfs.File, path string, _ error) {
+	files := s.loop.FS
 	s.kept.naming.Lock()
 	defer s.kept.naming.Unlock()
 	if err := disk.MakeDir(files, dir); err != nil {

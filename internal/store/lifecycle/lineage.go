@@ -2,12 +2,15 @@ package lifecycle
 
 import (
 	"cmp"
+	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/apply"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
@@ -80,6 +83,61 @@ func (in *Incoming) keepUntraced() (some bool) {
 		}
 	}
 	return some
+}
+
+// traces reports whether remote's history is known to have every write of held, which has the given lineage.
+func (s *Service) traces(remote *state.Header, held *replica.State, lineage replica.Lineage) bool {
+	// A recovery renumbers the leases and entries, and keeps the size and the time of the last write.
+	recoveredFrom := remote.State.Desc.Overrides(held.Desc) && held.LastWrite != 0 &&
+		held.LastWrite == remote.State.LastWrite && held.Size == remote.State.Size
+	return recoveredFrom || s.descent(remote, held, lineage) == replica.Descends
+}
+
+// traces is the snapshot's tracer.
+func (in *Incoming) traces(held *replica.State) bool {
+	var lineage replica.Lineage
+	if r := in.service.replicas.Get(held.Desc.ID); r != nil {
+		lineage = r.Lineage
+	}
+	return in.service.traces(&in.Header, held, lineage)
+}
+
+// awaitUntraced reports whether some local copy must be saved first. If so, it starts the install again afterwards.
+func (in *Incoming) awaitUntraced() bool {
+	s, desc := in.service, in.State.Desc
+	copies := slices.DeleteFunc(slices.Clone(s.Leftovers.Remnants), func(m state.Remnant) bool { return !RemnantOverlaps(&m, desc) })
+	for _, e := range s.replicas.Overlapping(desc) {
+		copies = append(copies, state.Remnant{State: e.Replica.State, Span: e.Desc.Span})
+	}
+	i := slices.IndexFunc(copies, func(m state.Remnant) bool { return s.mustSaveUntraced(&m, in.traces) })
+	if i < 0 {
+		return false
+	}
+	if r := s.replicas.Get(copies[i].State.Desc.ID); r != nil {
+		r.Cursor.ApplyDeferred()
+	}
+	s.saveUntraced(copies[i], func(err error) {
+		if err != nil {
+			in.Finish(err)
+			return
+		}
+		in.StartInstall()
+	})
+	return true
+}
+
+// tracerOfNotice returns that of a peer's notice of a removal, which has remote in it.
+func (s *Service) tracerOfNotice(a *peer.OutOfBand, remote *state.Header) tracer {
+	sender := lease.Holder{Replica: a.From()}
+	if l := s.peers.Links.Find(a.Sender.Node); l != nil {
+		sender.Process = l.Latest.Process
+	}
+	term := a.Sender.Envelope.Term
+	return func(held *replica.State) bool {
+		// One process that leads one term writes only one log. So an ordinary move needs no lineage, which 0.2 does not send.
+		ownHolder := held.Desc.ID == remote.State.Desc.ID && held.Lease.Holder == sender && held.Lease.Term == term
+		return ownHolder || !remote.Lineage.Empty() && s.traces(remote, held, replica.Lineage{})
+	}
 }
 
 // encodeHistory returns what a removed replica needs to tell whether r is of its own history, or nil if r keeps no lineage.

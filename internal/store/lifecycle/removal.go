@@ -103,7 +103,7 @@ func (s *Service) retire(r *replicas.Replica) {
 // ApplyRemoval follows the entry that has made desc, in which r has no place.
 func (s *Service) ApplyRemoval(r *replicas.Replica, desc *ranges.Descriptor) {
 	s.retire(r)
-	s.collectGarbage(desc)
+	s.collectGarbage(desc, byOwnLog)
 }
 
 // keepRemnant notes all the keys of a closed replica as a remnant. If a crash leaves both
@@ -181,19 +181,20 @@ func (s *Service) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remna
 }
 
 // release deletes whatever proof shows to have been removed. births are those of proof's range.
-func (s *Service) release(proof *ranges.Descriptor, births state.Births) {
+func (s *Service) release(proof *ranges.Descriptor, births state.Births, traced tracer) {
 	if !s.applySplits(proof, births) {
 		return // Whoever gave the proof will give it again.
 	}
 	if r := s.replicas.Get(proof.ID); r != nil && proof.Removed(r.Self) {
+		s.saveTail(r, traced)
 		s.retire(r)
 	}
-	s.collectGarbage(proof)
+	s.collectGarbage(proof, traced)
 }
 
-// bury deletes the leftovers that proof shows to have been removed. It is the only way
+// collectGarbage deletes the leftovers that proof shows to have been removed. It is the only way
 // that keys are deleted without being replaced.
-func (s *Service) collectGarbage(proof *ranges.Descriptor) {
+func (s *Service) collectGarbage(proof *ranges.Descriptor, traced tracer) {
 	if s.InstallingOver(proof) || s.awaitsOverride(proof) || s.keepLaterWrites(proof) {
 		return
 	}
@@ -207,10 +208,20 @@ func (s *Service) collectGarbage(proof *ranges.Descriptor) {
 	}
 	var doomed []keys.Span
 	for _, m := range s.Leftovers.Remnants {
-		if RemnantOverlaps(&m, proof) && removed(&m) {
-			inside, _ := m.Span.Cut(proof.Span)
-			doomed = append(doomed, inside)
+		if !RemnantOverlaps(&m, proof) || !removed(&m) {
+			continue
 		}
+		if s.mustSaveUntraced(&m, traced) {
+			// After a failure, the directory gives the proof again.
+			s.saveUntraced(m, func(err error) {
+				if err == nil && s.admit(proof, nil) == nil {
+					s.collectGarbage(proof, traced)
+				}
+			})
+			return
+		}
+		inside, _ := m.Span.Cut(proof.Span)
+		doomed = append(doomed, inside)
 	}
 	logs := slices.DeleteFunc(s.Leftovers.logsOf(proof.ID), func(key raftlog.Key) bool { return !proof.Removed(key.Replica) })
 	if len(logs) > 0 && !s.Owns(proof) {
@@ -270,7 +281,7 @@ func (s *Service) HearRemoved(a *peer.OutOfBand) {
 		a.Body.Fail()
 	}
 	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) && !s.stopDiverged(&remote) {
-		s.release(proof, births)
+		s.release(proof, births, s.tracerOfNotice(a, &remote))
 	}
 }
 
@@ -292,7 +303,7 @@ func (s *Service) Forget(proofs ...*ranges.Descriptor) {
 		}
 		for _, proof := range proofs {
 			if r := s.replicas.Get(proof.ID); !s.stopRemoved(proof) && (r == nil || len(r.LoggedSplits()) == 0) {
-				s.release(proof, nil)
+				s.release(proof, nil, byNothing)
 			}
 		}
 	}, nil)

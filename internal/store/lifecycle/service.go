@@ -33,6 +33,7 @@ type Service struct {
 	forks      forks
 	Fences     Fences
 	kept       keptCopies
+	untraced   untraced
 	incoming   []*Incoming
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor

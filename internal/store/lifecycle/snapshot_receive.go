@@ -54,6 +54,8 @@ type Incoming struct {
 	Working bool
 	// accepted means that its header has been read, and fitted when it was.
 	accepted bool
+	// FromOldFiles means that a recovery has made it from another store's copy, and not from the one that it replaces.
+	FromOldFiles bool
 	// occupied is the space that its keys take on this disk already. Only a full node measures it.
 	occupied int64
 
@@ -221,6 +223,9 @@ func (in *Incoming) StartInstall() {
 		in.Finish(err)
 		return
 	}
+	if (in.accepted || in.FromOldFiles) && in.awaitUntraced() {
+		return
+	}
 	in.makeRoom()
 	// Any edit releases the tasks that wait behind a stop, which must not land on top of the snapshot.
 	s.applier.Edit(in.State.Desc, func(*state.Writer) {})
@@ -259,8 +264,9 @@ func (in *Incoming) makeRoom() {
 		s.loop.Host.Disown(in.key())
 		s.Leftovers.logs[in.key()] = 0
 	}
-	s.release(desc, in.Births)
+	s.release(desc, in.Births, in.traces)
 	for _, e := range s.replicas.Overlapping(desc) {
+		s.saveTail(e.Replica, in.traces)
 		if e.Replica.LeaderState != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
@@ -312,7 +318,7 @@ func (in *Incoming) adopt() {
 	}
 	r.Durable = r.Cursor.Saved
 	r.NoteCopied(r.State.LastWrite)
-	s.collectGarbage(in.State.Desc)
+	s.collectGarbage(in.State.Desc, in.traces)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {
 		r.HoldBack()

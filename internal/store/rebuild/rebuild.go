@@ -208,7 +208,11 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 	if !b.Desc.System() && (b.MarkLost || s.loop.Version.Allows(version.LostKeys)) {
 		staged.MarkLost(leftOut)
 	}
-	return s.loop.OnLoop(ctx, func(done func(error)) { s.lifecycle.TrackCopy(staged, done).StartInstall() })
+	return s.loop.OnLoop(ctx, func(done func(error)) {
+		in := s.lifecycle.TrackCopy(staged, done)
+		in.FromOldFiles = source != s
+		in.StartInstall()
+	})
 }
 
 // pinCopy returns a prepared copy as the new range would have it. The caller closes it.

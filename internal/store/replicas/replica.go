@@ -43,6 +43,8 @@ type Replica struct {
 	Void   []ranges.ID
 	// Lineage lists the leases before State's. It is empty unless disks are trusted.
 	Lineage replica.Lineage
+	// SavedTail is the last write of its log that has been saved because it was about to be cut off.
+	SavedTail replica.Position
 	// Written counts the bytes of the writes that this process has applied.
 	Written uint64
 

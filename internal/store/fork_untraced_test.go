@@ -1,0 +1,269 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
+)
+
+func (n *node) untracedPath(name string) string {
+	return n.loop.FS.PathJoin(n.loop.FS.PathDir(n.loop.LogDir), lifecycle.UntracedName, name)
+}
+
+// untracedFiles returns the paths of everything that the node has saved without an alarm.
+func (n *node) untracedFiles() (paths []string) {
+	names, err := n.loop.FS.List(n.untracedPath(""))
+	if !errors.Is(err, fs.ErrNotExist) {
+		n.cluster.must(err)
+	}
+	for _, name := range names {
+		paths = append(paths, n.untracedPath(name))
+	}
+	return paths
+}
+
+// untracedValues returns the key's value in each untraced copy.
+func (n *node) untracedValues(key string) []string {
+	return n.valuesIn(slices.DeleteFunc(n.untracedFiles(), func(path string) bool { return !strings.HasSuffix(path, ".history") }), key)
+}
+
+// tailValues returns what the writes that were cut off the node's logs have put at the key.
+func (n *node) tailValues(key string) (values []string) {
+	data, err := disk.ReadFile(n.loop.FS, n.untracedPath(lifecycle.TailsName))
+	n.cluster.must(err)
+	for lines := json.NewDecoder(bytes.NewReader(data)); lines.More(); {
+		var line struct{ Change json.RawMessage }
+		var change api.Change
+		n.cluster.must(lines.Decode(&line))
+		n.cluster.must(protojson.Unmarshal(line.Change, &change))
+		for _, put := range change.Puts {
+			if string(put.Key) == key {
+				values = append(values, string(put.Value))
+			}
+		}
+	}
+	return values
+}
+
+// fillUntraced gives the node as many untraced copies as it takes, less spare.
+func (n *node) fillUntraced(spare int) {
+	n.cluster.must(disk.MakeDir(n.loop.FS, n.untracedPath("")))
+	for i := range lifecycle.MaxUntracedCopies - spare {
+		n.cluster.must(disk.WriteFile(n.loop.FS, n.untracedPath(fmt.Sprint(i, ".history")), nil))
+	}
+}
+
+// forkUnnoticed gives "z" two histories, of which the first has the later term and the longer log. It returns a halted node of
+// each. The second has applied the value "second", and has logged "last" without learning of its commit. No node knows of the restored disk.
+func (c *site) forkUnnoticed(first *node) (second *node) {
+	second, restored := c.around(first)[0], c.around(first)[1]
+	c.halt(second)
+	missed, rolledBack := c.image(second), c.image(restored)
+	c.passLeases(8, first, restored)
+	c.result(first.write("z", "first"))
+	c.halt(first)
+
+	c.boot(second, missed)
+	c.boot(restored, rolledBack)
+	second.Peers.SetDraining(true)
+	c.advance(5 * time.Second)
+	for _, value := range []string{"second", "last"} {
+		c.result(c.holderAmong(restored).write("z", value))
+	}
+	c.halt(restored)
+	c.advance(5 * time.Second)
+	return second
+}
+
+// withoutNode returns the next descriptor of from's range, if it removed the other node.
+func withoutNode(from, gone *node) *ranges.Descriptor {
+	without := *from.Replicas.Get(theRange).State.Desc
+	without.Generation++
+	without.Replicas = slices.DeleteFunc(slices.Clone(without.Replicas), func(r ranges.Replica) bool { return r.Node == gone.loop.Node })
+	return &without
+}
+
+// lineagelessMeetings are the ways in which from's history replaces to's replica with nothing to compare it by.
+var lineagelessMeetings = map[string]func(c *site, from, to *node){
+	"a snapshot from release 0.2": func(c *site, from, to *node) {
+		from.Replicas.Get(theRange).Lineage = replica.Lineage{}
+		// The sender must not have to send it again.
+		outcome := errors.New("the snapshot is still on its way")
+		to.ReceiveSnapshot(bytes.NewReader(from.urgentSnapshot(from.Replicas.Get(theRange).State, to)), func(err error) { outcome = err })
+		c.advance(time.Second)
+		c.must(outcome)
+	},
+	"a removal that is read in the directory": func(c *site, from, to *node) {
+		to.Lifecycle.Forget(withoutNode(from, to))
+		c.advance(time.Second)
+		if to.Replicas.Count()+to.Lifecycle.Leftovers.Count() > 0 {
+			c.t.Error("the replica is still there")
+		}
+	},
+}
+
+func TestWhatHasNoLineageDestroysNothingOfAnotherHistory(t *testing.T) {
+	for name, meet := range lineagelessMeetings {
+		t.Run(name, func(t *testing.T) {
+			eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+				second := c.forkUnnoticed(first)
+				meet(c, first, second)
+				if got := slices.Concat(second.untracedValues("z"), second.tailValues("z")); !slices.Equal(got, []string{"second", "last"}) {
+					t.Errorf("the saved values are %v", got)
+				}
+				var unreported error
+				if second.Monitor.Status().Conflicts == 0 {
+					unreported = errors.New("the node's status shows no kept copy")
+				}
+				known.Failure(t, "fork-without-an-alarm", unreported)
+			})
+		})
+	}
+}
+
+func TestWordOfARemovalFromThePreviousReleaseDestroysNothingOfAnotherHistory(t *testing.T) {
+	c, first := newSiteIn(t, api.Space_SPACE_USER, version.V2, false)
+	second := c.removeThenRestore(first)
+	first.Replicas.Get(theRange).Lineage = replica.Lineage{}
+	c.advance(20 * time.Second)
+	if got := second.untracedValues("z"); !slices.Equal(got, []string{"second"}) || second.Replicas.Count() > 0 {
+		t.Errorf("the untraced values are %v, and the node has %d replicas", got, second.Replicas.Count())
+	}
+}
+
+// By its position, the second history's copy is a part of the log that the recovery continues.
+func TestARecoveryOfAnUnnoticedForkDestroysNothingOfTheOtherHistory(t *testing.T) {
+	for name, onSecond := range map[string]bool{"the rebuilt range sends a snapshot": false, "the node rebuilds it from other files": true} {
+		t.Run(name, func(t *testing.T) {
+			c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+			second := c.forkUnnoticed(first)
+			if onSecond {
+				c.recoverOnto(second, first, false, second)
+			} else {
+				c.halt(second)
+				c.boot(first, c.image(first))
+				c.advance(2 * peer.WitnessWait)
+				c.recoverFrom(first, false, second)
+				c.boot(second, c.image(second))
+			}
+			c.advance(20 * time.Second)
+			if live, saved := c.copiesOf("z", second), second.untracedValues("z"); !slices.Equal(live, []string{"first"}) || !slices.Equal(saved, []string{"last"}) {
+				t.Errorf("the key's untraced values are %v, and its other copies %v", saved, live)
+			}
+		})
+	}
+}
+
+func TestBeyondItsBoundAnUntracedCopyAsksForAnOperator(t *testing.T) {
+	for name, meet := range lineagelessMeetings {
+		for spare := range 2 {
+			t.Run(fmt.Sprint(name, " with room for ", spare), func(t *testing.T) {
+				eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+					second := c.forkUnnoticed(first)
+					second.fillUntraced(spare)
+					meet(c, first, second)
+					// The file of writes is there too.
+					if files := len(second.untracedFiles()); files != lifecycle.MaxUntracedCopies+1 {
+						t.Errorf("the directory has %d files", files)
+					}
+					var wrong error
+					if kept := second.keptValues("z"); !slices.Equal(kept, []string{"second"}[spare:]) {
+						wrong = fmt.Errorf("the kept values are %v", kept)
+					}
+					if spare == 0 && !second.loop.Version.Allows(version.IncarnationProofs) {
+						known.Failure(t, "large-fork-in-an-upgrade", wrong)
+					} else if wrong != nil {
+						t.Error(wrong)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestByDefaultNothingUntracedIsSaved(t *testing.T) {
+	for name, meet := range lineagelessMeetings {
+		t.Run(name, func(t *testing.T) {
+			c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+			behind, other := c.around(holder)[0], c.around(holder)[1]
+			c.result(holder.write("z", "early"))
+			c.halt(behind)
+			missed := c.image(behind)
+			c.passLeases(2, holder, other)
+			c.result(holder.write("z", "late"))
+			c.halt(holder, other)
+			c.boot(behind, missed)
+			c.advance(2 * peer.WitnessWait)
+			if meet(c, holder, behind); len(behind.untracedFiles())+behind.Monitor.Status().Conflicts > 0 {
+				t.Errorf("the node has saved %v, and keeps %v", behind.untracedFiles(), behind.keptValues("z"))
+			}
+		})
+	}
+}
+
+func TestWhatCanBeTracedIsNotSaved(t *testing.T) {
+	for name, event := range map[string]func(c *site, holder, other *node){
+		"a change of holder":               func(c *site, holder, other *node) { c.passLeases(2, holder, other) },
+		"a removal that it applies itself": func(c *site, holder, other *node) { c.remove(holder, other) },
+		"word of a removal from its own holder, on release 0.2": func(c *site, holder, other *node) {
+			c.advance(time.Second)
+			r := holder.Replicas.Get(theRange)
+			gone, _ := r.State.Desc.On(other.loop.Node)
+			was := r.State.Desc
+			r.State.Desc, r.Lineage = withoutNode(holder, other), replica.Lineage{}
+			holder.Lifecycle.TellRemoved(r, gone)
+			r.State.Desc = was
+			c.await("the removal", func() bool { return other.Replicas.Count() == 0 })
+		},
+		"a removal that the replica has missed, with some leases": func(c *site, holder, other *node) {
+			c.halt(other)
+			missed := c.image(other)
+			c.passLeases(2, holder, c.oldDisk(holder, other))
+			c.result(holder.write("z", "late"))
+			c.remove(holder, other)
+			c.boot(other, missed)
+			c.await("the removal", func() bool { return other.Replicas.Count() == 0 })
+		},
+		"a recovery from a copy with the same writes": func(c *site, holder, other *node) {
+			if !holder.loop.Version.Allows(version.RecoveryEpochs) {
+				c.t.Skip("this recovery starts an epoch")
+			}
+			c.halt(c.nodes...)
+			c.boot(holder, c.image(holder))
+			c.advance(2 * peer.WitnessWait)
+			c.recoverFrom(holder, false, other)
+			c.boot(other, c.image(other))
+			c.await("a snapshot", func() bool { return other.Monitor.Status().SnapshotsInstalled > 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, holder *node) {
+				c.result(holder.write("z", "early"))
+				event(c, holder, c.other(holder))
+				c.advance(5 * time.Second)
+				for _, n := range c.nodes {
+					if files := n.untracedFiles(); len(files) > 0 {
+						t.Errorf("node %d has saved %v", n.loop.Node, files)
+					}
+				}
+			})
+		})
+	}
+}
