@@ -111,4 +111,5 @@ five seconds nine tenths of the sampled leases were lost or away from home. TCP 
 The cluster did not recover in 110 s, and 39.4 of 44.0 million requests failed. So admission does not protect leases when a node has 0.7 core.
 
 **The fourth question is unanswered.** On 201 machines the cluster formed in 187 s and the load ran, but copying the results failed, and the machines had
-been released before that was noticed. The summary should have been printed by the run itself. The third was dropped, since [no change to shedding was kept](returns.md).
+been released before that was noticed. The summary should have been printed by the run itself. A second attempt, on 224 machines, was interrupted before any node had started, and used up the time that was left on them.
+The third question was dropped, since [no change to shedding was kept](returns.md) at the time. [A later one](shedding.md) has been measured only on one machine.
