@@ -34,6 +34,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 | [cheaper-takeovers](cheaper-takeovers.md) | What a takeover costs for each range, what was cut, and why a successor was late |
 | [starved-cold-starts](starved-cold-starts.md) | Why nodes that share few cores never finished their first elections |
+| [planned-moves](planned-moves.md) | What a planned move of a lease costs a request, and how many leases a settled cluster moves |
 | [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
 | [hot-clients](hot-clients.md) | Why one client's backlog drained slowly |
 | [flood-waste](flood-waste.md) | Work that a flood wastes, and the trials that did not help |
@@ -165,3 +166,4 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [first-release-figures](first-release-figures.md) | What the first release measured: failover, etcd, large inputs and planned work |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
 | [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
+| [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |
