@@ -3,6 +3,7 @@ package store
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/stats"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
@@ -282,9 +284,15 @@ func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
 	if kept := lastWriteMeets(t, true, goOn).keptValues("z"); !slices.Equal(kept, []string{"last"}) {
 		t.Errorf("the kept histories have %v", kept)
 	}
-	if saved := lastWriteMeets(t, false, goOn).tailValues("z"); !slices.Equal(saved, []string{"last"}) {
+	untold := lastWriteMeets(t, false, goOn)
+	if saved := untold.tailValues("z"); !slices.Equal(saved, []string{"last"}) {
 		t.Errorf("with no word of the old disk, the saved writes are %v", saved)
 	}
+	var unreported error
+	if kept := untold.keptValues("z"); !slices.Equal(kept, []string{"last"}) {
+		unreported = fmt.Errorf("with no word of the old disk, the kept histories have %v", kept)
+	}
+	known.Failure(t, "fork-without-an-alarm", unreported)
 }
 
 // forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Our history

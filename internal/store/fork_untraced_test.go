@@ -62,6 +62,14 @@ func (n *node) tailValues(key string) (values []string) {
 	return values
 }
 
+// lacksAlarm returns an error unless the node's status shows a kept copy.
+func (n *node) lacksAlarm() error {
+	if n.Monitor.Status().Conflicts == 0 {
+		return errors.New("the node's status shows no kept copy")
+	}
+	return nil
+}
+
 // fillUntraced gives the node as many untraced copies as it takes, less spare.
 func (n *node) fillUntraced(spare int) {
 	n.cluster.must(disk.MakeDir(n.loop.FS, n.untracedPath("")))
@@ -128,12 +136,26 @@ func TestWhatHasNoLineageDestroysNothingOfAnotherHistory(t *testing.T) {
 				if got := slices.Concat(second.untracedValues("z"), second.tailValues("z")); !slices.Equal(got, []string{"second", "last"}) {
 					t.Errorf("the saved values are %v", got)
 				}
-				var unreported error
-				if second.Monitor.Status().Conflicts == 0 {
-					unreported = errors.New("the node's status shows no kept copy")
-				}
-				known.Failure(t, "fork-without-an-alarm", unreported)
+				known.Failure(t, "fork-without-an-alarm", second.lacksAlarm())
 			})
+		})
+	}
+}
+
+// The other history has split the range, so its snapshot replaces only some of the copy's keys.
+func TestASnapshotOfAHalfWithNoLineageDestroysNothingOfAnotherHistory(t *testing.T) {
+	for name, id := range map[string]ranges.ID{"the range itself": theRange, "its right half": rightHalf} {
+		t.Run(name, func(t *testing.T) {
+			c, first := newSiteIn(t, api.Space_SPACE_USER, version.V2, false)
+			second, restored := c.splitThenRestore(api.Space_SPACE_USER, first)
+			c.writeSecondHistory(api.Space_SPACE_USER, second, restored)
+			first.Replicas.Get(id).Lineage = replica.Lineage{}
+			c.must(c.offerRange(id, first, second))
+			c.advance(time.Second)
+			if a, z := second.untracedValues("a"), second.untracedValues("z"); len(a) != 1 || !slices.Equal(z, []string{"second"}) {
+				t.Errorf("the untraced values are %v and %v", a, z)
+			}
+			known.Failure(t, "fork-without-an-alarm", second.lacksAlarm())
 		})
 	}
 }
