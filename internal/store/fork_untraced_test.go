@@ -102,10 +102,13 @@ func (c *site) forkUnnoticed(first *node) (second *node) {
 
 // withoutNode returns the next descriptor of from's range, if it removed the other node.
 func withoutNode(from, gone *node) *ranges.Descriptor {
-	without := *from.Replicas.Get(theRange).State.Desc
-	without.Generation++
-	without.Replicas = slices.DeleteFunc(slices.Clone(without.Replicas), func(r ranges.Replica) bool { return r.Node == gone.loop.Node })
-	return &without
+	return without(*from.Replicas.Get(theRange).State.Desc, gone)
+}
+
+func without(desc ranges.Descriptor, gone *node) *ranges.Descriptor {
+	desc.Generation++
+	desc.Replicas = slices.DeleteFunc(slices.Clone(desc.Replicas), func(r ranges.Replica) bool { return r.Node == gone.loop.Node })
+	return &desc
 }
 
 // lineagelessMeetings are the ways in which from's history replaces to's replica with nothing to compare it by.
@@ -217,6 +220,46 @@ func TestBeyondItsBoundAnUntracedCopyAsksForAnOperator(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// forgetQuarters splits the range in four, and has the directory tell one node that all four have removed it. It returns that node.
+func (c *site) forgetQuarters(holder *node) *node {
+	gone := c.other(holder)
+	for i, key := range []string{"t", "m", "f"} {
+		holder.Replicas.Split(theRange, []byte(key), rightHalf+ranges.ID(i), c.must)
+		c.advance(2 * time.Second)
+	}
+	c.halt(c.around(gone)...)
+	for _, e := range gone.Replicas.All() {
+		gone.Lifecycle.Forget(without(*e.Desc, gone))
+	}
+	return gone
+}
+
+// Copies that were written together would each find room, however far they then went past the bound.
+func TestUntracedCopiesAreSavedOneAtATime(t *testing.T) {
+	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, holder *node) {
+		gone := c.forgetQuarters(holder)
+		// A step runs all the jobs that the workers have been given.
+		for saved := 0; saved < 4; saved++ {
+			c.await("another copy", func() bool { return len(gone.untracedFiles()) > saved })
+			if files := gone.untracedFiles(); len(files) > saved+1 {
+				t.Fatalf("one step took the node from %d files to %v", saved, files)
+			}
+		}
+		c.await("the removals", func() bool { return gone.Replicas.Count()+gone.Lifecycle.Leftovers.Count() == 0 })
+	})
+}
+
+func TestAnUpgradeSavesNoMoreCopiesOnceTheyHaveFilledTheDisk(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V2, false)
+	gone := c.forgetQuarters(holder)
+	c.await("a copy", func() bool { return len(gone.untracedFiles()) > 0 })
+	gone.Peers.SetDiskFull(true)
+	c.await("the removals", func() bool { return gone.Replicas.Count()+gone.Lifecycle.Leftovers.Count() == 0 })
+	if files := gone.untracedFiles(); len(files) != 1 {
+		t.Errorf("the node has saved %v", files)
 	}
 }
 

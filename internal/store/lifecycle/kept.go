@@ -116,15 +116,15 @@ func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
 
 // saveRemnant leaves a remnant that cannot be saved as it is, so a full disk delays what would replace it.
 func (s *Service) saveRemnant(m state.Remnant, why string) {
-	s.holdStill(m, func() error { return s.KeepHistory(m.State, m.Span, why) }, func(err error) {
+	s.holdStill(m, s.loop.Work, func() error { return s.KeepHistory(m.State, m.Span, why) }, func(err error) {
 		if err == nil {
 			s.kept.saved = append(s.kept.saved, m)
 		}
 	})
 }
 
-// holdStill runs save on a worker while nothing may replace or remove m's keys, and gives then the outcome.
-func (s *Service) holdStill(m state.Remnant, save func() error, then func(error)) {
+// holdStill runs save through work while nothing may replace or remove m's keys, and gives then the outcome.
+func (s *Service) holdStill(m state.Remnant, work func(loop.Lane, func() error, func()), save func() error, then func(error)) {
 	busy := &ranges.Descriptor{Space: m.State.Desc.Space, Span: m.Span}
 	if s.InstallingOver(busy) {
 		then(fmt.Errorf("some of range %d's keys are being saved or replaced", m.State.Desc.ID))
@@ -133,7 +133,7 @@ func (s *Service) holdStill(m state.Remnant, save func() error, then func(error)
 	s.Installs = append(s.Installs, busy)
 	s.applier.AfterAll(func() {
 		var err error
-		s.loop.Work(loop.ChoreLane, func() error {
+		work(loop.ChoreLane, func() error {
 			err = save()
 			return nil
 		}, func() {

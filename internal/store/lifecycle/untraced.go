@@ -43,6 +43,8 @@ const (
 type untraced struct {
 	// copies have been dealt with, and may go.
 	copies []state.Remnant
+	// turns has what starts the saving of each copy. The first is under way, and the others wait.
+	turns []func()
 	// writes wait for the worker, which is at work if saving is set.
 	writes []loggedWrite
 	saving bool
@@ -70,12 +72,12 @@ func (s *Service) mustSaveUntraced(m *state.Remnant, traced tracer) bool {
 // Once the directory is full, m becomes a kept copy, which asks for an operator. That is not done
 // during an upgrade, when every copy of a node that is far behind can be untraced and its disk would fill.
 func (s *Service) saveUntraced(m state.Remnant, then func(error)) {
-	upgrading, diskFull := !s.loop.Version.Allows(version.IncarnationProofs), s.peers.Self.DiskFull
+	upgrading := !s.loop.Version.Allows(version.IncarnationProofs)
 	save := func() error {
 		switch room, err := s.untracedHasRoom(); {
 		case err != nil:
 			return err
-		case upgrading && (!room || diskFull):
+		case upgrading && (!room || s.peers.Published.DiskFull.Load()):
 			s.loop.Logger.Warn("there is no room to save a copy that cannot be compared with its range: if a disk was restored, acknowledged writes may be lost", "range", m.State.Desc.ID)
 			return nil
 		case !room:
@@ -87,7 +89,7 @@ func (s *Service) saveUntraced(m state.Remnant, then func(error)) {
 		}
 		return err
 	}
-	s.holdStill(m, save, func(err error) {
+	s.holdStill(m, s.workInTurn, save, func(err error) {
 		if u := &s.untraced; err == nil {
 			u.copies = append(slices.DeleteFunc(u.copies, func(old state.Remnant) bool {
 				return !s.stillHolds(old.State.Desc)
@@ -95,6 +97,23 @@ func (s *Service) saveUntraced(m state.Remnant, then func(error)) {
 		}
 		then(err)
 	})
+}
+
+// workInTurn is Loop.Work for one copy at a time. A node that returns may have thousands to save. If they were
+// written together, each would find room before the others had taken it, and they could fill the disk.
+func (s *Service) workInTurn(lane loop.Lane, job func() error, finish func()) {
+	u := &s.untraced
+	u.turns = append(u.turns, func() {
+		s.loop.Work(lane, job, func() {
+			if u.turns = slices.Delete(u.turns, 0, 1); len(u.turns) > 0 {
+				u.turns[0]()
+			}
+			finish()
+		})
+	})
+	if len(u.turns) == 1 {
+		u.turns[0]()
+	}
 }
 
 // stillHolds reports whether a replica or a remnant has this very descriptor.
