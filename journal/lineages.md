@@ -35,7 +35,7 @@ The receiver looks up its own lease, by sequence number. It needs no lineage its
 | has another holder there, or ends the lease before that write | The replica is saved and stops. A remnant is saved and then replaced |
 | does not reach that lease, but the last write is the same | The snapshot is installed |
 | is full, and begins later | The replica is most likely only behind. It is saved and then replaced, and its range needs no operator. A system range is not saved |
-| was not being kept then | The snapshot is installed, as before. Otherwise every rolling upgrade would raise alarms |
+| was not being kept then | The copy is [saved with no alarm](#what-a-lineage-cannot-trace), and then replaced. Otherwise every rolling upgrade would raise alarms |
 
 A peer's notice that a replica has been removed carries the lineage too, and stops a replica of another history before it deletes anything.
 
@@ -83,6 +83,7 @@ Only the last was built. While the node or a peer trusts its disk, user keys go 
 - After a recovery, the same size and time of the last write. Without this, every survivor would save every rebuilt range. Version 2 has no such times.
 
 A snapshot waits for the file and is then installed, so it is not sent twice. The end of a log is saved in the background, because holding back the new leader's append would slow a failover.
+Copies are saved one at a time. At first each had its own worker, so all those of a returning node could find room before any had taken it.
 A node whose upgrade is final, and which knows of no trusted disk, does none of this.
 
 | Check | Result |
