@@ -75,6 +75,10 @@ func (c *site) halt(nodes ...*node) {
 // boot starts a node's next process on the given disk.
 func (c *site) boot(n *node, fs vfs.FS) {
 	cfg := n.loop.Config
+	// These change only the old disk. One may be receiving a snapshot, whose sender keeps it open until it has an answer.
+	for _, job := range n.jobs[loop.ChoreLane] {
+		job()
+	}
 	c.must(n.Stop())
 	engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	c.must(err)
