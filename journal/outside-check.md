@@ -91,3 +91,33 @@ The checker has 30 rules. To show that each can fail, it spoils a sound record i
 - Closing accounts, imports, statements by date, `PutMany`, deletes of spans, and request IDs near the end of their ten minutes.
 - That a slow consumer delays no write, that a dead driver's locks go within a second, and that user ranges serve while the system ranges are down.
 - The time that writes take to resume after wrong clocks are put right. They did resume.
+
+## A second check, after the last fixes
+
+Another model that wrote none of the product wrote a new recorder and checker, which also use only `client`, `ledger` and the command line, and are not in this repository. It checked commit `4b84c1a3`.
+**It found no lost write, and no wrong answer while the [assumptions](../docs/guarantees.md#assumptions) held and clocks were within 250 ms.**
+
+The 27 runs had five to nine nodes, with their disks in memory. They made 842,791 calls, of which 41,177 had an unknown outcome, and delivered 1.4 million changes to feeds.
+They took 12,540 trial balances and 14,410 first marks, and they also closed accounts and imported rows. Each run ended with a loss of power on every node, after which everything was read.
+
+| Sequence | Times |
+|---|---|
+| A holder is cut off, alone or with its nearest peer, and is usually frozen or paused as well. Feeds, trial balances and reads begin as it wakes, through clients that reach only it or have an old route. | 105 |
+| A holder is starved of CPU, and then it and a peer, or its heir, or two of its peers are killed. | 63 |
+| The cluster rolls from 0.2 with kills, splits and changes of placement, while a node is away. Another is killed around `upgrade finalize`. In some runs the absent node missed over 1 GiB, and needed snapshots. | 11 |
+| Every node loses power, one or two stay away, and `node confirm` is run for the rest. | 34 |
+| Two nodes lose power with their disks stalled, and then all do. | 21 |
+| A lease moves between clocks that are 240 ms apart, and then one of those nodes is killed and the other paused. | 15 |
+
+The checker has 19 rules. They cover acknowledged writes, IDs, whole transfers, floors, holds, stale reads, closing, the order of imports, feeds, first marks and trial balances.
+It spoiled a sound record in 32 ways, which cover every rule, and caught them all. It also caught a real bug: on the commit before `ecc87422`, 736 of 1,704 first marks were too old.
+
+Three kinds of record were flagged:
+
+| Finding | Cause |
+|---|---|
+| A further run broke an assumption on purpose, and four times froze a holder's machine together with its nearest peer's. Reads were stale, first marks were old, and trial balances lacked acknowledged entries. Each of those calls began before the thaw or within 150 ms of it. | That peer's clock confirms the lease for a first mark, wherever the client runs. The assumption spoke only of reads, and now names first marks and trial balances too. |
+| 37 trial balances that were under way during `node confirm` failed with `ErrCompacted`, though no change was old enough to be dropped. `ErrRewritten` would fit better. None gave a wrong total. | The code suggests that the first mark's time is chosen before the new epoch and its cursor is made after it, so the feed then skips the older epoch's history. That was not tested, and is not fixed. The remedy for both errors is to start again. |
+| In the first run, a few holds expired too early or stayed open too long, and a debit spent what one of them had held. | The sequence was at fault. The lab leaves a frozen machine's wall clock behind until the node restarts, so the clocks drifted seconds apart. The sequence now restarts that node, and the checker allows nearby holds the length of the freeze. It did not recur. |
+
+It did not judge any limit on time, or whether requests fail during an upgrade. It left out backups and restores, `recover`, old disks, TLS, etcd's API, the ledger's service, statements by date, and transactions other than the ledger's.
