@@ -159,7 +159,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [library-review](library-review.md) | Reading our use of Raft, Pebble and gRPC against their source |
 | [verify](verify.md) | Checking the promises on real processes |
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
-| [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers |
+| [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers, and a second check after their fixes |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
 | [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |

@@ -49,3 +49,17 @@ for the first time, and it was taken out again.
 Collection was 7.6% of a node's CPU at 2,800 requests a second. Room for 4 s of allocation made it 3.2%, for
 64 MiB more. Allocations are still counted every 2 s, so a new load gets its room as soon as before, and the limit of `--gc-headroom` is the same.
 [The profile](cpu-profile.md) has the method. It has not been tried on separate machines.
+
+## Less headroom
+
+`TestOverload` once saw a flooded node peak at 653 MiB, where it allows 648. The first guess was the extra room that a failover lends, but a flood with no failover had just reached 631.
+The collector's trace showed a live heap of 90 to 150 MB, and heap goals of up to 370 MB. So most of a flooded node's heap was garbage that `--gc-headroom` allowed.
+
+Six copies of the test's two floods by gRPC then ran at once on one 32-core machine, three for each default, with `-capacity 9537`. They slowed each other, so only the comparison counts.
+
+| Headroom | The largest node, in MiB | Share of capacity answered | Floods with no fault that lost leases |
+|---|---|---|---|
+| 256 MiB | 540, 550, 558, 560, 607, 615 | 53 to 82% | Two of three |
+| 160 MiB, which was chosen | 425, 430, 436, 443, 443, 459 | 59 to 79% | None of three |
+
+The limit applies only to a node that allocates over 40 MiB a second, which now collects more often. What that costs a saturated node was not measured, and the figures in the manual were taken with 256 MiB.

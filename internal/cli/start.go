@@ -24,7 +24,7 @@ func newStartCommand() *cobra.Command {
 		cfg          node.Config
 		join         addrList
 		cache        byteSize
-		headroom     = byteSize(256 << 20)
+		headroom     = byteSize(160 << 20)
 		memTable     byteSize
 		snapshotRate byteRate
 		logRetention byteSize
