@@ -100,11 +100,13 @@ type UpgradeStage struct {
 	Floor uint32 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The cluster's version, as far as the node knows.
 	Active uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	// In an answer at version 3: how many of the node's replicas have yet to learn the incarnation of
+	// In an answer from version 3 on: how many of the node's replicas have yet to learn the incarnation of
 	// each of their voters. Until they have, they would not notice that a voter's disk was restored.
 	UnnamedReplicas uint32 `protobuf:"varint,3,opt,name=unnamed_replicas,json=unnamedReplicas,proto3" json:"unnamed_replicas,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In an answer: the latest version that the node's program speaks. Release 0.3 leaves it out.
+	Latest        uint32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpgradeStage) Reset() {
@@ -154,6 +156,13 @@ func (x *UpgradeStage) GetActive() uint32 {
 func (x *UpgradeStage) GetUnnamedReplicas() uint32 {
 	if x != nil {
 		return x.UnnamedReplicas
+	}
+	return 0
+}
+
+func (x *UpgradeStage) GetLatest() uint32 {
+	if x != nil {
+		return x.Latest
 	}
 	return 0
 }
@@ -333,11 +342,12 @@ const file_leasekeeper_v1_upgrade_proto_rawDesc = "" +
 	"\n" +
 	"\x1cleasekeeper/v1/upgrade.proto\x12\x0eleasekeeper.v1\"\x16\n" +
 	"\x14UpgradeStatusRequest\"\x11\n" +
-	"\x0fFinalizeRequest\"g\n" +
+	"\x0fFinalizeRequest\"\x7f\n" +
 	"\fUpgradeStage\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\rR\x05floor\x12\x16\n" +
 	"\x06active\x18\x02 \x01(\rR\x06active\x12)\n" +
-	"\x10unnamed_replicas\x18\x03 \x01(\rR\x0funnamedReplicas\"\xa6\x01\n" +
+	"\x10unnamed_replicas\x18\x03 \x01(\rR\x0funnamedReplicas\x12\x16\n" +
+	"\x06latest\x18\x04 \x01(\rR\x06latest\"\xa6\x01\n" +
 	"\rUpgradeReport\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\rR\x06target\x12\x14\n" +

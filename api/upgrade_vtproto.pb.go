@@ -115,6 +115,11 @@ func (m *UpgradeStage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Latest != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Latest))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UnnamedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnnamedReplicas))
 		i--
@@ -320,6 +325,9 @@ func (m *UpgradeStage) SizeVT() (n int) {
 	}
 	if m.UnnamedReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnnamedReplicas))
+	}
+	if m.Latest != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Latest))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -572,6 +580,25 @@ func (m *UpgradeStage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
+			}
+			m.Latest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latest |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1179,6 +1206,25 @@ func (m *UpgradeStage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnnamedReplicas |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Latest", wireType)
+			}
+			m.Latest = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Latest |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -215,11 +215,11 @@ groups:
           summary: "{{ $labels.instance }} is nearly out of disk space, and refuses writes that add data."
 
       - alert: LeasekeeperUpgradeNotFinal
-        expr: leasekeeper_cluster_version < 3
+        expr: leasekeeper_cluster_version < 4
         for: 24h
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has run release 0.3 for a day with the formats and guarantees of 0.2."
+          summary: "{{ $labels.instance }} has had the formats and guarantees of a release before 0.4 for a day."
 
       - alert: LeasekeeperClockOffset
         expr: abs(leasekeeper_clock_offset_seconds) > 0.25

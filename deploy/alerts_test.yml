@@ -345,15 +345,15 @@ tests:
   - name: an upgrade is left unfinished for a day
     interval: 5m
     input_series:
-      - {series: 'leasekeeper_cluster_version{instance="a"}', values: '2x300'}
-      - {series: 'leasekeeper_cluster_version{instance="b"}', values: '2x200 3x100'}
+      - {series: 'leasekeeper_cluster_version{instance="a"}', values: '3x300'}
+      - {series: 'leasekeeper_cluster_version{instance="b"}', values: '3x200 4x100'}
     alert_rule_test:
       - {eval_time: 23h, alertname: LeasekeeperUpgradeNotFinal, exp_alerts: []}
       - eval_time: 25h
         alertname: LeasekeeperUpgradeNotFinal
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "a has run release 0.3 for a day with the formats and guarantees of 0.2."}
+            exp_annotations: {summary: "a has had the formats and guarantees of a release before 0.4 for a day."}
 
   - name: a clock may be wrong either way
     interval: 1m

@@ -36,7 +36,7 @@ func newUpgradeStatusCommand() *cobra.Command {
 	}
 	cluster := addClusterFlags(cmd, certs.Admin)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		report, err := askUpgrade(cmd.Context(), cluster, api.UpgradeClient.Status, &api.UpgradeStatusRequest{})
+		report, err := askUpgrade(cmd.Context(), cluster, false)
 		if err != nil {
 			return err
 		}
@@ -77,15 +77,16 @@ guarantees hold, once the command has succeeded.`,
 func finalize(ctx context.Context, c *cluster) (*upgradeReport, error) {
 	const askEvery = 500 * time.Millisecond
 	for deadline := time.Now().Add(c.timeout); ; {
-		report, err := askUpgrade(ctx, c, api.UpgradeClient.Finalize, &api.FinalizeRequest{})
+		report, err := askUpgrade(ctx, c, true)
 		if err != nil || report.Final || report.Version < report.Target || time.Now().After(deadline) || !system.Pause(ctx, askEvery) {
 			return report, err
 		}
 	}
 }
 
-// askUpgrade makes one call of the Upgrade service. It passes over the nodes of release 0.2, which lack that.
-func askUpgrade[Req any](ctx context.Context, c *cluster, method func(api.UpgradeClient, context.Context, Req, ...grpc.CallOption) (*api.UpgradeReport, error), req Req) (*upgradeReport, error) {
+// askUpgrade returns the status, after one try at finalizing if that is wanted. It passes over the nodes of earlier releases:
+// 0.2 lacks the service, and 0.3 would call the cluster final at its own version.
+func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeReport, error) {
 	security, err := certs.AdminDialing(c.certs)
 	if err != nil {
 		return nil, err
@@ -102,14 +103,19 @@ func askUpgrade[Req any](ctx context.Context, c *cluster, method func(api.Upgrad
 			return nil, c.explain(best.err)
 		}
 		c.id = cmp.Or(c.id, best.cluster)
-		report, err := method(api.NewUpgradeClient(best.conn), ctx, req)
-		if status.Code(err) != codes.Unimplemented {
+		// Status comes first, since Finalize at a node of 0.3 would shut 0.2 out.
+		upgrades := api.NewUpgradeClient(best.conn)
+		report, err := upgrades.Status(ctx, &api.UpgradeStatusRequest{})
+		if earlier := status.Code(err) == codes.Unimplemented || err == nil && report.GetTarget() < uint32(version.Latest); !earlier {
+			if err == nil && finalizing {
+				report, err = upgrades.Finalize(ctx, &api.FinalizeRequest{})
+			}
 			return newUpgradeReport(report), c.explain(err)
 		}
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == best.addr })
 	}
-	return nil, fmt.Errorf("every node at %s runs release %s: restart the nodes on release %s one at a time, and name one that has been",
-		&c.addrs, version.Oldest.Release(), version.Release)
+	return nil, fmt.Errorf("every node at %s runs an earlier release: restart the nodes on release %s one at a time, and name one that has been",
+		&c.addrs, version.Release)
 }
 
 // upgradeReport is what the upgrade commands print.
@@ -153,15 +159,14 @@ func (r *upgradeReport) print(w io.Writer) {
 		fmt.Fprintf(w, "%d\t%s\t%s\n", n.ID, safeLines(n.Addr), safeLines(program))
 	}
 	fmt.Fprintf(w, "\nThe cluster is at version %d. ", r.Version)
-	previous := version.Cluster(r.Target - 1).Release()
 	switch {
 	case r.Final:
 		fmt.Fprintln(w, "There is nothing left to finalize.")
 		return
 	case r.CanGoBack:
-		fmt.Fprintf(w, "Any node can still go back to release %s.\n", previous)
+		fmt.Fprintf(w, "Any node can still go back to release %s.\n", version.Cluster(r.Version).Release())
 	default:
-		fmt.Fprintf(w, "Finalizing has begun, so no node can go back to release %s.\n", previous)
+		fmt.Fprintf(w, "Finalizing has begun, so no node can go back to release %s.\n", version.Cluster(r.Target-1).Release())
 	}
 	for _, blocker := range r.Blockers {
 		fmt.Fprintln(w, "Blocked:", safeLines(blocker))

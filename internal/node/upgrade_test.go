@@ -46,12 +46,12 @@ func TestStoredClustersAreServedWholeBeforeAndAfterFinalizing(t *testing.T) {
 			upgrades := api.NewUpgradeClient(c.nodes[0].conn())
 			eventually(t, func() error {
 				report, err := upgrades.Finalize(t.Context(), &api.FinalizeRequest{})
-				if err == nil && report.Version != uint32(version.V3) {
+				if err == nil && report.Version != uint32(version.Latest) {
 					return fmt.Errorf("the upgrade is not final: %v", report)
 				}
 				return err
 			})
-			awaitVersion(t, c.nodes[0], version.V3)
+			awaitVersion(t, c.nodes[0], version.Latest)
 			c.checkEveryReplica()
 			c.checkLedger()
 			for _, n := range c.nodes {

@@ -126,7 +126,7 @@ func (u upgrading) finalize(t *testing.T) {
 		return err
 	})
 	status, _ := u.upgrade(t, "status")
-	if !status.Final || status.CanGoBack || status.Version != 3 {
+	if !status.Final || status.CanGoBack || status.Version != 4 {
 		t.Fatalf("after finalizing, the status is %+v", status)
 	}
 }
@@ -139,7 +139,7 @@ func (u upgrading) checkShutOut(t *testing.T, id lab.NodeID) {
 	ctx, cancel := context.WithTimeout(u.ctx, settleTimeout)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, u.previous, "start", "--dir", n.Dir, "--addr", n.Addr, "--http", n.HTTP, "--region", n.Region).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has format 3, and this version reads formats 1 to 2") {
+	if err == nil || !strings.Contains(string(out), "has format 4, and this version reads formats 1 to 2") {
 		t.Errorf("release 0.2 on the directory of node %d gave %v:\n%s", id, err, out)
 	}
 	if fingerprint(t, n.Dir) != before {

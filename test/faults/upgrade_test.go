@@ -128,7 +128,7 @@ func identityHas(n lab.Node, text string) bool {
 }
 
 // The text that an identity file has after the second step of finalizing, and after the last.
-const floorRaised, versionKnown = `"floor": 3`, `"active": 3`
+const floorRaised, versionKnown = `"floor": 4`, `"active": 4`
 
 // crashFinalizing kills every node as soon as any node's identity has the text.
 func (u upgrading) crashFinalizing(t *testing.T, text string) {
@@ -186,7 +186,7 @@ func crashWhileFloorsAreRaised(t *testing.T, previous string) {
 func (u upgrading) awaitRefusal(t *testing.T, n lab.Node) {
 	t.Helper()
 	u.within(t, settleTimeout, func(context.Context) error {
-		if !strings.Contains(must(n.Output())(t), "speaks wire versions 3 to 3, and the caller 2 to 2") {
+		if !strings.Contains(must(n.Output())(t), "speaks wire versions 4 to 4, and the caller 2 to 2") {
 			return fmt.Errorf("the node at %s has not been refused", n.Addr)
 		}
 		return nil

@@ -1,7 +1,7 @@
 // Package version says which formats and features a cluster may use.
 //
 // A cluster has one version, which only rises. While it is lower than Latest, nodes of
-// the previous release may be members, so everything that a node stores or sends must be
+// that version's release may be members, so everything that a node stores or sends must be
 // what that release understands. Code that is about to use something newer asks a Gate.
 //
 // The gates of different nodes open at different moments. So a gate decides only what a
@@ -12,7 +12,7 @@ package version
 import "fmt"
 
 // Release is the number of this program's release.
-const Release = "0.3"
+const Release = "0.4"
 
 // Cluster is a cluster's version. Release 0.N introduced version N.
 type Cluster uint32
@@ -24,10 +24,12 @@ const (
 	V2 Cluster = 2
 	// V3 is what release 0.3 speaks once the upgrade to it is final.
 	V3 Cluster = 3
+	// V4 is what release 0.4 speaks once the upgrade to it is final.
+	V4 Cluster = 4
 
 	// Oldest and Latest bound the versions at which this program can be a member.
 	Oldest = V2
-	Latest = V3
+	Latest = V4
 )
 
 // Release returns the number of the release that introduced v.

@@ -32,6 +32,7 @@ func (l Local) Advance(ctx context.Context, to *api.UpgradeStage) (*api.UpgradeS
 		return nil, status.Errorf(codes.Unavailable, "it cannot write to its directory: %v", err)
 	}
 	stage := stageToProto(l.Gate.Stage())
+	stage.Latest = uint32(version.Latest)
 	var err error
 	if l.Gate.Allows(version.IncarnationProofs) {
 		stage.UnnamedReplicas, err = l.countUnnamed(ctx)

@@ -18,28 +18,39 @@ type answer struct {
 	stage *api.UpgradeStage
 }
 
+// latest returns the latest version of the node's program, or 0 if the node does not answer.
+func (a answer) latest() version.Cluster {
+	switch {
+	case a.vitals == nil:
+		return 0
+	case a.stage == nil:
+		return version.V2
+	}
+	return max(version.Cluster(a.stage.GetLatest()), version.V3)
+}
+
 // blocker returns why the node keeps the upgrade from being finalized, or "".
 //
 // A node that has not raised its floor could start the previous release, which every other node would
 // then refuse. The cluster can afford that only of a node that it has been told to do without.
 func (a answer) blocker() string {
 	switch leaving := a.node.Decommissioning; {
-	case a.stage != nil:
+	case a.latest() >= version.Latest:
 		return ""
 	case a.vitals == nil && !leaving:
 		return fmt.Sprintf("node %d does not answer: start it on release %s, or decommission it (%s)", a.node.ID, version.Release, a.silence)
 	case a.vitals != nil && !leaving:
-		return fmt.Sprintf("node %d runs release %s: restart it on release %s", a.node.ID, version.Oldest.Release(), version.Release)
+		return fmt.Sprintf("node %d runs release %s: restart it on release %s", a.node.ID, a.latest().Release(), version.Release)
 	case a.vitals.GetReplicas() > 0:
-		return fmt.Sprintf("node %d runs release %s, and still has replicas: wait for its decommissioning to finish", a.node.ID, version.Oldest.Release())
+		return fmt.Sprintf("node %d runs release %s, and still has replicas: wait for its decommissioning to finish", a.node.ID, a.latest().Release())
 	}
 	return ""
 }
 
 // program names what the node runs. Release 0.2 gives only its build.
 func (a answer) program() string {
-	if a.vitals != nil && a.stage == nil {
-		return fmt.Sprintf("%s (%s)", version.Oldest.Release(), a.vitals.GetVersion())
+	if a.latest() == version.V2 {
+		return fmt.Sprintf("%s (%s)", a.latest().Release(), a.vitals.GetVersion())
 	}
 	return a.vitals.GetVersion()
 }
@@ -75,8 +86,8 @@ func summarize(answers []answer, stored version.Cluster) *api.UpgradeReport {
 func conclude(answers []answer) *api.UpgradeReport {
 	report := summarize(answers, version.Latest)
 	for _, a := range answers {
-		if a.stage == nil && a.blocker() != "" {
-			report.Blockers = append(report.Blockers, a.blocker())
+		if blocker := a.blocker(); blocker != "" {
+			report.Blockers = append(report.Blockers, blocker)
 		}
 	}
 	return report
