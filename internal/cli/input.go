@@ -16,7 +16,7 @@ func readInput(cmd *cobra.Command, path string, limit int64) ([]byte, error) {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
-			return nil, err
+			return nil, exitError{err, exitUsage}
 		}
 		defer file.Close()
 		name, r = path, file

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -34,13 +35,14 @@ func newLedgerImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Post the rows of a CSV file",
 		Long: `Post the rows of a CSV file, or of standard input if FILE is -. It has the columns
-account, id and amount, and may have time and data. Commas, semicolons or tabs may
-separate them. A time starts with its year, and is in UTC unless it gives a zone.
+account, id and amount, and may have time, data and currency. Commas, semicolons or
+tabs may separate them. A time starts with its year, and is in UTC unless it gives a
+zone. No two rows of one account may have the same ID.
 
-Nothing is posted unless every row can be read and every account is open. Each
-account's rows are then posted in order. If the command stops, run it again: no row
-is posted twice. A row whose ID already belongs to another post, or that would
-overflow the balance, is named and left out, and the command then fails.`,
+Nothing is posted unless every row can be read, and every account is open and has its
+rows' currency. Each account's rows are then posted in order. If the command stops,
+run it again: no row is posted twice. A row whose ID already belongs to another post,
+or that would overflow the balance, is named and left out, and the command then fails.`,
 		Example: "  leasekeeper ledger import sales.csv",
 		Args:    arguments(1, 1),
 	}
@@ -52,7 +54,7 @@ overflow the balance, is named and left out, and the command then fails.`,
 		}
 		file, err := sheet.Read(text)
 		if err != nil {
-			return fmt.Errorf("%w\nNothing was posted", err)
+			return exitError{fmt.Errorf("%w\nNothing was posted", err), exitUsage}
 		}
 		if len(file.Ignored) > 0 {
 			cmd.PrintErrf("Ignoring the columns %.40q.\n", file.Ignored)
@@ -168,10 +170,22 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 			return err
 		case state.Closed:
 			mistakes[account] = fmt.Errorf("line %d: %w: %s", first.Line, namedError{ledger.ErrClosed, "closed"}, first.Merchant.Name())
+		default:
+			mistakes[account] = checkCurrency(r.accounts[account], state.Currency)
 		}
 		return nil
 	})
 	return cmp.Or(err, adviseOpening(firstMistakes(slices.DeleteFunc(mistakes, func(err error) bool { return err == nil }))))
+}
+
+// checkCurrency names an account's first row in another currency. An account from before currencies takes any one.
+func checkCurrency(rows []sheet.Row, currency string) error {
+	for _, row := range rows {
+		if currency = cmp.Or(currency, row.Currency); row.Currency != "" && !strings.EqualFold(row.Currency, currency) {
+			return namedError{fmt.Errorf("line %d: the row is in %.20q, and %s is in %.20q", row.Line, row.Currency, row.Merchant.Name(), currency), "currency"}
+		}
+	}
+	return nil
 }
 
 func (r *importRun) post(ctx context.Context, account int) error {

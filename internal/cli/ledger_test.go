@@ -134,7 +134,9 @@ func TestAnImportChecksEverythingFirstAndCanBeRepeated(t *testing.T) {
 	}
 	file := rows.String()
 	runSteps(t,
-		step{args: "ledger import -", stdin: file + "east/1;x;1,5\n", code: exitFailed, err: "line 2502: the amount"},
+		step{args: "ledger import -", stdin: file + "east/1;x;1,5\n", code: exitUsage, err: "line 2502: the amount"},
+		step{args: "ledger import no-such-file.csv", code: exitUsage, err: "no such file"},
+		step{args: "ledger import -", stdin: "account,id,amount,currency\neast/1,a,4,eur\neast/1,b,5,\neast/1,c,150000,JPY\n", code: exitFailed, err: `line 4: the row is in "JPY"`},
 		step{args: "ledger import -", stdin: file + "west/0;x;1\n", code: exitFailed, err: "line 2502: no such account: west/0"},
 		step{args: "ledger balance east/1", out: "0 EUR\n"},
 		step{args: "ledger open west/0 --currency USD", out: "west/0 is open, with a balance of 0 USD\n"},

@@ -25,22 +25,34 @@ func ParseAmount(text string) (int64, error) {
 	return amount, nil
 }
 
-var roundedNumber = regexp.MustCompile(`^\d([.,]\d+)?E\+\d+$`)
+// ruined matches what a spreadsheet or a database writes in place of a value: a rounded number, an error, or a word for nothing.
+const ruined = `-?\d(?:[.,]\d+[eE][+-]?|[eE][+-])\d+|#[\p{Lu}¡¿/_0]+[!?]|#N/[ABD]|#NV|##+|Err:\d+|\\N|(?i:null|nan)`
 
-// parseID refuses what a spreadsheet makes of a long number. Different IDs would become one, and later rows would pass for repeats.
+var ruinedID = regexp.MustCompile(`^(?:` + ruined + `)$`)
+
+// parseID refuses a cell that may not be the ID that its payment has elsewhere. The payment would
+// be posted twice, or pass for a repeat of another.
 func parseID(cell string) (string, error) {
-	if roundedNumber.MatchString(cell) {
-		return "", fmt.Errorf("the ID %.40q is a number that a spreadsheet has rounded: format the column as text, and fill it in again", cell)
+	switch {
+	case hasOuterSpace(cell) || strings.Contains(cell, "\r"):
+		return "", fmt.Errorf("the ID %.40q has a space at one end or a carriage return, which may not belong to it: remove that, or to keep it write the cell as \"%.140s\"",
+			cell, strings.ReplaceAll(textCell(cell), `"`, `""`))
+	case ruinedID.MatchString(cell):
+		return "", fmt.Errorf("the ID %.40q is what a spreadsheet or a database leaves of a value that it has rounded or lost: "+
+			"format the column as text and fill it in again, or put an apostrophe before an ID that is really so", cell)
 	}
 	return fromTextCell(cell), nil
 }
 
-// timeLayouts all start with the year, since 01/02/2027 has two meanings. Each also takes a fraction of a second.
-var timeLayouts = []string{
-	"2006-1-2 15:04:05Z07:00", "2006-1-2 15:04:05Z0700", "2006-1-2 15:04:05Z07", "2006-1-2 15:04:05", "2006-1-2 15:04", "2006-1-2",
-}
+// timeLayouts all start with the year, since 01/02/2027 has two meanings. Those with seconds also take a fraction.
+var timeLayouts = func() (layouts []string) {
+	for _, zone := range []string{"Z07:00", "", "Z0700", "Z07", " Z07:00", " Z0700", " Z07"} {
+		layouts = append(layouts, "2006-1-2 15:04:05"+zone, "2006-1-2 15:04"+zone)
+	}
+	return append(layouts, "2006-1-2")
+}()
 
-var timeSeparators = strings.NewReplacer("T", " ", "/", "-")
+var timeSeparators = strings.NewReplacer(" UTC", "Z", "T", " ", "/", "-")
 
 // parseTime takes a time with no zone to be in UTC, and an empty cell for no time.
 func parseTime(cell string) (time.Time, error) {
@@ -52,12 +64,27 @@ func parseTime(cell string) (time.Time, error) {
 			return t.UTC(), nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("the time %.40q is not a date that starts with its year: write 2027-01-31, or 2027-01-31T09:30:00Z", cell)
+	return time.Time{}, fmt.Errorf("the time %.40q is not a valid date with its year first, and any zone in digits: write 2027-01-31, or 2027-01-31T09:30:00+01:00", cell)
 }
 
-// needsQuote matches what a spreadsheet would run as a formula, or read as a number that loses digits.
-// It also matches such text after apostrophes, so that fromTextCell can tell those from the one that textCell adds.
-var needsQuote = regexp.MustCompile(`^'*(?:[\s\p{Z}]*[=+\-@＝＋－＠]|[\t\r\n]|(?:0\d+|\d{12,}|[\d.,]+[eE][+-]?\d+)$)`)
+const (
+	formula = `[\s\p{Z}]*[=+\-@＝＋－＠]|[\t\r\n]`
+	// valuePart is a piece of what a spreadsheet may read as a number, a sum of money, a date or a time.
+	valuePart = `(?:[^\pL'"]|\d[eET]|(?i:[ap]m|(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(?:r?uary|ch|il|e|y|ust|t|t?ember|ober)?))`
+	value     = valuePart + `*\d` + valuePart + `*|(?i:true|false)`
+)
+
+var (
+	notText     = regexp.MustCompile(`^(?:` + formula + `|(?:` + value + `|` + ruined + `)$)`)
+	shortNumber = regexp.MustCompile(`^(?:0|[1-9]\d{0,10})$`)
+)
+
+// needsQuote reports whether a spreadsheet would run the text as a formula, or read it as a value that it saves another way.
+// That also goes for such text after apostrophes, so that fromTextCell can tell those from the one that textCell adds.
+func needsQuote(text string) bool {
+	text = strings.TrimLeft(text, "'")
+	return notText.MatchString(text) && !shortNumber.MatchString(text)
+}
 
 // innerFormula matches a formula that would get a cell of its own in a spreadsheet which
 // splits lines at semicolons or tabs. Such a spreadsheet also ignores quotes that follow a comma.
@@ -67,11 +94,12 @@ var innerFormula = regexp.MustCompile(`[;\t\n][\s\p{Z}"]*[=+\-@＝＋－＠]`)
 // Where an apostrophe is not enough for that, or the text could command a terminal, it is quoted as in Go.
 func textCell(text string) string {
 	cell := text
-	if needsQuote.MatchString(text) {
+	if needsQuote(text) {
 		cell = "'" + text
 	}
 	_, looksEscaped := unescape(text)
-	if looksEscaped || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnsafe) || innerFormula.MatchString(text) || cell != strings.TrimSpace(cell) {
+	if looksEscaped || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnsafe) || innerFormula.MatchString(text) || hasOuterSpace(cell) ||
+		strings.ContainsFunc(separators, func(separator rune) bool { return holdsRow(cell, separator) }) {
 		return strings.ReplaceAll(strconv.Quote(text), ";", `\x3b`)
 	}
 	return cell
@@ -91,8 +119,8 @@ func fromTextCell(cell string) string {
 	if text, escaped := unescape(cell); escaped {
 		return text
 	}
-	if needsQuote.MatchString(cell) {
-		return strings.TrimPrefix(cell, "'")
+	if text, quoted := strings.CutPrefix(cell, "'"); quoted && needsQuote(text) {
+		return text
 	}
 	return cell
 }
