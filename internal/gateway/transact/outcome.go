@@ -117,7 +117,12 @@ func (r *run) refused() *api.Response {
 func (r *run) forgotten() *api.Response {
 	resp := failure(api.Code_CODE_ID_TOO_OLD,
 		"the request ID is too old to be remembered, or older than a recovery or restore: the transaction may have applied")
-	if r.poll.Untouched() || r.some(txn.Refused) && !r.some(txn.Committed) {
+	switch torn := r.torn(); {
+	case torn != nil:
+		resp.Error.Message = fmt.Sprintf("the transaction has committed, and a recovery or restore may have lost its part in key group %q: read the keys", torn.group)
+	case r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Committed }) < 0:
+		resp.Error.Message = "the transaction has applied, and its results are no longer known"
+	case r.poll.Untouched() || r.some(txn.Refused):
 		// This attempt has done nothing, so a caller that has made no other may take a new ID.
 		for _, p := range r.parts {
 			resp.Error.IdUnixMilli = max(resp.Error.IdUnixMilli, p.answer.Vote.Error.GetIdUnixMilli())

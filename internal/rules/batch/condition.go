@@ -19,7 +19,7 @@ func (e *Evaluator) decide(b *api.Batch, ahead bool) (*api.BatchResult, error) {
 		if err != nil {
 			return nil, err
 		}
-		if e.data.exhausted() {
+		if e.exhausted() {
 			return nil, errExamined
 		}
 		if !holds {
@@ -65,7 +65,7 @@ func (e *Evaluator) testSpan(cond *api.Condition) (bool, error) {
 	holds, unreadable := e.satisfies(cond.Key, Record{}, cond)
 	err := e.data.scan(keys.Span{Start: cond.Key, End: cond.End}, false, func(key []byte, r Record) bool {
 		holds, unreadable = e.satisfies(key, r, cond)
-		return holds && !e.data.exhausted()
+		return holds && !e.exhausted()
 	})
 	return holds, cmp.Or(err, unreadable)
 }

@@ -17,6 +17,8 @@ type Evaluator struct {
 	Rules Rules
 	// UnixMilli is the store's clock for the next batch, or 0 if the batch has none.
 	UnixMilli int64
+	// Stage is that of the next batch. Run sets it back to Plain.
+	Stage Stage
 
 	data    overlay
 	results results
@@ -28,6 +30,12 @@ type Evaluator struct {
 	deleted int
 	// at is the position in its branch of the operation that is running.
 	at int
+	// mayVary means that a voting part's result depends on the revision at which it commits,
+	// and headroom is how much more it may then take. results.size includes that.
+	mayVary  bool
+	headroom int
+	// resultDropped means that a committing part's result has not fitted.
+	resultDropped bool
 }
 
 // undone is an error that undoes the batch, where any other is the view's.
@@ -58,12 +66,16 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 	e.data.reset(view)
 	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
+	e.mayVary, e.headroom, e.resultDropped = false, 0, false
 
 	result, err := e.decide(b, false)
 	if err == nil {
 		err = e.run(b, result)
 	}
-	if err == nil {
+	if e.Stage = Plain; err == nil {
+		if e.resultDropped {
+			result.Results = nil
+		}
 		resp.Result = result
 		return nil
 	}
@@ -137,7 +149,7 @@ func (e *Evaluator) run(b *api.Batch, result *api.BatchResult) error {
 		if err != nil {
 			return err
 		}
-		if e.data.exhausted() && !e.lone {
+		if e.exhausted() && !e.lone {
 			return errExamined
 		}
 	}

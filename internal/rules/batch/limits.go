@@ -40,8 +40,8 @@ const (
 
 // Limits that depend on the data. A lone Scan or DeleteRange stops at them with
 // a resume key, and any Scan that does not count does at MaxResultBytes once it has
-// a key to return. Otherwise the batch is undone with CODE_INVALID. Logs of format 1
-// were decided under these, so a change to one must leave Format1 as it is.
+// a key to return. Otherwise the batch is undone with CODE_INVALID, unless it is Committing.
+// Logs of format 1 were decided under these, so a change to one must leave Format1 as it is.
 const (
 	// MaxResultBytes bounds the keys and values returned, with their framing. It
 	// leaves room for the rest of a response within gRPC's default of 4 MiB.

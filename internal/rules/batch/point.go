@@ -15,7 +15,15 @@ func (e *Evaluator) get(get *api.Get, earlier []*api.OpResult, out *api.OpResult
 	if get.WithClock && e.Rules != Format1 {
 		out.Number = e.clockOr(1, 0)
 	}
-	return e.results.report(out, found)
+	return e.report(out, found)
+}
+
+// report adds a key to the result, if it exists.
+func (e *Evaluator) report(out *api.OpResult, found *entry) error {
+	if found.now.Exists() && !e.results.add(out, found.key, found.now) {
+		return e.resultTooLarge()
+	}
+	return nil
 }
 
 func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult) error {
@@ -37,7 +45,7 @@ func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult
 		value = found.now.Value
 	}
 	if put.ReturnPrevious {
-		err = e.results.report(out, found)
+		err = e.report(out, found)
 	}
 	e.set(found, value)
 	return err
@@ -57,7 +65,7 @@ func (e *Evaluator) delete(del *api.Delete, out *api.OpResult) error {
 		return err
 	}
 	if del.ReturnPrevious {
-		err = e.results.report(out, found)
+		err = e.report(out, found)
 	}
 	out.Number = 1
 	e.data.write(found, Record{})

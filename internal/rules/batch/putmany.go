@@ -45,7 +45,7 @@ func (e *Evaluator) putMany(many *api.PutMany, out *api.OpResult) error {
 		if err != nil {
 			return err
 		}
-		if e.data.exhausted() {
+		if e.exhausted() {
 			return errExamined
 		}
 		e.set(found, p.Value)

@@ -85,14 +85,6 @@ func (r *results) add(out *api.OpResult, key []byte, rec Record) bool {
 	return true
 }
 
-// report adds a key if it exists, and undoes the batch if there is no room.
-func (r *results) report(out *api.OpResult, e *entry) error {
-	if e.now.Exists() && !r.add(out, e.key, e.now) {
-		return errResultSize
-	}
-	return nil
-}
-
 // resume copies a resume key. It may take the result past its budget, after which
 // add fails, so the excess is that of one operation.
 func (r *results) resume(key []byte) []byte {

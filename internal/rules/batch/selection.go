@@ -95,13 +95,17 @@ func (c *candidates) narrow() {
 func (e *Evaluator) selectFrom(scan *api.Scan, out *api.OpResult) error {
 	span, edge := e.clip(keys.Span{Start: scan.Start, End: scan.End}, scan.Reverse)
 	c, fits, held := candidates{scan: scan}, true, e.data.held
+	later := prospects{scan: scan, revision: e.revision}
 	err := e.data.scan(span, scan.Reverse, func(key []byte, r Record) bool {
 		if scan.Count {
 			out.Number++
 		}
+		if e.Stage == Voting {
+			later.offer(key, r)
+		}
 		fits = c.offer(key, r)
 		e.data.held = held + c.size
-		return fits && (e.lone || !e.data.exhausted())
+		return fits && (e.lone || !e.exhausted())
 	})
 	if e.data.held = held; err != nil {
 		return err
@@ -114,12 +118,16 @@ func (e *Evaluator) selectFrom(scan *api.Scan, out *api.OpResult) error {
 		}
 		size += len(kv.Key) + len(kv.Value)
 	}
-	e.results.size += size + len(c.kvs)*framingBytes
+	framed := size + len(c.kvs)*framingBytes
+	if e.results.size += framed; later.open {
+		more := later.largest() - framed
+		e.results.size, e.headroom, e.mayVary = e.results.size+more, e.headroom+more, true
+	}
 	switch {
-	case !e.lone && e.data.exhausted():
+	case !e.lone && e.exhausted():
 		return errExamined
 	case !e.lone && (!fits || e.results.size > MaxResultBytes):
-		return errResultSize
+		return e.resultTooLarge()
 	case !fits || size+len(c.kvs)*ListingBytes > MaxSelectedBytes:
 		return errSelectedSize
 	}

@@ -59,17 +59,17 @@ func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
 		if scan.Count {
 			out.Number++
 		}
-		return (!stopped || scan.Count) && (e.lone || !e.data.exhausted())
+		return (!stopped || scan.Count) && (e.lone || !e.exhausted())
 	})
 	switch {
 	case err != nil:
 		return err
 	case !stopped:
 		out.Resume = e.results.resume(edge)
-	case len(out.Kvs) == 0, scan.Count && !e.lone && !full:
+	case len(out.Kvs) == 0, (scan.Count || e.mayVary) && !e.lone && !full:
 		// A transaction of etcd's has no way to resume a read, so it must not write
-		// and then return part of one.
-		return errResultSize
+		// and then return part of one. Nor may a part's scan stop where its commit might go on.
+		return e.resultTooLarge()
 	case scan.Reverse:
 		out.Resume = e.results.resume(out.Kvs[len(out.Kvs)-1].Key)
 	}
@@ -91,19 +91,20 @@ func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
 	err := e.data.scan(span, false, func(key []byte, r Record) bool {
 		key = e.data.copy(key)
 		switch {
-		case e.deleted == MaxDeleteKeys:
+		case e.deleted == MaxDeleteKeys && e.Stage != Committing:
 			limit = errDeleteKeys
-		case e.data.exhausted():
+		case e.exhausted():
 			limit = errExamined
 		case del.ReturnPrevious && !e.results.addUnknown(out, key, r, known):
-			limit = errResultSize
-		default:
-			e.deleted++
-			doomed = append(doomed, victim{key, r.Size(key)})
-			return true
+			limit = e.resultTooLarge()
 		}
-		resume = key
-		return false
+		if limit != nil {
+			resume = key
+			return false
+		}
+		e.deleted++
+		doomed = append(doomed, victim{key, r.Size(key)})
+		return true
 	})
 	if err != nil {
 		return err

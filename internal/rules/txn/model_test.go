@@ -97,9 +97,9 @@ func (r *modelRange) evaluate(b *api.Batch) (*api.Response, *batch.Evaluator) {
 	return resp, e
 }
 
-func (r *modelRange) Try(b *api.Batch) (*api.Response, error) {
+func (r *modelRange) Try(b *api.Batch) (*api.Response, int, error) {
 	resp, _ := r.evaluate(b)
-	return resp, nil
+	return resp, 0, nil
 }
 
 func (r *modelRange) Run(b *api.Batch) (*api.Response, error) {

@@ -31,13 +31,13 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
 		return Decision{Rivals: rivals}, err
 	}
-	trial, err := s.data.Try(s.Part.Batch)
+	trial, headroom, err := s.data.Try(s.Part.Batch)
 	// One response carries every part's result.
 	share := batch.MaxResultBytes / len(s.Groups)
 	switch {
 	case err != nil:
 		return Decision{}, err
-	case trial.Result.SizeVT() > share:
+	case trial.Error == nil && trial.Result.SizeVT()+headroom > share:
 		return s.refuse(&api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf(
 			"each of %d parts may return %d bytes, and the one in key group %q would return more: ask for less", len(s.Groups), share, s.Group)}), nil
 	case trial.Error != nil:

@@ -15,8 +15,9 @@ type Data interface {
 	batch.View
 	// Recall returns what the group remembers under the transaction's ID.
 	Recall() (Memory, error)
-	// Try evaluates a batch and discards its writes. Run keeps them.
-	Try(*api.Batch) (*api.Response, error)
+	// Try evaluates a batch as batch.Voting, and discards its writes. headroom is how much its result may yet grow.
+	Try(*api.Batch) (_ *api.Response, headroom int, _ error)
+	// Run evaluates it as batch.Committing, and keeps its writes.
 	Run(*api.Batch) (*api.Response, error)
 }
 
@@ -188,11 +189,12 @@ func (s *stepper) commit(r *Record) (Decision, error) {
 	done := *r
 	done.Standing, done.Time, done.Part, done.footprint = Committed, clock.Timestamp(s.CommitTime), nil, nil
 	vote := s.vote(Committed, done.Time)
-	if succeeded(r.Part, resp) {
-		vote.Result, vote.Revision = resp.Result, resp.Revision
-	} else {
+	switch ops, _ := batch.Branches(r.Part); {
+	case !succeeded(r.Part, resp):
 		// The locks rule this out, unless a recovery has taken keys from under them.
 		vote.Error = &api.Error{Code: api.Code_CODE_KEYS_LOST, Message: fmt.Sprintf("key group %q has lost keys that its part relied on", r.Group)}
+	case len(resp.Result.Results) == len(ops):
+		vote.Result, vote.Revision = resp.Result, resp.Revision
 	}
 	return Decision{Vote: vote, Remember: true, Save: &done}, nil
 }

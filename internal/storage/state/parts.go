@@ -162,8 +162,8 @@ func (d *stepData) Recall() (txn.Memory, error) {
 
 // Try also undoes a batch whose writes would not fit in a log entry. Run leaves that check out,
 // since the few bytes that a later revision may add must not fail a part that has voted.
-func (d *stepData) Try(b *api.Batch) (*api.Response, error) {
-	resp, err := d.evaluate(b)
+func (d *stepData) Try(b *api.Batch) (_ *api.Response, headroom int, _ error) {
+	resp, err := d.evaluate(b, batch.Voting)
 	size := 0
 	for key, record := range d.reader.evaluator.Writes() {
 		size += len(key) + len(record.Value) + writeFraming
@@ -171,22 +171,23 @@ func (d *stepData) Try(b *api.Batch) (*api.Response, error) {
 	if size > MaxWrittenBytes {
 		resp.Result, resp.Error = nil, tooMuchWritten()
 	}
-	d.triedBytes = resp.SizeVT()
-	return resp, err
+	headroom = d.reader.evaluator.Headroom()
+	d.triedBytes = resp.SizeVT() + headroom
+	return resp, headroom, err
 }
 
 // writeFraming is the most that the effect of a write adds to its key and value.
 const writeFraming = 48
 
-func (d *stepData) evaluate(b *api.Batch) (*api.Response, error) {
+func (d *stepData) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, error) {
 	e, r, resp := d.evaluator, d.reader, &api.Response{Revision: d.evaluator.revision}
 	defer r.evaluator.Keep()
-	r.evaluator.UnixMilli = d.now.UnixMilli()
+	r.evaluator.UnixMilli, r.evaluator.Stage = d.now.UnixMilli(), stage
 	return resp, r.evaluator.Run(batch.Whole(b), batch.Guard(d.pendingView, e.lost), e.desc.Span, e.revision+1, resp)
 }
 
 func (d *stepData) Run(b *api.Batch) (*api.Response, error) {
-	resp, err := d.evaluate(b)
+	resp, err := d.evaluate(b, batch.Committing)
 	r, command := d.reader, &d.out.Command
 	for key, record := range r.evaluator.Writes() {
 		r.addWrite(d.evaluator.desc.Space, key, record)
