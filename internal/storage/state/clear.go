@@ -28,38 +28,45 @@ func (w *Writer) SaveTombstone(id ranges.ID, through ranges.ReplicaID) {
 	w.set(spareTombstoneKey(id), wire.Append(nil, through))
 }
 
-// Clear deletes the keys and request IDs of span, even if they are damaged.
+// Clear deletes the keys, parts and request IDs of span, even if they are damaged. Request IDs
+// that damage hides are left until they are forgotten, or a snapshot of the span is installed.
 func (w *Writer) Clear(space api.Space, span keys.Span) {
-	// Request IDs that damage hides from this search are left until their bucket is forgotten.
-	w.clear(dataExtent(extent{}, space, span), func() ([]extent, error) { return w.view.extents(space, span, 0) })
-}
-
-// clear deletes the extents that find returns, of which only data has users' keys.
-func (w *Writer) clear(data extent, find func() ([]extent, error)) {
 	if w.fail(w.look()) {
 		return
 	}
-	w.suspendRowCache(data)
-	extents, err := find()
+	extents, err := w.view.extents(space, span, 0)
 	if !IsDamage(err) {
 		w.fail(err)
 	}
+	w.closeDamagedCursor()
+	w.clear(extents...)
+}
+
+// clear deletes extents, of which only the last has users' keys.
+func (w *Writer) clear(extents ...extent) {
+	if w.fail(w.look()) {
+		return
+	}
+	w.suspendRowCache(extents[len(extents)-1])
 	for _, x := range extents {
-		if b, isID := bucketOfKey(x.lo); isID {
+		b, isID := bucketOfKey(x.lo)
+		if deleted := w.clearExtent(x); isID && deleted > 0 {
 			// The search for buckets stops at this key. Without it, each would step over
 			// all that earlier ones have deleted from the bucket's start.
 			w.fail(w.batch.Set(b.appendPrefix(nil), nil, nil))
 		}
-		w.clearExtent(x)
 	}
-	// The cursor would report any damage that it met again, when Commit closed it.
+	w.closeDamagedCursor()
+}
+
+// closeDamagedCursor keeps Commit from failing for damage that has been dealt with.
+func (w *Writer) closeDamagedCursor() {
 	if err := w.view.close(); !IsDamage(err) {
 		w.fail(err)
 	}
 }
 
-func (w *Writer) clearExtent(x extent) {
-	deleted := 0
+func (w *Writer) clearExtent(x extent) (deleted int) {
 	err := w.view.walk(x, false, func(key, _ []byte) (bool, error) {
 		if deleted++; deleted > maxPointDeletes {
 			return false, w.batch.DeleteRange(key, x.hi, nil)
@@ -71,4 +78,5 @@ func (w *Writer) clearExtent(x extent) {
 		err = w.batch.DeleteRange(x.lo, x.hi, nil)
 	}
 	w.fail(err)
+	return deleted
 }

@@ -39,6 +39,8 @@ type Evaluator struct {
 	engine *Engine
 	desc   *ranges.Descriptor
 	mark   clock.Wall
+	// parts is the range's State.Parts before the first evaluation.
+	parts int
 	// revision, time, importing and lost are the range's once every evaluated write has applied.
 	revision  int64
 	time      clock.Timestamp
@@ -63,7 +65,7 @@ type Evaluation struct {
 // NewEvaluator starts from st. The store must have every write up to st, but for those
 // that are then given to Inherit, and there must be no later one in the range's log.
 func (e *Engine) NewEvaluator(st *replica.State) *Evaluator {
-	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, revision: st.Revision, time: st.Time, importing: st.Importing, lost: st.Lost}
+	return &Evaluator{engine: e, desc: st.Desc, mark: st.Mark, parts: st.Parts, revision: st.Revision, time: st.Time, importing: st.Importing, lost: st.Lost}
 }
 
 // Inherit takes the effects of the last writes before the first evaluation, which the store may

@@ -113,9 +113,14 @@ func (c *cursor) eachBucket(from bucket, visit func(bucket)) error {
 }
 
 // extents returns, in order, where span may have anything stored: its part of each
-// bucket in use from the given one on, and last its keys.
+// bucket in use from the given one on, its parts of transactions, and last its keys.
+// After an error only buckets of request IDs are missing.
 func (c *cursor) extents(space api.Space, span keys.Span, from bucket) ([]extent, error) {
 	var found []extent
-	err := c.eachBucket(from, func(b bucket) { found = append(found, b.extent(space, span)) })
-	return append(found, dataExtent(extent{}, space, span)), err
+	err := c.eachBucket(from, func(b bucket) {
+		if b < partsBucket {
+			found = append(found, b.extent(space, span))
+		}
+	})
+	return append(found, partsBucket.extent(space, span), dataExtent(extent{}, space, span)), err
 }

@@ -13,7 +13,7 @@ import (
 var ErrNotInstalled = errors.New("the snapshot was not installed")
 
 // Install atomically replaces whatever is stored in the snapshot's span with its keys,
-// request IDs, state and births. That is durable on return, and never durable ahead of an earlier
+// request IDs, parts, state and births. That is durable on return, and never durable ahead of an earlier
 // commit that concerns the range or its keys. It touches no key outside the span, even if the range used to have more.
 //
 // Other ranges may commit meanwhile. Nothing else may change the span.
@@ -42,13 +42,22 @@ func (in *Incoming) Install() error {
 func (in *Incoming) installBatch() error {
 	e, w := in.engine, in.engine.NewWriter()
 	defer w.batch.Close()
-	w.Clear(in.State.Desc.Space, in.State.Desc.Span)
+	var old []extent
+	err := withCursor(e.db, func(c *cursor) (err error) {
+		old, err = c.extents(in.State.Desc.Space, in.State.Desc.Span, 0)
+		return err
+	})
+	if err != nil {
+		// The engine takes a bad block out by itself, so a later snapshot gets past it.
+		return fmt.Errorf("%w: %w", ErrNotInstalled, err)
+	}
+	w.clear(old...)
 	w.fail(eachRecord(in.small, func(key, value []byte) error { return w.batch.Set(key, value, nil) }))
 	w.SaveDescriptor(in.State.Desc)
 	w.SaveProgress(&in.State)
 	w.SaveAncestry(in.State.Desc.ID, in.Births, in.Lineage)
 	e.installing.RLock()
-	err := w.Commit()
+	err = w.Commit()
 	e.installing.RUnlock()
 	if err != nil {
 		return err

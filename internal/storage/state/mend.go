@@ -33,8 +33,7 @@ func (s *Snapshot) FirstKeys() (kvs []*api.KeyValue, end []byte, _ error) {
 
 // Replace makes kvs the only keys of span, even if it is damaged. It leaves the request IDs.
 func (w *Writer) Replace(space api.Space, span keys.Span, kvs []*api.KeyValue) {
-	data := dataExtent(extent{}, space, span)
-	w.clear(data, func() ([]extent, error) { return []extent{data}, nil })
+	w.clear(dataExtent(extent{}, space, span))
 	for _, kv := range kvs {
 		w.key = dataKey(w.key[:0], space, kv.Key)
 		w.set(w.key, appendRecord(nil, kv.Key, importedRecord(kv)))

@@ -67,6 +67,10 @@ func (e *Evaluator) Parts() (records []*txn.Record, failure error) {
 			take(record)
 		}
 	}
+	if failure == nil && len(records) > e.parts {
+		// Some were resolved long ago, and would commit again.
+		failure = fmt.Errorf("%w: it stores %d parts, and its log has left at most %d", ErrCorrupt, len(records), e.parts)
+	}
 	if err = cmp.Or(err, failure, e.engine.intactRange(e.desc, new(extent))); err != nil {
 		return nil, fmt.Errorf("reading the transactions of range %d: %w", e.desc.ID, err)
 	}

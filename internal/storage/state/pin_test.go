@@ -65,7 +65,7 @@ func TestSearchForBucketsSkipsWhatDestroyedRangesLeft(t *testing.T) {
 	}
 	must(t, withCursor(n.db, func(c *cursor) error {
 		extents, err := c.extents(0, all[99].Desc.Span, 0)
-		if seen := c.it.Stats().InternalStats.PointCount; len(extents) != 2 || seen > 10 {
+		if seen := c.it.Stats().InternalStats.PointCount; len(extents) != 3 || seen > 10 {
 			t.Errorf("it found %d extents by looking at %d keys", len(extents), seen)
 		}
 		return err

@@ -57,7 +57,7 @@ func (m *Summer) Step(limit int) (done bool, err error) {
 			return true, err
 		})
 	})
-	if err == nil && done && m.snap.State.Parts > 0 {
+	if err == nil && done {
 		err = withCursor(m.snap.view, func(c *cursor) error {
 			return c.eachPart(m.snap.State.Desc, func(_, record []byte) { m.hash.Write(wire.AppendBytes(nil, record)) })
 		})

@@ -54,8 +54,12 @@ func newHolder(t *testing.T) *holder {
 
 // acquire starts a new lease, which inherits the entries that have not applied.
 func (h *holder) acquire(mayHaveRecords bool) {
+	st := replica.State{Desc: &ranges.Descriptor{ID: 1}}
+	if h.locks != nil {
+		st.Parts = h.locks.table.Len()
+	}
 	h.locks.Close()
-	h.locks, h.evaluator = h.set.NewLocks(mayHaveRecords, now), h.engine.NewEvaluator(&replica.State{Desc: &ranges.Descriptor{ID: 1}})
+	h.locks, h.evaluator = h.set.NewLocks(mayHaveRecords, now), h.engine.NewEvaluator(&st)
 	for _, out := range h.logged {
 		h.evaluator.Inherit([]state.Effects{out.Command.Data})
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"log/slog"
+	"math"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -150,7 +151,7 @@ func (r *routed) finish(resp *api.Response) {
 
 // parts returns the records of transactions that p's engine has for a range.
 func (p *process) parts(desc *ranges.Descriptor) []*txn.Record {
-	records, err := p.engine.NewEvaluator(&replica.State{Desc: desc}).Parts()
+	records, err := p.engine.NewEvaluator(&replica.State{Desc: desc, Parts: math.MaxInt}).Parts()
 	must(err)
 	return records
 }
