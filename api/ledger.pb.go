@@ -904,7 +904,9 @@ type LedgerEntry struct {
 	// In a statement: the day of its commit, in UTC.
 	Date string `protobuf:"bytes,8,opt,name=date,proto3" json:"date,omitempty"`
 	// The same in every leg of one transfer, and empty in a plain post.
-	Transfer      string `protobuf:"bytes,9,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Transfer string `protobuf:"bytes,9,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// That transfer captured a hold. Captures that release 0.3 posted lack this.
+	Capture       bool `protobuf:"varint,10,opt,name=capture,proto3" json:"capture,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1002,13 @@ func (x *LedgerEntry) GetTransfer() string {
 		return x.Transfer
 	}
 	return ""
+}
+
+func (x *LedgerEntry) GetCapture() bool {
+	if x != nil {
+		return x.Capture
+	}
+	return false
 }
 
 type LedgerTransferRequest struct {
@@ -2260,7 +2269,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
 	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x19\n" +
 	"\blast_seq\x18\x04 \x01(\x03R\alastSeq\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"\xef\x01\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\x89\x02\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -2271,7 +2280,9 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"unix_milli\x18\x06 \x01(\x03H\x00R\tunixMilli\x88\x01\x01\x12\x15\n" +
 	"\x06raw_id\x18\a \x01(\fR\x05rawId\x12\x12\n" +
 	"\x04date\x18\b \x01(\tR\x04date\x12\x1a\n" +
-	"\btransfer\x18\t \x01(\tR\btransferB\r\n" +
+	"\btransfer\x18\t \x01(\tR\btransfer\x12\x18\n" +
+	"\acapture\x18\n" +
+	" \x01(\bR\acaptureB\r\n" +
 	"\v_unix_milli\"d\n" +
 	"\x15LedgerTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +

@@ -53,7 +53,7 @@ const (
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
-//	no-account        NOT_FOUND             the account has never been opened
+//	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
@@ -67,6 +67,9 @@ const (
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
 //	disk-full         RESOURCE_EXHAUSTED    repeat after a pause
+//
+// A final error is the answer of every copy of the call. Any other speaks only for its
+// own copy: one whose outcome is unknown may still apply, so keep the same ID.
 //
 // An error without a name comes from gRPC, or from a node that is not serving. The
 // post may have happened, so repeat it with the same ID and content.
@@ -313,7 +316,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
-//	no-account        NOT_FOUND             the account has never been opened
+//	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
@@ -327,6 +330,9 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
 //	disk-full         RESOURCE_EXHAUSTED    repeat after a pause
+//
+// A final error is the answer of every copy of the call. Any other speaks only for its
+// own copy: one whose outcome is unknown may still apply, so keep the same ID.
 //
 // An error without a name comes from gRPC, or from a node that is not serving. The
 // post may have happened, so repeat it with the same ID and content.

@@ -12,7 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// The errors that an account's state causes. A call that gets one has changed nothing.
+// The errors that an account's state causes. A call that gets one has changed nothing. Only ErrClosed is final:
+// after the others, a copy of the call whose outcome is unknown may still apply.
 var (
 	// ErrNoAccount means that the account has never been opened or posted to.
 	ErrNoAccount = errors.New("no such account")

@@ -28,10 +28,14 @@ func (in *history) saw(result client.Result) error {
 		in.began, in.era = new(checkpointOf(result)), eraOf(result)
 	}
 	if !in.began.covers(result) {
-		return fmt.Errorf("%w: %w, so repeat the call for %v", client.ErrUnavailable, errRecovered, in.m)
+		return in.m.recoveredMeanwhile()
 	}
 	in.revision = max(in.revision, result.Revision)
 	return nil
+}
+
+func (m Merchant) recoveredMeanwhile() error {
+	return fmt.Errorf("%w: %w, so repeat the call for %v", client.ErrUnavailable, errRecovered, m)
 }
 
 // begin is the first read of a call that writes. It learns a revision, so that every write can

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +18,7 @@ const (
 )
 
 var (
-	// ErrNoHold means that the account has never had a hold with the ID.
+	// ErrNoHold means that the account has had no hold with the ID so far. That is not final.
 	ErrNoHold = errors.New("no hold has this ID")
 	// ErrHoldEnded means that the hold has already been captured, been voided or expired. That is final.
 	ErrHoldEnded = errors.New("the hold has ended")
@@ -70,9 +69,6 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 		return HoldReceipt{}, fmt.Errorf("%w: a hold lasts from 1 ms to %d days, not %v", ErrInvalid, MaxHoldTime/oneDay, h.For)
 	}
 	a, err := m.newAttempt(Posting{ID: h.ID, Amount: -h.Amount, Floor: h.Floor}, l.now())
-	if err == nil && !l.holding.get(m) {
-		err = l.allowHolds(ctx, m)
-	}
 	if err != nil {
 		return HoldReceipt{}, err
 	}
@@ -98,13 +94,15 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 		return HoldReceipt{}, err
 	case record.content == holdDigest(h.Amount, holdDeclined):
 		return HoldReceipt{}, record.refusal.err()
+	case record.content == holdDigest(0, HoldCaptured):
+		return HoldReceipt{State: HoldCaptured, Repeat: true}, nil // A recovery lost the hold, and its capture was repeated first.
 	case record.content != holdDigest(h.Amount, HoldOpen):
 		return HoldReceipt{}, fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
 	}
 	switch stored, state, err := l.findHold(ctx, m, h.ID); {
 	case errors.Is(err, ErrNoHold):
-		// A recovery has lost the hold, but not the archive's record of its ID. It reserves nothing any more.
-		return HoldReceipt{State: HoldExpired, Repeat: true}, nil
+		// Release 0.3 brought such records back from the archive.
+		return HoldReceipt{}, m.damaged("a recovery has lost hold %q, but not the record of its ID: place it under a new ID", h.ID)
 	case err != nil:
 		return HoldReceipt{}, err
 	case state != HoldOpen:
@@ -116,6 +114,7 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 
 // Capture is Transfer, paid for by one of m's holds. m's leg takes at most the held amount, and the same transaction
 // frees the rest. If the hold has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
+// That leaves t.ID free, so Transfer can still make the payment, as it must if a recovery has lost the capture.
 func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
 	if err := m.checkID(holdID); err != nil {
 		return nil, err
@@ -130,25 +129,6 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 	}
 	s.legs[payer].capturing = &storedHold{id: holdID}
 	return s.run(ctx, true)
-}
-
-// checkHold judges the hold that a leg which has just been read is to capture.
-func (l *Ledger) checkHold(ctx context.Context, g *leg) error {
-	switch held := g.capturing; {
-	case held.amount == 0:
-		state, err := l.endOfHold(ctx, g.m, held.id)
-		if err != nil {
-			return err
-		}
-		// Since the read, the hold may have been placed, and then ended by a copy of this very capture.
-		if _, err := l.history(g.m).recordOfID(ctx, g.ID); !errors.Is(err, ErrNotFound) {
-			return cmp.Or(err, fmt.Errorf("%w: a copy of the capture came between its requests, so repeat it", client.ErrUnavailable))
-		}
-		return g.m.holdEnded(held.id, state)
-	case g.Amount < -held.amount:
-		return fmt.Errorf("%w: the leg of %s is %d, and its hold %q has only %d", ErrInvalid, g.m.Name(), g.Amount, held.id, held.amount)
-	}
-	return nil
 }
 
 // Void frees all that one of m's holds has reserved. A repeat changes nothing. If the

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -22,18 +21,14 @@ const (
 	holdAmountField, holdExpiresField, holdFields = 0, 1, 2
 )
 
-// A hold's first answer and its end must be remembered for good. Each is stored like a refused post, which also
-// uses up an ID and makes no entry. So archiving and the checks after a recovery cover them, in release 0.2 too.
-func holdAnswerID(id string) string { return holdRecords + "?" + id }
-func holdEndID(id string) string    { return holdRecords + "." + id }
-
-// holdRecords starts those IDs, and may start no post's.
-const holdRecords = "\x00hold"
+// A hold's first answer and its end are notes.
+func holdAnswerID(id string) string { return notePrefix + "?" + id }
+func holdEndID(id string) string    { return notePrefix + "." + id }
 
 // holdDeclined is the first answer of a hold that was never open.
 const holdDeclined HoldState = "declined"
 
-// holdDigest is the content of one of a hold's records. That of its end has no amount.
+// holdDigest is the content of a hold's first answer.
 func holdDigest(amount int64, state HoldState) digest { return digestOf(amount, []byte(state)) }
 
 // storedHold is a hold as its keys have it. Its amount is 0 unless it is open.
@@ -82,12 +77,7 @@ func (k keys) stillOpen(h storedHold) client.Condition {
 
 // release returns the adds and puts that end a hold. The caller gives the amount back to availableField.
 func (k keys) release(h storedHold, end HoldState) []client.Op {
-	return []client.Op{
-		k.funds(heldField).Add(-h.amount),
-		k.funds(openHoldsField).Add(-1),
-		client.Put(k.id(liveIDs, holdEndID(h.id)), declined.record(holdDigest(0, end))),
-		client.Add(k.of(refusedKey), 1),
-	}
+	return append([]client.Op{k.funds(heldField).Add(-h.amount), k.funds(openHoldsField).Add(-1)}, k.note(holdEndID(h.id), string(end))...)
 }
 
 func (k keys) deleteHold(h storedHold) []client.Op {
@@ -119,18 +109,11 @@ func (l *Ledger) findHold(ctx context.Context, m Merchant, id string) (storedHol
 
 // endOfHold returns the state of a hold that has been found not to be open, or ErrNoHold.
 func (l *Ledger) endOfHold(ctx context.Context, m Merchant, id string) (HoldState, error) {
-	record, err := l.history(m).recordOfID(ctx, holdEndID(id))
-	if errors.Is(err, ErrNotFound) {
-		return "", fmt.Errorf("%w: %q in %s", ErrNoHold, id, m.Name())
-	} else if err != nil {
-		return "", err
+	state, err := readNote(ctx, l, m, holdEndID(id), HoldCaptured, HoldVoided, HoldExpired)
+	if err == nil && state == "" {
+		err = fmt.Errorf("%w: %q in %s", ErrNoHold, id, m.Name())
 	}
-	for _, state := range []HoldState{HoldCaptured, HoldVoided, HoldExpired} {
-		if record.content == holdDigest(0, state) {
-			return state, nil
-		}
-	}
-	return "", m.damaged("the end of hold %q cannot be read", id)
+	return state, err
 }
 
 // checkedHolds is the most open holds that Reconcile adds up, since it must read them at one instant.

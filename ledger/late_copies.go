@@ -77,7 +77,7 @@ func (l *Ledger) confirmed(ctx context.Context, w *witness, m Merchant, id strin
 	witnessed := New(w)
 	key := m.keys().id(liveIDs, id)
 	for range postAttempts {
-		h, live, err := witnessed.readHead(ctx, m, client.Get(key))
+		h, live, err := witnessed.readHead(ctx, m, client.Get(key), client.Get(m.keys().of(listedKey)))
 		switch {
 		case err != nil:
 			return nil, err
@@ -95,6 +95,10 @@ func (l *Ledger) confirmed(ctx context.Context, w *witness, m Merchant, id strin
 		}
 		if record, err := witnessed.borneOut(ctx, m, h, id, kv); record.refusal == "" {
 			return kv, err
+		}
+		if isNote(id) {
+			// A note of a lost history would tell of a hold that reserves nothing, or a capture that paid nobody.
+			return kv, l.findListed(ctx, m, lastList(live[1]), id)
 		}
 		// A refusal has no entry to bear it out, and a post that looked before it was copied may be
 		// on its way. So the group decides, as for any first answer.

@@ -143,12 +143,17 @@ func timingOf(value []byte) timing {
 // templateRoom is the most that entryTemplate puts before the ID of a valid posting.
 const templateRoom = len(entryTag + "  0253402300799999 -9223372036854775808 128 ")
 
-func entryTemplate(p Posting, whose timing) []byte {
+// captureMark starts the IDLENGTH of each leg of a capture. Earlier releases read the same number.
+const captureMark = "0"
+
+func entryTemplate(p Posting, whose timing, ofCapture bool) []byte {
 	b := append(make([]byte, 0, templateRoom+len(p.ID)+len(p.Data)), entryTag+"  "...)
 	b = appendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
-	for _, n := range [...]int64{p.Amount, int64(len(p.ID))} {
-		b = strconv.AppendInt(append(b, ' '), n, 10)
+	b = append(strconv.AppendInt(append(b, ' '), p.Amount, 10), ' ')
+	if ofCapture {
+		b = append(b, captureMark...)
 	}
+	b = strconv.AppendInt(b, int64(len(p.ID)), 10)
 	return append(append(append(b, ' '), p.ID...), p.Data...)
 }
 
@@ -160,7 +165,7 @@ func (p Posting) checkSize() error {
 	if templateRoom+len(p.ID)+spliced+len(p.Data) <= maxValue {
 		return nil
 	}
-	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster)) + spliced + len(p.Data); size > maxValue {
+	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster, false)) + spliced + len(p.Data); size > maxValue {
 		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
 	}
 	return nil
@@ -183,7 +188,9 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	if timed {
 		rest, _ = cutNumbers(rest, &e.Balance, &e.latest) // A failure leaves nothing, and so fails the next.
 		e.timing = timingOf(rest)
-		rest, ok = cutNumbers(rest, &unixMilli, &e.Amount, &idLength)
+		rest, _ = cutNumbers(rest, &unixMilli, &e.Amount)
+		e.Capture = e.timing == timeOfLeg && bytes.HasPrefix(rest, []byte(captureMark))
+		rest, ok = cutNumbers(rest, &idLength)
 		e.Time = time.UnixMilli(unixMilli).UTC()
 	} else {
 		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)

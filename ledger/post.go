@@ -25,6 +25,8 @@ const (
 	addSeq      = 0
 	addBalance  = 1
 	raiseLatest = 2
+	// entryOps is how many operations writeEntry returns.
+	entryOps = 5
 )
 
 // postAttempts allows for an upgrade, and for far more rounds of Archive than can
@@ -47,15 +49,11 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 	if err != nil {
 		return Receipt{}, err
 	}
-	return l.post(ctx, m, a)
-}
-
-func (l *Ledger) post(ctx context.Context, m Merchant, a attempt) (Receipt, error) {
 	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
 	case err != nil:
 		return Receipt{}, err
 	case record != nil:
-		return m.repeat(a.ID, a.content, record)
+		return l.repeat(ctx, m, &a, record)
 	default:
 		return a.answer(verdict)
 	}
@@ -98,6 +96,12 @@ func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (recor
 
 // prepare fits a to what is known of its account. It returns the archive's record of the ID, or nil.
 func (l *Ledger) prepare(ctx context.Context, m Merchant, a *attempt) (*client.KeyValue, error) {
+	// Any attempt may find that a recovery has taken the account back to before its first hold.
+	if a.hold != nil && !l.holding.get(m) {
+		if err := l.allowHolds(ctx, m); err != nil {
+			return nil, err
+		}
+	}
 	a.holding = a.hold != nil || l.holding.get(m)
 	// A hold that has expired must not cause a decline, or count towards the limit.
 	if a.hold != nil || a.holding && a.Floor != nil {
@@ -188,6 +192,8 @@ type attempt struct {
 	// timing says whether Time is the poster's, or stands in for the store's clock as now does.
 	timing timing
 	now    time.Time
+	// ofCapture means that the entry is one of a capture's legs.
+	ofCapture bool
 	// copied is a round of Archive that had been copied before this attempt looked in
 	// the archive, or 0 if it did not look.
 	copied int64
@@ -314,7 +320,7 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 
 // writeEntry returns the operations that make the entry and its receipt. They must start their branch.
 func (a *attempt) writeEntry(id string, head headAt, balance ...client.Bound) []client.Op {
-	entries, value := a.of(liveEntries), entryTemplate(a.Posting, a.timing)
+	entries, value := a.of(liveEntries), entryTemplate(a.Posting, a.timing, a.ofCapture)
 	numbers := []client.Splice{
 		client.InKey(addSeq, len(entries), seqDigits),
 		client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0),
@@ -356,20 +362,4 @@ func (a *attempt) answer(verdict *client.OpResult) (Receipt, error) {
 		return Receipt{}, declined.err()
 	}
 	return Receipt{Seq: verdict.Batch.Results[addSeq].Number, Balance: verdict.Batch.Results[addBalance].Number}, nil
-}
-
-// repeat answers a post whose ID has a record already.
-func (m Merchant) repeat(id string, content digest, kv *client.KeyValue) (Receipt, error) {
-	switch record, err := m.parseIDRecord(id, kv.Value); {
-	case err != nil:
-		return Receipt{}, err
-	case record.isVoid():
-		return Receipt{}, m.damaged("the record of ID %q is void, and no check has passed", id)
-	case record.content != content:
-		return Receipt{}, ErrConflict
-	case record.refusal != "":
-		return Receipt{}, record.refusal.err()
-	default:
-		return Receipt{Seq: record.seq, Balance: record.balance, Repeat: true}, nil
-	}
 }

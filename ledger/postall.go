@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,10 +14,8 @@ import (
 )
 
 const (
-	// A post takes up to 10 of a batch's 1,024 operations.
-	postsPerBatch = 100
-	// In a holding account it takes one more.
-	holdingPostsPerBatch = 90
+	// A usual post takes up to 10 of a batch's 1,024 operations.
+	postsPerBatch, opsPerPost = 100, 10
 	// keysPerPost bounds the keys that its operations and conditions name.
 	keysPerPost = 12
 	// bytesPerBatch keeps a batch from holding up the range's other writes. A larger
@@ -111,7 +110,7 @@ type importer struct {
 
 // settle records a final answer, and returns any other error.
 func (p *openPost) settle(r Receipt, err error) error {
-	if err != nil && !errors.Is(err, ErrDeclined) && !errors.Is(err, ErrConflict) {
+	if !isAnswer(err) {
 		return err
 	}
 	*p.into, p.answered = Answer{r, err}, true
@@ -179,7 +178,7 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 		case s.err != nil:
 			err = s.err
 		case s.result.Succeeded:
-			err = l.settleBatch(m, s.posts, s.result.Ops)
+			err = l.settleBatch(ctx, m, s.posts, s.result.Ops)
 		case checked > 0 && s.result.FailedCondition == manyIfStillChecked:
 			l.checked.set(m, 0)
 		default:
@@ -203,7 +202,7 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 			} else if err != nil {
 				return err
 			}
-			return p.settle(m.repeat(p.ID, p.content, kv))
+			return p.settle(l.repeat(ctx, m, &p.attempt, kv))
 		})
 	}
 	return looks.Wait()
@@ -252,15 +251,25 @@ func (in *importer) settleRepeats(ctx context.Context, posts []*openPost) error 
 
 // firstBatch returns as many of posts as one batch takes, and at least one.
 func firstBatch(posts []*openPost) []*openPost {
-	n, size := 1, posts[0].sentSize()
-	most := postsPerBatch
-	if posts[0].holding {
-		most = holdingPostsPerBatch
+	size, ops := int64(0), 0
+	for n, p := range posts {
+		if size, ops = size+p.sentSize(), ops+p.ops(); n > 0 && (size > bytesPerBatch || ops > postsPerBatch*opsPerPost) {
+			return posts[:n]
+		}
 	}
-	for ; n < min(len(posts), most) && size+posts[n].sentSize() <= bytesPerBatch; n++ {
-		size += posts[n].sentSize()
+	return posts
+}
+
+// ops is the most operations that p adds to a batch.
+func (p *openPost) ops() int {
+	n := opsPerPost
+	if p.holding {
+		n++
 	}
-	return posts[:n]
+	if startsWithName(p.Data) {
+		n += 2 // Its decline has a note.
+	}
+	return n
 }
 
 // sentSize is roughly what p adds to a batch, in which every key repeats the region.
@@ -296,24 +305,21 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 }
 
 // settleBatch reads the results of a manyBatch that succeeded.
-func (l *Ledger) settleBatch(m Merchant, posts []*openPost, results []*client.OpResult) error {
+func (l *Ledger) settleBatch(ctx context.Context, m Merchant, posts []*openPost, results []*client.OpResult) error {
 	var size int64
+	var repeats errgroup.Group
 	each := results[manyPosts].Batch
 	for i, p := range posts {
 		size += p.size()
 		if !each.Succeeded {
 			continue // The revision was old, and the next wave has a new one.
 		}
-		var err error
 		if one := each.Results[i].Batch; one.Succeeded {
-			err = p.settle(p.answer(one.Results[0]))
+			_ = p.settle(p.answer(one.Results[0])) // A verdict is always an answer.
 		} else {
-			err = p.settle(m.repeat(p.ID, p.content, one.Results[0].Kvs[0]))
-		}
-		if err != nil {
-			return err
+			repeats.Go(func() error { return p.settle(l.repeat(ctx, m, &p.attempt, one.Results[0].Kvs[0])) })
 		}
 	}
 	l.noteWritten(m, results[thenWritten].Number, size)
-	return l.learn(m, results[manyHead])
+	return cmp.Or(l.learn(m, results[manyHead]), repeats.Wait())
 }

@@ -186,6 +186,10 @@ func (l *Ledger) voidLostRecords(ctx context.Context, m Merchant) error {
 	if err != nil {
 		return err
 	}
+	notes, err := l.listedNotes(ctx, m)
+	if err != nil && !isDamage(err) { // A broken chain is left for checkLists to report.
+		return err
+	}
 	k := m.keys()
 	writes, writing := errgroup.WithContext(ctx)
 	writes.SetLimit(purgeWrites)
@@ -195,7 +199,12 @@ func (l *Ledger) voidLostRecords(ctx context.Context, m Merchant) error {
 		}
 		// One that cannot be read is left for Reconcile to report.
 		if record, err := m.parseIDRecord("", kv.Value); err == nil && !record.isVoid() && (record.refusal != "" || record.seq >= oldest) {
-			writes.Go(func() error { return l.voidIfLost(writing, m, kv, record) })
+			writes.Go(func() error {
+				if notes.lacks(k.nameIn(archiveIDs, kv.Key)) {
+					return l.voidUnlisted(writing, m, kv, record, notes.last)
+				}
+				return l.voidIfLost(writing, m, kv, record)
+			})
 		}
 	}
 	return writes.Wait()
@@ -221,9 +230,33 @@ func (l *Ledger) voidIfLost(ctx context.Context, m Merchant, kv *client.KeyValue
 	if !lost {
 		return nil
 	}
+	return l.voidCopy(ctx, kv, record)
+}
+
+// voidUnlisted is voidIfLost for a note that the chain from last back does not have. It spares each repeat a search of the whole chain.
+func (l *Ledger) voidUnlisted(ctx context.Context, m Merchant, kv *client.KeyValue, record idRecord, last listName) error {
+	k := m.keys()
+	id := k.nameIn(archiveIDs, kv.Key)
+	latest, err := l.latestCopy(ctx, m, id, kv)
+	if err != nil {
+		return err
+	}
+	switch group, err := l.history(m).read(ctx, client.Get(k.id(liveIDs, id)), client.Get(k.of(listedKey))); {
+	case err != nil:
+		return err
+	case len(group[0].Kvs) > 0 || lastList(group[1]) != last:
+		return l.voidIfLost(ctx, m, kv, record)
+	}
+	if err := l.voidCopy(ctx, latest, record); err != nil || latest == kv {
+		return err
+	}
+	return l.voidCopy(ctx, kv, record)
+}
+
+func (l *Ledger) voidCopy(ctx context.Context, kv *client.KeyValue, record idRecord) error {
 	// Another client may have finished its check, and archived a new record here.
 	key := string(kv.Key)
-	_, err = l.kv.Do(ctx, client.Batch{
+	_, err := l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.ModRevision(key, client.Equal, kv.ModRevision)},
 		Then: []client.Op{client.Put(key, voidRecord(record.content))},
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/hex"
 	"errors"
+	"hash/maphash"
 	"iter"
 	"maps"
 	"math"
@@ -203,6 +204,51 @@ func (m Merchant) parseList(kv *client.KeyValue) (previous listName, ids []strin
 		ids = append(ids, string(id))
 	}
 	return listName(words[0]), ids, nil
+}
+
+// findListed returns ErrNotFound unless the chain from last back has id, as it does if that has left the group.
+func (l *Ledger) findListed(ctx context.Context, m Merchant, last listName, id string) error {
+	for ids, err := range l.chain(ctx, m, last, "") {
+		if err != nil || slices.Contains(ids, id) {
+			return err
+		}
+	}
+	return ErrNotFound
+}
+
+// listedNotes has the hashes of the notes' IDs in the chain from last back, in order.
+type listedNotes struct {
+	last   listName
+	hashes []uint64
+}
+
+func (l *Ledger) listedNotes(ctx context.Context, m Merchant) (*listedNotes, error) {
+	found, err := l.get(ctx, m.keys().of(listedKey))
+	if err != nil {
+		return nil, err
+	}
+	notes := &listedNotes{last: lastList(found.Ops[0])}
+	for ids, err := range l.chain(ctx, m, notes.last, "") {
+		if err != nil {
+			return nil, err
+		}
+		for _, id := range ids {
+			if isNote(id) {
+				notes.hashes = append(notes.hashes, maphash.String(hashSeed, id))
+			}
+		}
+	}
+	slices.Sort(notes.hashes)
+	return notes, nil
+}
+
+// lacks reports whether id is that of a note which is surely not listed. A nil n is sure of nothing.
+func (n *listedNotes) lacks(id string) bool {
+	if n == nil || !isNote(id) {
+		return false
+	}
+	_, found := slices.BinarySearch(n.hashes, maphash.String(hashSeed, id))
+	return !found
 }
 
 // checkLists checks that the chain from last back is whole, and that each ID in it is still refused.

@@ -13,7 +13,11 @@ import (
 
 // refuse records a first answer that makes no entry.
 func (a *attempt) refuse(id string, why refusal) []client.Op {
-	return []client.Op{client.Put(id, why.record(a.content)), client.Add(a.of(refusedKey), 1)}
+	ops := []client.Op{client.Put(id, why.record(a.content)), client.Add(a.of(refusedKey), 1)}
+	if startsWithName(a.Data) {
+		ops = append(ops, a.note(kindNoteID(a.ID), string(a.kind()))...)
+	}
+	return ops
 }
 
 // refusals is what a key group says of its refused posts at one instant.

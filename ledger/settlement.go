@@ -36,6 +36,8 @@ type leg struct {
 	answer *Answer
 	// capturing is the hold that pays for the leg, as of the latest read, or nil.
 	capturing *storedHold
+	// trace matters only if that hold is not open.
+	trace holdTrace
 }
 
 func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) {
@@ -52,7 +54,7 @@ func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) 
 		if err != nil {
 			return nil, err
 		}
-		a.timing = timeOfLeg
+		a.timing, a.ofCapture = timeOfLeg, holdKey != ""
 		s.legs = append(s.legs, &leg{attempt: a, m: given.Merchant})
 	}
 	return s, nil
@@ -69,8 +71,12 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 		}
 		if len(s.unanswered()) < sent {
 			s.short = nil // Another copy may have committed between the reads, so the other legs need not be lost.
+			if !mustRead {
+				mustRead = true
+				continue // The archives alone do not decide the answer.
+			}
 		}
-		if err := s.checkAnswers(); err != nil {
+		if err := s.checkAnswers(ctx); err != nil {
 			return nil, err
 		}
 		if err := s.advance(ctx, mustRead); err != nil {
@@ -90,26 +96,51 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 
 // advance makes the write that the legs' state calls for, if there is one. None has a refusal as its answer.
 func (s *settlement) advance(ctx context.Context, read bool) error {
-	open := s.unanswered()
-	partial := len(open) < len(s.legs)
-	switch {
-	case len(open) == 0, partial && !read:
+	switch open := s.unanswered(); {
+	case len(open) == 0:
 		return nil
 	case !read:
 		return s.transact(ctx, open)
+	case len(open) < len(s.legs):
+		return s.mend(ctx, open)
 	}
-	switch err := s.checkAccounts(ctx, open); {
-	case err != nil:
+	return s.decide(ctx)
+}
+
+// decide posts or refuses a transfer whose accounts have just been read, and have no record of its ID.
+func (s *settlement) decide(ctx context.Context) error {
+	// A refusal cannot be recorded in an account that is not open yet, so that comes first.
+	closed := false
+	for _, g := range s.legs {
+		if g.head.closed() {
+			closed = true
+		} else if err := g.m.checkUsable(g.head, g.currency); err != nil {
+			return err
+		}
+	}
+	if closed {
+		return s.stop(ctx, accountClosed)
+	}
+	if err := s.checkSums(); err != nil {
 		return err
-	case s.short == nil:
-		// If only some legs have been posted, the others are either lost or about to be posted by the same transaction.
-		// In that case the conditions on their IDs wait for it, and then fail.
-		return s.transact(ctx, open)
-	case partial:
-		return s.short.m.damaged("it has lost its leg of transfer %q, which cannot be posted again (%v). Repeat the transfer with no floor, or once the balance allows it",
-			s.short.ID, s.why.err())
 	}
-	return s.decline(ctx)
+	for _, g := range s.legs {
+		switch held := g.capturing; {
+		case held == nil:
+		case held.amount == 0:
+			state, err := s.l.endOfHold(ctx, g.m, held.id)
+			if err != nil {
+				return err
+			}
+			return s.stop(ctx, obstacle(state))
+		case g.Amount < -held.amount:
+			return fmt.Errorf("%w: the leg of %s is %d, and its hold %q has only %d", ErrInvalid, g.m.Name(), g.Amount, held.id, held.amount)
+		}
+	}
+	if s.short != nil {
+		return s.decline(ctx)
+	}
+	return s.transact(ctx, s.legs)
 }
 
 func (s *settlement) unanswered() []*leg {
@@ -149,27 +180,32 @@ func (s *settlement) checkSums() error {
 	return nil
 }
 
-// findAnswers looks for the answers that are still missing, in the archives and, if asked to read them, in the accounts.
-func (s *settlement) findAnswers(ctx context.Context, read bool) error {
+// each calls look for all of legs at once.
+func (s *settlement) each(legs []*leg, look func(int, *leg) error) error {
 	var looks errgroup.Group
 	if s.l.serial {
 		looks.SetLimit(1)
 	}
-	for _, g := range s.unanswered() {
-		looks.Go(func() error {
-			if read {
-				if err := s.read(ctx, g); err != nil || g.answer != nil {
-					return err
-				}
-			}
-			record, err := s.l.prepare(ctx, g.m, &g.attempt)
-			if record != nil {
-				return g.found(record)
-			}
-			return err
-		})
+	for i, g := range legs {
+		looks.Go(func() error { return look(i, g) })
 	}
 	return looks.Wait()
+}
+
+// findAnswers looks for the answers that are still missing, in the archives and, if asked to read them, in the accounts.
+func (s *settlement) findAnswers(ctx context.Context, read bool) error {
+	return s.each(s.unanswered(), func(_ int, g *leg) error {
+		if read {
+			if err := s.read(ctx, g); err != nil || g.answer != nil {
+				return err
+			}
+		}
+		record, err := s.l.prepare(ctx, g.m, &g.attempt)
+		if record != nil {
+			return s.found(ctx, g, record)
+		}
+		return err
+	})
 }
 
 func (s *settlement) read(ctx context.Context, g *leg) error {
@@ -191,64 +227,52 @@ func (s *settlement) read(ctx context.Context, g *leg) error {
 	s.l.remember(g.m, h)
 	s.l.currencies.set(g.m, g.currency)
 	if record := found[0].Kvs; len(record) > 0 {
-		return g.found(record[0])
+		return s.found(ctx, g, record[0])
 	}
 	return nil
 }
 
-// found takes the record of the leg's ID.
-func (g *leg) found(record *client.KeyValue) error {
-	receipt, err := g.m.repeat(g.ID, g.content, record)
-	if isDamage(err) {
+// found takes the record of a leg's ID.
+func (s *settlement) found(ctx context.Context, g *leg, record *client.KeyValue) error {
+	receipt, err := s.l.repeat(ctx, g.m, &g.attempt, record)
+	if !isAnswer(err) {
 		return err
 	}
 	g.answer = &Answer{receipt, err}
 	return nil
 }
 
-// checkAnswers returns the transfer's final refusal, if any leg has one. Every attempt
-// needs the ID to be unused in every account, so one such record stops them all.
-func (s *settlement) checkAnswers() error {
-	posted := slices.ContainsFunc(s.legs, func(g *leg) bool { return g.answer != nil && g.answer.Err == nil })
+// answeredWith returns the first leg whose answer matches err, which is nil for a receipt.
+func (s *settlement) answeredWith(err error) *leg {
 	for _, g := range s.legs {
-		switch {
-		case g.answer == nil || g.answer.Err == nil:
-		case posted:
-			return g.m.damaged("it has lost its leg of transfer %q, and has since used that ID again", g.ID)
-		case errors.Is(g.answer.Err, ErrConflict):
-			return fmt.Errorf("in %s, %w", g.m.Name(), ErrConflict)
-		default:
-			return g.answer.Err
+		if g.answer != nil && errors.Is(g.answer.Err, err) {
+			return g
 		}
 	}
 	return nil
 }
 
-// checkAccounts judges the accounts of the legs that have just been read.
-func (s *settlement) checkAccounts(ctx context.Context, open []*leg) error {
-	for _, g := range open {
-		if err := g.m.checkUsable(g.head, g.currency); err != nil {
-			return err
-		}
+// checkAnswers returns the transfer's final refusal, if any leg has one. Every attempt
+// needs the ID to be unused in every account, so one such record stops them all.
+func (s *settlement) checkAnswers(ctx context.Context) error {
+	// Release 0.3 recorded a decline in one account only, so a conflict in another came later.
+	declined, taken := s.answeredWith(ErrDeclined), s.answeredWith(ErrConflict)
+	switch refused := cmp.Or(declined, taken); {
+	case refused == nil:
+		return nil
+	case s.answeredWith(nil) != nil:
+		return refused.lost("has since used that ID again")
+	case declined != nil:
+		return declined.answer.Err
 	}
-	if len(open) < len(s.legs) {
-		return nil // The legs added up, and any hold was open, when they were first posted.
-	}
-	for _, g := range open {
-		if g.capturing != nil {
-			return cmp.Or(s.checkSums(), s.l.checkHold(ctx, g))
-		}
-	}
-	return s.checkSums()
+	return cmp.Or(s.checkNotStopped(ctx), fmt.Errorf("in %s, %w", taken.m.Name(), ErrConflict))
 }
 
-// checkUsable fails unless m's account is open and has a currency.
+// checkUsable fails unless m's account has been opened with a currency.
 func (m Merchant) checkUsable(h head, currency string) error {
 	switch {
 	case !h.exists():
 		return m.notOpen()
-	case h.closed():
-		return m.because(ErrClosed)
 	case currency == "":
 		return fmt.Errorf("%w: %s has no currency yet: open it with one", ErrCurrency, m.Name())
 	}
@@ -268,17 +292,13 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 	} else if err != nil {
 		return err
 	}
-	if !result.Committed {
-		g := legs[result.FailedPart]
-		s.l.noteFailedCondition(g.m, &g.attempt, result.Parts[result.FailedPart])
+	if !s.committed(legs, result, entryOps) {
 		return nil
 	}
 	for i, g := range legs {
 		ops := result.Parts[i].Ops
 		g.answer = &Answer{Receipt: Receipt{Seq: ops[addSeq].Number, Balance: ops[addBalance].Number}}
 		s.l.currencies.set(g.m, g.currency)
-		s.l.rounds.set(g.m, ops[readCopied].Number) // A caller that keeps up with the rounds is not turned away when one is purged.
-		s.l.noteWritten(g.m, ops[addWrittenOfLeg].Number, g.size())
 		if g.capturing != nil && g.capturing.amount > 0 {
 			// Nothing waits for this. If it fails, the keys go when the hold would have expired.
 			s.l.kv.Start(context.WithoutCancel(ctx), client.Batch{Then: g.deleteHold(*g.capturing)}, func(client.Result, error) {})
@@ -287,16 +307,32 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 	return nil
 }
 
+// committed reports whether a transaction of the legs did, and learns what it shows of their accounts.
+// upkeep is the position in each part at which leg.upkeep starts.
+func (s *settlement) committed(legs []*leg, result client.TransactionResult, upkeep int) bool {
+	if !result.Committed {
+		g := legs[result.FailedPart]
+		s.l.noteFailedCondition(g.m, &g.attempt, result.Parts[result.FailedPart])
+		return false
+	}
+	for i, g := range legs {
+		ops := result.Parts[i].Ops[upkeep:]
+		s.l.rounds.set(g.m, ops[readCopied].Number) // A caller that keeps up with the rounds is not turned away when one is purged.
+		s.l.noteWritten(g.m, ops[addWrittenOfLeg].Number, g.size())
+	}
+	return true
+}
+
 // undone follows a transaction that failed, perhaps because of one of g's operations.
 func (s *settlement) undone(g *leg, failure *client.Error) error {
 	switch {
-	case errors.Is(failure, client.ErrOutOfBounds) && failure.Op != boundPurged:
+	case errors.Is(failure, client.ErrOutOfBounds) && failure.Op != entryOps+boundPurged:
 		s.short, s.why = g, declined
-	case errors.Is(failure, client.ErrOverflow) && failure.Op != addWrittenOfLeg:
+	case errors.Is(failure, client.ErrOverflow) && failure.Op != entryOps+addWrittenOfLeg:
 		s.short, s.why = g, overflowed
 	case errors.Is(failure, client.ErrNotInteger) && g.head.exists():
 		return g.m.damaged("%v", failure)
-	case errors.Is(failure, client.ErrOutOfBounds), errors.Is(failure, client.ErrOverflow), errors.Is(failure, client.ErrNotInteger):
+	case isArithmetic(failure):
 		// The account has been archived, been closed or had a hold, or it is of format 1. Reading it shows which.
 	default:
 		return failure
@@ -304,27 +340,23 @@ func (s *settlement) undone(g *leg, failure *client.Error) error {
 	return nil
 }
 
-// decline records that the transfer is declined, in its first account. Unless it is recorded, another
-// copy of the transfer could commit after the caller had been told no. If one has, the accounts must be read.
-func (s *settlement) decline(ctx context.Context) error {
-	refusing, short := s.legs[0].attempt, s.short
-	refusing.refusal, s.short = s.why, nil
-	switch _, err := s.l.post(ctx, s.legs[0].m, refusing); {
-	case errors.Is(err, ErrDeclined):
-		return fmt.Errorf("%w in %s", err, short.m.Name())
-	case errors.Is(err, ErrClosed):
-		return nil
-	default:
-		return err
-	}
-}
-
-// The positions in a leg that follow the operations of writeEntry.
+// The positions in upkeep.
 const (
-	addWrittenOfLeg = 5 + iota
+	addWrittenOfLeg = iota
 	boundPurged
 	readCopied
 )
+
+// upkeep returns the operations that go with every record that a transaction adds to g's account.
+func (g *leg) upkeep() []client.Op {
+	head := g.keys.head()
+	return []client.Op{
+		addWrittenOfLeg: g.written(head, g.holding).Add(g.size()),
+		// This is nonePurgedSince. As a condition, it would make a purge wait for every leg, and new legs for the purge.
+		boundPurged: head.field(purgedField).Add(0, client.AtMost(g.copied)),
+		readCopied:  head.field(copiedField).Add(0),
+	}
+}
 
 // part returns the leg as a commuting part. A condition keeps everybody from changing what it tests, so whatever
 // changes often is limited by a bound instead. Any number of transfers can then be under way in one account.
@@ -338,19 +370,14 @@ func (g *leg) part() client.Part {
 		balance, available = nil, balance
 	}
 	currency := client.Value(g.of(currencyKey), client.Equal, []byte(g.currency))
-	b := client.Batch{
-		If: g.conditions(id, head, currency),
-		Then: append(g.writeEntry(id, head, balance...),
-			g.written(head, g.holding).Add(g.size()),
-			// This is nonePurgedSince. As a condition, it would make a purge wait for every leg, and new legs for the purge.
-			head.field(purgedField).Add(0, client.AtMost(g.copied)),
-			head.field(copiedField).Add(0)),
-	}
+	b := client.Batch{If: g.conditions(id, head, currency), Then: append(g.writeEntry(id, head, balance...), g.upkeep()...)}
 	var freed int64
 	if held := g.capturing; held != nil && held.amount > 0 {
 		freed, b.If = held.amount, append(b.If, g.stillOpen(*held), g.unexpired(*held, g.now))
 		b.Then = append(b.Then, client.Put(g.id(openHolds, held.id), fmt.Appendf(nil, "0 %d", held.expires)), client.Put(g.due(held.expires, held.id), []byte("0")))
 		b.Then = append(b.Then, g.release(*held, HoldCaptured)...)
+	} else if held != nil {
+		g.endLostHold(&b)
 	}
 	if g.holding {
 		b.Then = append(b.Then, g.funds(availableField).Add(g.Amount+freed, available...))

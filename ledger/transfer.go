@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -42,6 +43,7 @@ type Leg struct {
 //
 // As for Post, the first answer for an ID is final. The content that a repeat must match is the data and each
 // account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
+// A decline uses up the ID in every account. ErrNoAccount and ErrCurrency are not final, so keep the ID after them.
 func (l *Ledger) Transfer(ctx context.Context, t Transfer) ([]Receipt, error) {
 	s, err := l.newSettlement(t, "")
 	if err != nil {
@@ -88,6 +90,11 @@ func (t Transfer) name(holdKey string) string {
 	slices.Sort(lines)
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s%s", t.ID, strings.Join(lines, ""), holdKey))
 	return hex.EncodeToString(sum[:transferNameBytes/2])
+}
+
+// startsWithName reports whether data could be that which is stored for a leg.
+func startsWithName(data []byte) bool {
+	return len(data) > transferNameBytes && data[transferNameBytes] == ' ' && len(bytes.TrimLeft(data[:transferNameBytes], "0123456789abcdef")) == 0
 }
 
 // storedData returns the data that e's post had, which is what its digest and fingerprint cover.

@@ -25,8 +25,8 @@ var (
 	// ErrDeclined means that the post did not happen, and that no post with its
 	// ID ever will. To try again, use a new ID.
 	ErrDeclined = errors.New("post declined: the balance would fall below the floor")
-	// ErrConflict means that the post did not happen, because an earlier post
-	// has its ID and another amount or other data.
+	// ErrConflict means that the post did not happen, because an earlier call
+	// has its ID, and is of another kind or has another amount or other data.
 	ErrConflict = errors.New("the ID belongs to a post with other content: use a new ID")
 	// ErrNotFound means that no entry has the ID.
 	ErrNotFound = errors.New("no entry has this ID")
@@ -79,8 +79,8 @@ func (m Merchant) checkID(id string) error {
 	if id == "" || len(id) > MaxIDBytes {
 		return fmt.Errorf("%w: an ID has 1 to %d bytes, not %d", ErrInvalid, MaxIDBytes, len(id))
 	}
-	if strings.HasPrefix(id, holdRecords) {
-		return fmt.Errorf("%w: an ID may not start with %q", ErrInvalid, holdRecords)
+	if isNote(id) {
+		return fmt.Errorf("%w: an ID may not start with %q", ErrInvalid, notePrefix)
 	}
 	return m.check()
 }
@@ -134,6 +134,8 @@ type Entry struct {
 	Time time.Time
 	// Transfer is the same in every leg of one transfer, and empty in a plain post.
 	Transfer string
+	// Capture is set in every leg of a transfer that captured a hold, unless release 0.3 posted it.
+	Capture bool
 }
 
 // Statement is a merchant's account at one instant.

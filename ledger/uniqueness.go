@@ -19,7 +19,7 @@ type receipts struct {
 	hash  uint64
 }
 
-var receiptSeed = maphash.MakeSeed()
+var hashSeed = maphash.MakeSeed()
 
 func (r *receipts) add(id string, record idRecord) {
 	type receipt struct {
@@ -27,7 +27,7 @@ func (r *receipts) add(id string, record idRecord) {
 		idRecord
 	}
 	r.count++
-	r.hash += maphash.Comparable(receiptSeed, receipt{id, record})
+	r.hash += maphash.Comparable(hashSeed, receipt{id, record})
 }
 
 // checkIDs checks that each entry up to last is the one that its ID's record names,

@@ -149,7 +149,7 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 			continue
 		}
 		f.printed[account] = printedEntry{e.GetSeq(), max(posted.CommitTime, f.printed[account].commitTime)}
-		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.Transfer, e.Data, posted.CommitTime}
+		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.Transfer, e.Capture, e.Data, posted.CommitTime}
 		if err := f.out.print(line); err != nil {
 			return err
 		}
@@ -177,6 +177,7 @@ type entryLine struct {
 	Balance    int64  `json:"balance,string"`
 	Time       string `json:"time,omitempty"`
 	Transfer   string `json:"transfer,omitempty"`
+	Capture    bool   `json:"capture,omitempty"`
 	Data       blob   `json:"data,omitempty"`
 	CommitTime int64  `json:"commit_time,string"`
 }

@@ -1,0 +1,82 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// mend posts the legs that a transfer lacks, which have just been read. They are either lost, or about to be posted by the
+// transaction that posted the others. In that case the conditions on their IDs wait for it, and then fail.
+//
+// The transfer has happened, so nothing refuses it any more. What keeps a leg from being posted is damage.
+func (s *settlement) mend(ctx context.Context, missing []*leg) error {
+	for _, g := range missing {
+		if g.head.closed() {
+			return g.lost("has since been closed")
+		}
+		if err := g.m.checkUsable(g.head, g.currency); err != nil {
+			return err
+		}
+		if g.capturing != nil && g.capturing.amount == 0 {
+			if current, err := s.l.traceHold(ctx, g); !current {
+				return err
+			}
+		}
+	}
+	if s.short != nil {
+		return s.short.lost(fmt.Sprintf("cannot post it again (%v). Repeat the transfer with no floor, or once the balance allows it", s.why.err()))
+	}
+	return s.transact(ctx, missing)
+}
+
+func (g *leg) lost(and string) error {
+	return g.m.damaged("it has lost its leg of transfer %q, and %s", g.ID, and)
+}
+
+// holdTrace is what an account has of a hold that is not open, though a capture of it lacks its leg there.
+type holdTrace int
+
+const (
+	// tracedToItsEnd is a hold that can never be open again.
+	tracedToItsEnd holdTrace = iota
+	// tracedToItsAnswer is one that has been declined, or else placed since it was read.
+	tracedToItsAnswer
+	// untraced is one that a repeat would place again.
+	untraced
+)
+
+// traceHold sets g's trace. It reports false after an error, or if the account must be read again.
+func (l *Ledger) traceHold(ctx context.Context, g *leg) (bool, error) {
+	id := g.capturing.id
+	switch state, err := l.endOfHold(ctx, g.m, id); {
+	case state == HoldCaptured:
+		if _, err := l.history(g.m).recordOfID(ctx, g.ID); !errors.Is(err, ErrNotFound) {
+			return false, err // A copy of this capture has ended it.
+		}
+		return false, g.lost(fmt.Sprintf("has since paid another capture from hold %q", id))
+	case !errors.Is(err, ErrNoHold):
+		g.trace = tracedToItsEnd
+		return err == nil, err
+	}
+	_, err := l.history(g.m).recordOfID(ctx, holdAnswerID(id))
+	if g.trace = tracedToItsAnswer; errors.Is(err, ErrNotFound) {
+		g.trace, err = untraced, nil
+	}
+	return err == nil, err
+}
+
+// endLostHold adds to a leg's batch what keeps a hold that is not open from paying a second time.
+func (g *leg) endLostHold(b *client.Batch) {
+	answer, end := holdAnswerID(g.capturing.id), holdEndID(g.capturing.id)
+	switch g.trace {
+	case tracedToItsEnd:
+	case tracedToItsAnswer:
+		b.If = append(b.If, client.Missing(g.id(openHolds, g.capturing.id)), client.Missing(g.id(liveIDs, end)))
+	case untraced:
+		b.If = append(b.If, client.Missing(g.id(liveIDs, answer)))
+		b.Then = append(append(b.Then, g.note(answer, string(HoldCaptured))...), g.note(end, string(HoldCaptured))...)
+	}
+}
