@@ -15,15 +15,20 @@ const proto = path.join(__dirname, '../../proto/leasekeeper/v1/ledger.proto');
 const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, oneofs: true });
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
-// No repeat can change these errors, but for keys-lost once an operator has restored the keys.
-const finalErrors = new Set(['declined', 'conflict', 'not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost',
-  'no-account', 'closed', 'not-empty', 'currency', 'hold-ended', 'denied']);
+// These errors are recorded, so every copy of the call gets the same one.
+const finalErrors = new Set(['declined', 'conflict', 'closed', 'hold-ended']);
+// Repeating at once will not help with these. They speak only for one copy, and another may apply once the cause has gone.
+const refusals = new Set(['not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost', 'no-account', 'not-empty', 'currency', 'denied']);
+// A copy that got one of these has done nothing either.
+const passingErrors = new Set(['unavailable', 'overloaded', 'disk-full']);
+// No copy of these calls changes an account.
+const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetAccount', 'ListAccounts', 'Reconcile']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // No node reads a longer request.
 const maxRequestBytes = 64 * 1024 * 1024;
 
-// LedgerError has a kind: one of finalErrors, or 'outcome-unknown' if time ran out.
+// LedgerError has a kind: one of finalErrors or refusals, or 'outcome-unknown' if a copy of the call may still apply.
 // After that one, repeat the post later with the same ID and content.
 class LedgerError extends Error {
   constructor(kind, cause) {
@@ -133,6 +138,8 @@ class Ledger {
     return new Promise((resolve, reject) => {
       const copies = new Map();
       let next = this.#best, failures = 0, dropped = 0, done = false, lastError, timer;
+      // refusal is set once a copy has had one. stray means that a copy which we no longer wait for may still apply.
+      let refusal, stray = false;
       const finish = (settle, value) => {
         done = true;
         this.#open.delete(giveUp);
@@ -141,7 +148,7 @@ class Ledger {
         copies.forEach((copy) => copy.cancel());
         settle(value);
       };
-      const giveUp = () => finish(reject, new LedgerError('outcome-unknown', lastError));
+      const giveUp = () => finish(reject, new LedgerError('outcome-unknown', refusal?.cause ?? lastError));
       const expiry = setTimeout(giveUp, timeoutMs);
       this.#open.add(giveUp);
       const sendIn = (ms) => {
@@ -159,19 +166,29 @@ class Ledger {
           copies.delete(oldest);
           copy.cancel();
           dropped++;
+          stray = true;
         }
         const copy = this.#nodes[index][method](request, { deadline }, (error, response) => {
           if (done || copies.get(index) !== copy) return;
           copies.delete(index);
           const kind = error?.metadata?.get('leasekeeper-error')[0];
-          if (error && !finalErrors.has(kind)) {
-            lastError = error;
-            sendIn(Math.random() * Math.min(1000, 20 * 2 ** failures++));
+          if (!error || finalErrors.has(kind) || (refusals.has(kind) && reads.has(method))) {
+            this.#best = index;
+            if (error) finish(reject, new LedgerError(kind, error));
+            else finish(resolve, response);
             return;
           }
-          this.#best = index;
-          if (error) finish(reject, new LedgerError(kind, error));
-          else finish(resolve, response);
+          if (refusals.has(kind)) {
+            this.#best = index;
+            refusal = new LedgerError(kind, error);
+            clearTimeout(timer);
+          } else {
+            lastError = error;
+            stray ||= !passingErrors.has(kind);
+          }
+          if (!refusal) sendIn(Math.random() * Math.min(1000, 20 * 2 ** failures++));
+          else if (copies.size === 0 && stray) giveUp();
+          else if (copies.size === 0) finish(reject, refusal);
         });
         copies.set(index, copy);
       };

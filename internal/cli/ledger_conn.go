@@ -58,12 +58,12 @@ type ledgerConn struct {
 	node probed
 }
 
-// ledgerError is a final answer from the service.
+// ledgerError is an answer from the service that holds for all of a command's attempts.
 type ledgerError struct{ name, message string }
 
 func (e *ledgerError) Error() string { return e.message }
 
-// ledgerErrorName returns the service's name for err, or nothing if that was not a final answer.
+// ledgerErrorName returns the service's name for err, or nothing if that is no ledgerError.
 func ledgerErrorName(err error) string {
 	if e, ok := errors.AsType[*ledgerError](err); ok {
 		return e.name
@@ -77,7 +77,7 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 	ctx, cancel := context.WithTimeout(ctx, l.cluster.timeout)
 	defer cancel()
 	var failure error
-	mayHaveHappened := false
+	writes, mayHaveHappened := !slices.Contains(ledgerReads, method), false
 	for pause := time.Duration(0); failure == nil || system.Pause(ctx, pause); pause = min(max(2*pause, firstLedgerPause), time.Second) {
 		node, err := l.choose(ctx, failure != nil)
 		if err != nil && node.cluster == "" && failure == nil {
@@ -96,9 +96,9 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 		case name == "unavailable" || name == "overloaded" || name == "disk-full":
 			failure = namedError{failure, name}
 		case name == "outcome-unknown":
-			failure, mayHaveHappened = namedError{failure, "unavailable"}, true
-		case mayHaveHappened && (code == codes.DataLoss || code == codes.PermissionDenied || code == codes.Unimplemented):
-			cancel() // This answer will not change, and says nothing of the earlier attempt.
+			failure, mayHaveHappened = namedError{failure, "unavailable"}, writes
+		case mayHaveHappened && !ledgerapi.IsFinal(name) && (name != "" || code == codes.PermissionDenied || code == codes.Unimplemented):
+			cancel() // Repeating will not help, and this answer says nothing of the earlier attempt.
 		case name != "":
 			return exitError{&ledgerError{name, strings.TrimPrefix(failure.Error(), name+": ")}, cmp.Or(ledgerExits[name], exitFailed)}
 		case code == codes.PermissionDenied:
@@ -106,10 +106,10 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 		case code == codes.Unimplemented:
 			return fmt.Errorf("%s runs an earlier release, which lacks this call: upgrade it, or name another node with --addr", node.addr)
 		default:
-			failure, mayHaveHappened = namedError{l.cluster.explain(err), "unavailable"}, true
+			failure, mayHaveHappened = namedError{l.cluster.explain(err), "unavailable"}, writes
 		}
 	}
-	if mayHaveHappened && !slices.Contains(ledgerReads, method) {
+	if mayHaveHappened {
 		return exitError{fmt.Errorf("%w\nIt may have happened: run the same command again, which never applies it twice", failure), exitUnknown}
 	}
 	return failure

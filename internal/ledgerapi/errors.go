@@ -65,6 +65,11 @@ func kindOf(err error) kind {
 	return kind{"outcome-unknown", codes.Unavailable}
 }
 
+// IsFinal reports whether every copy of a call that has had the named error gets it too.
+func IsFinal(name string) bool {
+	return name == "declined" || name == "conflict" || name == "closed" || name == "hold-ended"
+}
+
 // Overloaded returns the error of a call that was refused for load before it was read.
 func Overloaded(ctx context.Context, why error) error {
 	return named(ctx, fmt.Errorf("%w: %w", client.ErrOverloaded, why))
