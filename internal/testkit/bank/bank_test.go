@@ -1,6 +1,7 @@
 package bank
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -127,12 +128,11 @@ func TestTheJudgeCatchesPlantedBugs(t *testing.T) {
 				last.Delta = b.ThenOps[1].GetAdd().Delta
 			}
 		}), "is held, but the balance"},
-		"a decline is not recorded": {func(req *api.Request, _ []*api.Part, _ runner) *api.Response {
-			if ops := req.Batch.ThenOps; len(ops) >= 3 && len(req.Batch.ElseOps) == 2 && len(ops[2].GetBatch().GetThenOps()) == 2 {
-				ops[2].GetBatch().ThenOps = nil
+		"a decline is not recorded": {inLegs(func(b *api.Batch) {
+			if record := slices.IndexFunc(b.ThenOps, func(op *api.Op) bool { return op.GetPut() != nil }); bytes.HasPrefix(b.ThenOps[record].GetPut().Value, []byte("declined ")) {
+				b.ThenOps = b.ThenOps[:record]
 			}
-			return nil
-		}, "first answered"},
+		}), "first answered"},
 		"a lock is never freed": {func(req *api.Request, _ []*api.Part, _ runner) *api.Response {
 			if req.Batch.Overtake || batch.TransactionOf(req.Batch) != nil {
 				return nil
