@@ -114,6 +114,8 @@ type ListCopiesResponse struct {
 	LogStarts map[uint64]uint64 `protobuf:"bytes,10,rep,name=log_starts,json=logStarts,proto3" json:"log_starts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The directory is a copy, and takes no part until every peer has shown it to be current.
 	Unproved bool `protobuf:"varint,11,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// An operator has confirmed the disk. A copy then takes part as soon as it has barred its silent peers.
+	Confirmed bool `protobuf:"varint,70,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// The addresses of members that have lately called, and that the view lacks.
 	Callers []string `protobuf:"bytes,12,rep,name=callers,proto3" json:"callers,omitempty"`
 	// The address of each directory that has told this one that it waits for a new ID, by the node that it was.
@@ -235,6 +237,13 @@ func (x *ListCopiesResponse) GetLogStarts() map[uint64]uint64 {
 func (x *ListCopiesResponse) GetUnproved() bool {
 	if x != nil {
 		return x.Unproved
+	}
+	return false
+}
+
+func (x *ListCopiesResponse) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -1116,7 +1125,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
-	"\x11ListCopiesRequest\"\xa1\b\n" +
+	"\x11ListCopiesRequest\"\xbf\b\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1135,7 +1144,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"log_starts\x18\n" +
 	" \x03(\v21.leasekeeper.v1.ListCopiesResponse.LogStartsEntryR\tlogStarts\x12\x1a\n" +
-	"\bunproved\x18\v \x01(\bR\bunproved\x12\x18\n" +
+	"\bunproved\x18\v \x01(\bR\bunproved\x12\x1c\n" +
+	"\tconfirmed\x18F \x01(\bR\tconfirmed\x12\x18\n" +
 	"\acallers\x18\f \x03(\tR\acallers\x12R\n" +
 	"\n" +
 	"applicants\x18\r \x03(\v22.leasekeeper.v1.ListCopiesResponse.ApplicantsEntryR\n" +

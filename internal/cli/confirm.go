@@ -22,8 +22,11 @@ func newConfirmCommand() *cobra.Command {
 After a reboot a node counts in a range only once the other replicas have shown
 it to be current. If too many of those are down the range waits, and 'status'
 names the nodes. Bringing the others back is always safe. This command ends the
-wait without them, and works while the system ranges wait too. It also ends the
-wait of a node whose directory is a copy.
+wait without them, and works while the system ranges wait too.
+
+It also ends the wait of copied directories that cannot prove each other. A copy
+must still be seen by every node that it shares a range with, and the command
+fails while one of those is down. Delete the originals once the copies serve.
 
 If a disk was restored after all, ranges go on without writes that they had
 acknowledged. The word holds until the node's next reboot.`,

@@ -46,7 +46,7 @@ type Config struct {
 	// other voters are down. It is off because a disk that does go back can then lose acknowledged
 	// writes. Turn it on only for disks that cannot be restored. See journal/reboot-marker.md.
 	//
-	// A directory that shows itself to be a copy still waits, unless Moved is set too.
+	// A directory that shows itself to be a copy still waits for its peers, and is confirmed only if Moved is set too.
 	TrustDisk bool
 	// MarkerDirs are the directories in tmpfs that may hold the reboot marker, the best first.
 	// With none, every start counts as a reboot.

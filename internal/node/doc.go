@@ -25,7 +25,7 @@
 //  6. A copied directory takes part once every peer has seen it write, and it has seen each of them
 //     write. Unproved copies and decommissioned nodes must not be a majority of any of its ranges.
 //     Otherwise a copy and its original could both vote, or old copies could serve without their
-//     originals' writes.
+//     originals' writes. An operator's word waives only the rule on majorities, so every peer refuses the original.
 //  7. Data outlives its node. Files move to set-aside/ only once a working cluster has admitted a
 //     successor, so most nodes cannot give up at once. The node deletes them only on a nearly full
 //     disk, once no range names their node and any later writes in them have been saved.

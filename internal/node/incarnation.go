@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
@@ -19,6 +20,8 @@ const (
 	// logWaitingAfter keeps the log quiet while the machines of a cold start come up one by one.
 	logWaitingAfter = 2 * time.Second
 	waitingLogEvery = time.Minute
+	// witnessPatience lets a copy that has only just started find its peers, within the time that a confirmation may take.
+	witnessPatience = 3 * time.Second
 )
 
 // openMarker never fails, since a node with no marker is as safe as one that has rebooted.
@@ -45,7 +48,8 @@ func (m *member) recordStart() error {
 	if errors.Is(err, marker.ErrBehind) {
 		return fmt.Errorf("%w: %w", loop.ErrOldDisk, err)
 	}
-	if m.marker.Confirmed() {
+	if m.marker.Confirmed() || err == nil && m.id.Copied && m.declaredCurrent {
+		m.marker.Confirm()
 		m.store.Peers.Confirm()
 	}
 	if err == nil && !m.marker.Kept() && !m.first {
@@ -59,16 +63,20 @@ func (m *member) countsUnproved() bool {
 }
 
 // confirm takes an operator's word that the disk has not been restored. It holds until the next reboot.
+// It fails if the word is not enough for a copy to take part.
 func (m *member) confirm() error {
-	if m.dir.Identity().Copied {
-		if err := m.dir.ProveCurrent(); err != nil {
-			return err
-		}
-	}
 	m.marker.Confirm()
 	m.store.Peers.Confirm()
 	m.log.Warn("an operator has confirmed that this disk was not restored")
-	return nil
+	for deadline := time.Now().Add(witnessPatience); ; time.Sleep(health.Tick) {
+		missing := m.store.Monitor.Status().MissingWitnesses
+		if len(missing) == 0 {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return admin.CopyUnseen(m.id.Node, missing)
+		}
+	}
 }
 
 // logWaiting reports the ranges that wait for proof, and says how to end the wait.

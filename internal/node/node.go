@@ -61,6 +61,8 @@ type process struct {
 	voted bool
 	// first means that the node's ID is new, and that this process asked for it under a name that no earlier one used.
 	first bool
+	// declaredCurrent means that the flags confirm a copied directory, as 'node confirm' would.
+	declaredCurrent bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
 	// conversion holds a directory of release 0.1 back until it can take part.
@@ -180,8 +182,9 @@ func (p *process) run(ctx context.Context) (err error) {
 		return nil
 	}
 	p.dropBallast()
+	p.declaredCurrent = p.cfg.Moved && p.cfg.TrustDisk
 	p.dir, err = datadir.Open(datadir.Options{
-		FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Current: p.cfg.Moved && p.cfg.TrustDisk,
+		FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Current: p.declaredCurrent,
 	})
 	if err != nil {
 		return err

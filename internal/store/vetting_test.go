@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 // slowDialer is a network whose attempts to connect last until the test ends them.
@@ -38,7 +39,8 @@ func TestAStartWaitsForNoSilentPeerOnceThereAreProofs(t *testing.T) {
 	c.holderAmong(other, starting)
 }
 
-func TestACopyWaitsForASilentPeerUntilItIsConfirmed(t *testing.T) {
+// The silent peer would still count the copy's original, and could make a majority with it.
+func TestAConfirmedCopyWaitsForASilentPeer(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	other, copied := c.around(holder)[0], c.around(holder)[1]
 	c.halt(holder)
@@ -48,7 +50,26 @@ func TestACopyWaitsForASilentPeerUntilItIsConfirmed(t *testing.T) {
 		t.Fatal("the copy takes part while a peer has not seen it")
 	}
 	copied.Peers.Confirm()
+	if c.advance(10 * time.Second); copied.Monitor.Status().Vetted || other.serving() {
+		t.Fatal("the confirmed copy takes part while a peer has not seen it")
+	}
+	c.boot(holder, c.image(holder))
+	c.advance(5 * time.Second)
+	c.halt(holder)
 	c.holderAmong(other, copied)
+}
+
+// A peer that crashed before that write would count the copy's original again.
+func TestACopyWaitsUntilEachPeerHasSavedThatItSawIt(t *testing.T) {
+	c, holder := newSite(t, voters(3)...)
+	other, copied := c.around(holder)[0], c.around(holder)[1]
+	copied.loop.Copied, other.stalled[loop.LogLane] = true, true
+	c.boot(copied, c.image(copied))
+	if c.advance(2 * time.Second); copied.Peers.Self.Vetted {
+		t.Fatal("the copy takes part, though a peer has it only in memory")
+	}
+	other.stalled[loop.LogLane] = false
+	c.await("the copy to take part", func() bool { return copied.Peers.Self.Vetted })
 }
 
 func TestAStartWaitsForASilentPeerUntilTheNetworkGivesUp(t *testing.T) {

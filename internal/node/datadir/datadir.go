@@ -49,7 +49,7 @@ type Options struct {
 	Region string
 	// Now puts the process ID above those of an older copy's later starts.
 	Now clock.Wall
-	// Current is an operator's word that a copy is the node's latest state.
+	// Current is an operator's word that a copy is the node's latest state. It stays a copy until its peers have seen it.
 	Current bool
 }
 
@@ -137,7 +137,7 @@ func (d *Dir) start(opts Options) error {
 		id.Directory = rand.Text()
 	}
 	// A mark without a birth time is taken again, in case the file system has one.
-	if id.Copied && (id.Node == 0 || opts.Current) || !id.Copied && id.Mark.Born == 0 {
+	if id.Copied && id.Node == 0 || !id.Copied && id.Mark.Born == 0 {
 		if err := d.remark(&id); err != nil {
 			return err
 		}

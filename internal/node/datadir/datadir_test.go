@@ -150,7 +150,7 @@ func TestWhatIsSetAsideIsNeverOverwritten(t *testing.T) {
 	}
 }
 
-func TestACopyCanBeVouchedFor(t *testing.T) {
+func TestOnlyItsPeersMakeACopyTheOriginal(t *testing.T) {
 	root := t.TempDir()
 	visit(t, options(filepath.Join(root, "node")), assign)
 	shell(t, root, "cp -Rp node moved; cp -Rp node proved")
@@ -159,10 +159,11 @@ func TestACopyCanBeVouchedFor(t *testing.T) {
 	declared.Current = true
 	visit(t, declared)
 	visit(t, proved, (*Dir).ProveCurrent)
-	for _, opts := range []Options{moved, proved} {
-		if id := visit(t, opts); id.Copied || id.Node != 7 {
-			t.Errorf("%s: got %+v, want node 7 and no copy", opts.Path, id)
-		}
+	if id := visit(t, moved); !id.Copied || id.Node != 7 {
+		t.Errorf("on an operator's word: got %+v, want a copy of node 7", id)
+	}
+	if id := visit(t, proved); id.Copied || id.Node != 7 {
+		t.Errorf("once proved: got %+v, want node 7 and no copy", id)
 	}
 }
 

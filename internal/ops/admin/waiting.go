@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -92,18 +95,40 @@ func (s *Service) Confirm(ctx context.Context, req *api.ConfirmRequest) (*api.Co
 	}
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
+	failures := make([]error, len(ids))
+	var calls sync.WaitGroup
 	for i, id := range ids {
-		node, err := s.node(ranges.NodeID(id))
-		if err == nil {
-			_, err = node.ConfirmDisk(ctx, &api.ConfirmDiskRequest{})
-		}
-		if status.Code(err) == codes.Unimplemented {
-			return nil, refusef("node %d runs release 0.2, which takes no confirmation. The nodes that were confirmed: %v", id, ids[:i])
-		} else if err != nil {
-			return nil, refusef("node %d may not have been confirmed: %s\nIt is safe to repeat. The nodes that were confirmed: %v", id, whySilent(err, changeTimeout), ids[:i])
-		}
+		calls.Go(func() { failures[i] = s.confirmOne(ctx, id) })
+	}
+	calls.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return nil, refusef("%v\nIt is safe to repeat. Any other node that you named was confirmed", err)
 	}
 	return &api.ConfirmResponse{}, nil
+}
+
+func (s *Service) confirmOne(ctx context.Context, id uint32) error {
+	node, err := s.node(ranges.NodeID(id))
+	if err == nil {
+		_, err = node.ConfirmDisk(ctx, &api.ConfirmDiskRequest{})
+	}
+	switch status.Code(err) {
+	case codes.OK:
+		return nil
+	case codes.Unimplemented:
+		return fmt.Errorf("node %d runs release 0.2, which takes no confirmation", id)
+	case codes.FailedPrecondition:
+		return errors.New(status.Convert(err).Message())
+	default:
+		return fmt.Errorf("node %d may not have been confirmed: %s", id, whySilent(err, changeTimeout))
+	}
+}
+
+// CopyUnseen is the answer of a copy that has taken an operator's word, and must still wait for the given peers.
+func CopyUnseen(node ranges.NodeID, missing []ranges.NodeID) error {
+	return status.Errorf(codes.FailedPrecondition, "node %d has your word, but its directory is a copy, and takes no part until nodes %v have seen it, "+
+		"since they would still count its original: bring them back, or if they are gone for good run 'leasekeeper node decommission' "+
+		"or 'leasekeeper recover --lost' for them", node, missing)
 }
 
 func (r remote) ConfirmDisk(ctx context.Context, req *api.ConfirmDiskRequest) (*api.ConfirmResponse, error) {

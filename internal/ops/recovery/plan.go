@@ -190,7 +190,7 @@ func (p *Plan) works(s *stretch, desc *ranges.Descriptor) bool {
 }
 
 // awaitsProof reports whether h runs on a copied directory that a silent node may be keeping
-// from taking part. Such a host writes nothing, so it cannot even bar the lost nodes.
+// from taking part. Unless it is confirmed it writes nothing, so it cannot even bar the lost nodes.
 func (p *Plan) awaitsProof(h *Host) bool {
 	return h.GetUnproved() && slices.ContainsFunc(p.View.Nodes, func(node membership.Node) bool {
 		return p.host(node.ID) == nil && !node.Gone() && !node.Decommissioning && !slices.Contains(h.GetBarred(), uint32(node.ID))
@@ -319,7 +319,7 @@ func (p *Plan) Refusal() error {
 	if len(p.Silent) > 0 {
 		return p.adviseOn(p.Silent[0])
 	}
-	if i := slices.IndexFunc(p.Hosts, p.awaitsProof); i >= 0 {
+	if i := slices.IndexFunc(p.Hosts, func(h *Host) bool { return p.awaitsProof(h) && !h.GetConfirmed() }); i >= 0 {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
 			"run 'leasekeeper node confirm %[1]d' if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
 	}

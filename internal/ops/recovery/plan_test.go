@@ -335,6 +335,13 @@ func TestACopyThatWaitsForLostNodesIsNoVoterAndIsNamed(t *testing.T) {
 	if got, refusal := summary(plan), fmt.Sprint(plan.Refusal()); got != `9 ["", end) on 3 4 5` || !strings.HasPrefix(refusal, "node 3 runs on a copy") {
 		t.Errorf("the plan is %q, and its refusal %q", got, refusal)
 	}
+	census.Hosts[0].Confirmed = true
+	if plan, err = NewPlan(census, Options{Lost: []ranges.NodeID{1, 2}}); err != nil {
+		t.Fatal(err)
+	}
+	if len(plan.Ranges) == 0 || plan.Refusal() != nil {
+		t.Errorf("once the copy is confirmed the plan is %q, and its refusal %v", summary(plan), plan.Refusal())
+	}
 }
 
 func TestARangeThatWaitsForRebootedVotersHoldsARecoveryUp(t *testing.T) {

@@ -136,6 +136,7 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 	}
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
 	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Monitor.Status().DiskFull
+	resp.Confirmed = found.Confirmed
 	resp.HeardMillisAgo, resp.MarksLostKeys = found.HeardMillisAgo, found.MarksLostKeys
 	resp.StartsEpochs, resp.HighestEpoch = found.StartsEpochs, uint64(found.Epoch)
 	for id, through := range found.Tombstones {

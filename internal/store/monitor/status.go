@@ -48,6 +48,7 @@ func (s *Service) PublishStatus() {
 		heard = heard || remote.Healthy
 	}
 
+	status.MissingWitnesses = s.peers.MissingWitnesses()
 	switch {
 	case me.Stopped:
 		status.NotReady = loop.ErrStopped.Error()

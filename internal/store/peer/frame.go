@@ -125,7 +125,7 @@ func (s *Set) SendFrames() (next clock.Mono) {
 func (s *Set) sendFrame(l *Link) {
 	h := health.Header{
 		Process: s.loop.Process, Sent: s.loop.Now, Progress: s.Self.Disk.Progress(), Pace: s.Self.Disk.Latest(),
-		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), HighWater: s.loop.Log.HighWater(l.Node),
+		Started: s.Self.startPosition, Synced: s.loop.Log.Position(), HighWater: s.highWaterToReport(l),
 		Strain: s.Hooks.Strain(), Work: s.workToReport(l),
 	}
 	l.Echo(&h)

@@ -60,6 +60,8 @@ type Link struct {
 	Balance balance.Peer
 	// rolledBack is a process of the peer's that is known to have an old disk.
 	rolledBack ranges.ProcessID
+	// witnessSavedBy is the log write by which the process in the peer's high-water mark is durable.
+	witnessSavedBy ranges.LogPosition
 }
 
 // Behind reports whether the peer has lately lagged in a range that this node leads.

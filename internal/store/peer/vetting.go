@@ -52,7 +52,7 @@ func (s *Set) Synced() ranges.LogPosition { return ranges.LogPosition(s.Self.syn
 func (s *Set) HighWater(peer ranges.NodeID) ranges.HighWater { return s.loop.Log.HighWater(peer) }
 
 // vet decides when a node may take part. One that is no copy may at once, since its word counts
-// only where it is proved. So may a copy that an operator has confirmed.
+// only where it is proved.
 //
 // A copy needs every peer, twice. Once all have been heard it writes its log, and it takes
 // part when all have witnessed that. A peer that has witnessed one process ignores any
@@ -61,15 +61,15 @@ func (s *Set) HighWater(peer ranges.NodeID) ranges.HighWater { return s.loop.Log
 // It must also have witnessed each peer's process, so that it will refuse that peer's old copies.
 //
 // Unproved copies must not be a majority of any of its ranges. Their originals could have
-// committed writes that no other node saw, and the copies would serve without them.
+// committed writes that no other node saw, and the copies would serve without them. That is the
+// only rule that an operator's word waives. The word is about the past, and cannot keep the original
+// from being started later, beside peers that never saw the copy.
 func (s *Set) vet() {
 	me := &s.Self
 	me.confirmed = false
-	copied := s.loop.Copied && !s.Claims.Own.Confirmed
+	copied := s.loop.Copied
 	awaits := func(missing func(*Link) bool) bool {
-		return slices.ContainsFunc(s.Links, func(l *Link) bool {
-			return l.Shared > 0 && missing(l) && s.loop.Log.HighWater(l.Node) != ranges.Barred && (s.loop.Excused == nil || !s.loop.Excused(l.Node))
-		})
+		return slices.ContainsFunc(s.Links, func(l *Link) bool { return missing(l) && s.isWitness(l) })
 	}
 	if copied && awaits(func(l *Link) bool { return l.LatestAt == 0 }) {
 		return
@@ -79,7 +79,9 @@ func (s *Set) vet() {
 		return
 	}
 	warned := me.AmongCopies
-	if me.AmongCopies = copied && s.Hooks.Replicas.AnyRange(func(desc *ranges.Descriptor) bool { return desc.Majority(s.cannotTestify) }); me.AmongCopies {
+	me.AmongCopies = copied && !s.Claims.Own.Confirmed &&
+		s.Hooks.Replicas.AnyRange(func(desc *ranges.Descriptor) bool { return desc.Majority(s.cannotTestify) })
+	if me.AmongCopies {
 		if !warned {
 			s.loop.Logger.Error(OnlyCopies(s.loop.Node))
 		}
@@ -98,19 +100,51 @@ func (s *Set) vet() {
 	s.Hooks.Replicas.Vetted()
 }
 
+// isWitness reports whether a starting node has reason to wait for the peer.
+func (s *Set) isWitness(l *Link) bool {
+	return l.Shared > 0 && s.loop.Log.HighWater(l.Node) != ranges.Barred && (s.loop.Excused == nil || !s.loop.Excused(l.Node))
+}
+
+// MissingWitnesses returns the peers that a copy waits for, and has not heard.
+func (s *Set) MissingWitnesses() (nodes []ranges.NodeID) {
+	if !s.loop.Copied || s.Self.Vetted {
+		return nil
+	}
+	for _, l := range s.Links {
+		if l.LatestAt == 0 && s.isWitness(l) {
+			nodes = append(nodes, l.Node)
+		}
+	}
+	return nodes
+}
+
+// highWaterToReport tells a waiting copy that it has been witnessed only once a crash could not undo that.
+func (s *Set) highWaterToReport(l *Link) ranges.HighWater {
+	w := s.loop.Log.HighWater(l.Node)
+	if l.Latest.Flags&health.Unproved != 0 && w.Process == l.Latest.Process && s.loop.Log.Position() < l.witnessSavedBy {
+		return ranges.HighWater{}
+	}
+	return w
+}
+
 // noteHighWater remembers how far a peer has written. One unproved copy does so for another only once its
 // other peers have witnessed it. Until then it may be old, and stand in for an original that is the
 // only node to have seen the other's original write.
 func (s *Set) noteHighWater(l *Link, h *health.Header) {
 	if !s.loop.Copied || s.Self.Vetted || s.Self.confirmed || h.Flags&health.Unproved == 0 {
-		s.loop.Log.SetHighWater(l.Node, health.NextHighWater(s.loop.Log.HighWater(l.Node), h))
+		last := s.loop.Log.HighWater(l.Node)
+		next := health.NextHighWater(last, h)
+		if s.loop.Log.SetHighWater(l.Node, next); next.Process != last.Process {
+			// A write may be under way, and high-water marks are saved with the one after.
+			l.witnessSavedBy = s.loop.Log.Position() + 2
+		}
 	}
 }
 
 // cannotTestify reports whether a copy has no word from the member's own disk of what it has seen.
 func (s *Set) cannotTestify(member ranges.Replica) bool {
 	l := s.Links.Find(member.Node)
-	return l == nil || l.LatestAt == 0 || l.Latest.Flags&health.Unproved != 0
+	return l == nil || l.LatestAt == 0 || l.Latest.Flags&health.Unproved != 0 && !l.Claim.Confirmed
 }
 
 // takesPart reports whether the node may answer its peers. It must first have written,

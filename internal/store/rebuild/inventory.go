@@ -21,6 +21,8 @@ type Inventory struct {
 	LogStarts map[uint64]uint64
 	// Unproved means that the directory is a copy, which takes no part yet.
 	Unproved bool
+	// Confirmed means that an operator has vouched for the disk.
+	Confirmed bool
 	// MarksLostKeys means that a range which is rebuilt now would refuse the keys that it lacks.
 	MarksLostKeys bool
 	// Epoch is the highest recovery epoch that is known for any key, and StartsEpochs says whether the cluster may use them.
@@ -50,6 +52,7 @@ func (s *Service) Inventory(ctx context.Context) (Inventory, error) {
 		all.Copies = append(all.Copies, s.lifecycle.RemnantCopies()...)
 		all.Tombstones, all.LogStarts = maps.Clone(s.lifecycle.Tombstones), s.lifecycle.LeftoverLogStarts()
 		all.Unproved = s.loop.Copied && !s.peers.Self.Vetted
+		all.Confirmed = s.peers.Claims.Own.Confirmed
 		all.HeardMillisAgo, all.MarksLostKeys = s.peers.Links.HeardMillisAgo(s.loop.Now.Mono), s.loop.Version.Allows(version.LostKeys)
 		all.StartsEpochs = s.loop.Version.Allows(version.RecoveryEpochs)
 		for _, known := range s.lifecycle.KnownEpochs() {

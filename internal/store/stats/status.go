@@ -26,6 +26,8 @@ type Status struct {
 	Vetted bool
 	// AmongCopies means that its directory is a copy which its peers cannot prove current.
 	AmongCopies bool
+	// MissingWitnesses are the silent peers that must see a copy before it takes part.
+	MissingWitnesses []ranges.NodeID
 	// CaughtUp means that no leader finds it behind, and its engine keeps up.
 	CaughtUp           bool
 	Draining, DiskFull bool

@@ -17,6 +17,10 @@ func TestTheRuleIsSafe(t *testing.T) {
 		{"two rollbacks", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Rollbacks: 2}, false},
 		{"a rollback and a power cut", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Rollbacks: 1, PowerCuts: 1}, false},
 		{"a copy", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Copy: true}, false},
+		{"a move", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Copy: true, Move: true}, false},
+		{"a confirmation and a rollback", Bounds{Terms: 2, Campaigns: 1, Entries: 2, Confirms: 1, Rollbacks: 1}, false},
+		{"a move and a rollback", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Copy: true, Move: true, Rollbacks: 1}, true},
+		{"two confirmations and a rollback", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Confirms: 2, Rollbacks: 1}, true},
 		{"two rollbacks and a power cut", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Rollbacks: 2, PowerCuts: 1}, true},
 		{"a change and a rollback", Bounds{Terms: 2, Campaigns: 1, Entries: 3, Rollbacks: 1, Change: true}, true},
 		{"two rollbacks and two campaigns", Bounds{Terms: 3, Campaigns: 2, Entries: 3, Rollbacks: 2}, true},
@@ -50,6 +54,7 @@ func TestEveryPartOfTheRuleIsNeeded(t *testing.T) {
 		{"a name counts before it commits", CountUncommittedNames, longer},
 		{"votes are repeated", RepeatVotes, Bounds{Terms: 2, Campaigns: 2, Entries: 2, Rollbacks: 1}},
 		{"an incarnation counts beside its successor", CountPredecessors, Bounds{Terms: 2, Campaigns: 1, Entries: 3, Copy: true}},
+		{"a confirmed copy needs no witnesses", ConfirmUnseenCopies, Bounds{Terms: 2, Campaigns: 1, Entries: 2, Copy: true, Move: true, OnlyLosses: true}},
 		{"three disks go back, which no rule survives", NoFlaw, three},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -23,6 +23,8 @@ const (
 	RepeatVotes
 	// CountPredecessors goes on counting an incarnation until its successor's name has committed.
 	CountPredecessors
+	// ConfirmUnseenCopies lets a confirmed copy take part while two of its peers have not seen it.
+	ConfirmUnseenCopies
 )
 
 const sets = 1 << processes
@@ -131,7 +133,7 @@ func (m *Model) counts(w *world, counter *process, i int) bool {
 		known = counter.log.length
 	}
 	logged, applied, proved := counter.log.names(), counter.log.prefix(known).names(), &m.verdicts.proved[w.rebooted]
-	return (proved[applied][logged&^applied] | proved[0][logged]).has(i)
+	return (proved[applied][logged&^applied] | proved[0][logged] | w.confirmed).has(i)
 }
 
 // quorum decides both elections and commits, as counter sees them.

@@ -143,6 +143,7 @@ func (m *Model) fingerprint(w world) uint64 {
 	w.eachName(rename)
 	rename(&w.running)
 	rename(&w.rebooted)
+	rename(&w.confirmed)
 	return maphash.Comparable(seed, w)
 }
 
@@ -156,6 +157,9 @@ func (w *world) rank(i int) (digest uint64) {
 	p := &w.p[i]
 	if mix(p.term, uint8(p.role), uint8(p.applied), p.log.length, p.log.lastTerm(), uint8(p.vote.size()), uint8(p.votes.all.size())); w.rebooted.has(i) {
 		mix(1)
+	}
+	if p.sawCopy {
+		mix(2)
 	}
 	for j := range w.p {
 		q, weight := &w.p[j], uint64(w.p[j].term)*0x9e3779b97f4a7c15

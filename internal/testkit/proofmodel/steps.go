@@ -13,6 +13,11 @@ type Bounds struct {
 	Change bool
 	// Copy starts a copy of the first voter's disk, of any age, while the original goes on.
 	Copy bool
+	// Move goes with Copy. The original is stopped first, and an operator truthfully confirms the
+	// copy, which then counts with no name. After that the original may be started again.
+	Move bool
+	// Confirms is how many machines may reboot on an intact disk, which an operator then confirms.
+	Confirms uint8
 	// OnlyLosses searches on past mismatched logs, until a committed entry is replaced.
 	OnlyLosses bool
 }
@@ -60,13 +65,14 @@ func (m *Model) next(w *world, visit visitor) {
 		m.stand(w, i, settled)
 		m.propose(w, i, settled)
 		for j := range w.p {
-			if w.running.has(j) && m.voter(i) != m.voter(j) {
+			if w.running.has(j) && m.voter(i) != m.voter(j) && !w.refuses(i, j) && !w.refuses(j, i) {
 				m.vote(w, i, j, settled)
 				m.replicate(w, i, j, settled)
 			}
 		}
 	}
 	m.faults(w, settled)
+	m.operate(w, settled)
 }
 
 // voter returns the replica that a process speaks for.
@@ -199,6 +205,7 @@ func (w *world) boot(i int, d disk) {
 	w.p[i] = process{disk: d}
 	w.running |= only(i)
 	w.rebooted |= only(i)
+	w.confirmed &^= only(i)
 	w.eachName(func(names *set) { *names &^= only(i) })
 }
 
@@ -236,7 +243,7 @@ func (m *Model) faults(from *world, visit visitor) {
 		}
 		visit(w, step{text: "every machine reboots"})
 	}
-	if m.Copy && !from.running.has(extra) {
+	if m.Copy && !m.Move && !from.running.has(extra) {
 		from.p[0].eachPast(func(d disk) {
 			w := *from
 			w.boot(extra, d)

@@ -6,7 +6,7 @@
 // its incarnation. An answer still counts after its sender has forgotten it. A change of
 // voters takes effect when it is applied. States are compared by their 64-bit hashes.
 //
-// Leases, splits, snapshots and an operator's overrides are left to package sim.
+// Leases, splits, snapshots, recovery epochs and an operator's false word are left to package sim.
 package proofmodel
 
 import "math/bits"
@@ -127,6 +127,8 @@ type disk struct {
 	term uint8
 	vote set
 	log  log
+	// sawCopy means that it has witnessed the first voter's copy, and so refuses the original.
+	sawCopy bool
 }
 
 type process struct {
@@ -150,12 +152,15 @@ type world struct {
 	running set
 	// rebooted has the processes that are not in their first incarnation.
 	rebooted set
+	// confirmed has those whose present incarnations count on an operator's word.
+	confirmed set
 
 	// The rest is for the checker.
 	committed            log
 	wins                 [maxTerm + 1]uint8
 	campaigns, entries   uint8
 	rollbacks, powerCuts uint8
+	confirms             uint8
 	lost                 bool
 }
 
