@@ -42,7 +42,9 @@ zone. No two rows of one account may have the same ID.
 Nothing is posted unless every row can be read, and every account is open and has its
 rows' currency. Each account's rows are then posted in order. If the command stops,
 run it again: no row is posted twice. A row whose ID already belongs to another post,
-or that would overflow the balance, is named and left out, and the command then fails.`,
+or that would overflow the balance, is named and left out, and the command then fails.
+
+A statement's legs are never posted. Repeat their transfers and captures first.`,
 		Example: "  leasekeeper ledger import sales.csv",
 		Args:    arguments(1, 1),
 	}
@@ -140,10 +142,17 @@ func (r *importRun) answered() int {
 }
 
 func (r *importRun) all(ctx context.Context) (importResult, error) {
-	if err := r.checkAccounts(ctx); err != nil {
+	err := r.checkAccounts(ctx)
+	if err == nil {
+		err = r.setLegsAside(ctx)
+	}
+	if err != nil {
 		return importResult{}, fmt.Errorf("%w\nNothing was posted", err)
 	}
-	if err := r.eachAccount(ctx, r.post); err != nil {
+	switch err := r.eachAccount(ctx, r.post); {
+	case ledgerErrorName(err) != "":
+		return importResult{}, fmt.Errorf("%w\nSome rows may have been posted: put that right, and import the same file again", err)
+	case err != nil:
 		return importResult{}, exitError{fmt.Errorf("%w\nSome rows may have been posted: import the same file again to post the rest", err), exitUnknown}
 	}
 	slices.SortFunc(r.result.Refused, func(a, b refusedRow) int { return a.Line - b.Line })
@@ -163,7 +172,12 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 	mistakes := make([]error, len(r.accounts))
 	err := r.eachAccount(ctx, func(ctx context.Context, account int) error {
 		first := r.accounts[account][0]
-		switch state, err := r.books.GetAccount(ctx, &api.AccountRequest{Merchant: ledgerapi.Merchant(first.Merchant)}); {
+		m := ledgerapi.Merchant(first.Merchant)
+		state, err := r.books.GetAccount(ctx, &api.AccountRequest{Merchant: m})
+		if err == nil {
+			_, err = r.books.PostAll(ctx, &api.PostAllRequest{Merchant: m}) // This only tries the right to post.
+		}
+		switch {
 		case ledgerErrorName(err) != "":
 			mistakes[account] = fmt.Errorf("line %d: %w", first.Line, err)
 		case err != nil:

@@ -79,32 +79,34 @@ func (a accountCall) eachEntry(cmd *cobra.Command, page *api.StatementResponse, 
 }
 
 type statementLine struct {
-	Seq     int64  `json:"seq,string"`
-	Date    string `json:"date"`
-	Time    string `json:"time,omitempty"`
-	ID      blob   `json:"id"`
-	Amount  int64  `json:"amount,string"`
-	Balance int64  `json:"balance,string"`
-	Data    blob   `json:"data"`
+	Seq      int64      `json:"seq,string"`
+	Date     string     `json:"date"`
+	Time     string     `json:"time,omitempty"`
+	ID       blob       `json:"id"`
+	Amount   int64      `json:"amount,string"`
+	Balance  int64      `json:"balance,string"`
+	Data     blob       `json:"data"`
+	Kind     sheet.Kind `json:"kind"`
+	Transfer string     `json:"transfer,omitempty"`
 }
 
 // statementColumns has fixed widths, since a statement is printed as it comes.
-const statementColumns = "%8v  %-10v  %14v  %14v  %v"
+const statementColumns = "%8v  %-10v  %14v  %14v  %-8v  %v"
 
 func (l statementLine) String() string {
 	if len(l.Data) == 0 {
-		return fmt.Sprintf(statementColumns, l.Seq, l.Date, l.Amount, l.Balance, l.ID)
+		return fmt.Sprintf(statementColumns, l.Seq, l.Date, l.Amount, l.Balance, l.Kind, l.ID)
 	}
-	return fmt.Sprintf(statementColumns+"\t%v", l.Seq, l.Date, l.Amount, l.Balance, l.ID, l.Data)
+	return fmt.Sprintf(statementColumns+"\t%v", l.Seq, l.Date, l.Amount, l.Balance, l.Kind, l.ID, l.Data)
 }
 
 func printStatement(cmd *cobra.Command, w io.Writer, each func(func(*api.LedgerEntry) error) error) error {
 	if !wantsJSON(cmd) {
-		fmt.Fprintf(w, statementColumns+"\n", "ENTRY", "DATE", "AMOUNT", "BALANCE", "ID AND DATA")
+		fmt.Fprintf(w, statementColumns+"\n", "ENTRY", "DATE", "AMOUNT", "BALANCE", "KIND", "ID AND DATA")
 	}
 	lines := newList[statementLine](cmd, w, "entries")
 	err := each(func(e *api.LedgerEntry) error {
-		return lines.add(statementLine{e.Seq, e.Date, sheet.Time(e), append(e.RawId, e.Id...), e.Amount, e.Balance, e.Data})
+		return lines.add(statementLine{e.Seq, e.Date, sheet.Time(e), append(e.RawId, e.Id...), e.Amount, e.Balance, e.Data, sheet.KindOf(e), e.Transfer})
 	})
 	if err == nil {
 		lines.end()

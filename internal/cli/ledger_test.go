@@ -89,8 +89,8 @@ func TestAnAccountFromOpeningToClosing(t *testing.T) {
 		step{args: "ledger close east/1", out: "east/1 is closed\n"},
 		step{args: "ledger post east/1 --id d --amount 1", code: exitFailed, err: "the account is closed"},
 		step{args: "ledger balance east/1", out: "0 EUR (closed)\n"},
-		step{args: "ledger statement east/1 --from 2020-03-01 --to 2020-03-01 --csv", out: "account,seq,date,time,id,amount,balance,currency,data\n" +
-			"east/1,1,2020-03-01,2020-03-01T12:00:00.000Z,a,100,100,EUR,'=1+1\neast/1,2,2020-03-01,2020-03-01T12:00:00.000Z,c,-100,0,EUR,\n"},
+		step{args: "ledger statement east/1 --from 2020-03-01 --to 2020-03-01 --csv", out: "account,seq,date,time,id,amount,balance,currency,data,kind,transfer\n" +
+			"east/1,1,2020-03-01,2020-03-01T12:00:00.000Z,a,100,100,EUR,'=1+1,post,\neast/1,2,2020-03-01,2020-03-01T12:00:00.000Z,c,-100,0,EUR,,post,\n"},
 		step{args: "ledger statement east/1 --from 2020-03-02 --json", out: "{\"entries\":[\n]}\n"},
 		step{args: "ledger statement east/1 --to 2020-02-29 --json", out: "{\"entries\":[\n]}\n"},
 		step{args: "ledger statement east/1 --to 01/03/2020", code: exitUsage, err: "is not a date"},

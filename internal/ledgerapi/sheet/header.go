@@ -26,6 +26,8 @@ type header struct {
 	separator rune
 	// padded means that it has spaces around its names. Spaces around the file's unquoted cells are then only layout.
 	padded bool
+	// statement means that the column kind says which rows are posts.
+	statement bool
 	// width counts its cells, with any empty ones at the end.
 	width int
 	// names are in lower case, and the last is not empty.
@@ -70,8 +72,11 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 	}
 	h := header{line: len(above) + 1, separator: separator, width: width, names: names}
 	h.padded = slices.ContainsFunc(strings.Split(line, string(separator)), hasOuterSpace)
+	if h.statement = isStatement(names); h.statement && !slices.Contains(names, "kind") {
+		return header{}, fmt.Errorf("line %d: %w", h.line, errNoKinds)
+	}
 	for i, name := range names {
-		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name); {
+		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name) || h.statement && name == "kind"; {
 		case known && slices.Index(names, name) != i:
 			return header{}, fmt.Errorf("line %d: two columns are named %s", h.line, name)
 		case signColumn.MatchString(name):

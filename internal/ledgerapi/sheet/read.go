@@ -23,6 +23,8 @@ type Row struct {
 	ledger.Posting
 	// Currency is empty unless the row names one. The caller must compare it with the account's.
 	Currency string
+	// Kind is Post unless the file is a statement. The caller must not post a row of another kind.
+	Kind Kind
 }
 
 // File is what a file asks for.
@@ -106,6 +108,11 @@ func (h header) parse(cells []string) (row Row, err error) {
 	}
 	if row.Time, err = parseTime(cell("time")); err != nil {
 		return row, err
+	}
+	if row.Kind = Post; h.statement {
+		if row.Kind, err = parseKind(cell("kind")); err != nil {
+			return row, err
+		}
 	}
 	row.Data, row.Currency = []byte(fromTextCell(written("data"))), fromTextCell(cell("currency"))
 	return row, row.Check(row.Merchant)
