@@ -21,10 +21,18 @@ func TestAnOpenHTTPConnectionLosesItsRightsWithItsCertificate(t *testing.T) {
 	keepsAlive := &http.Client{Transport: &http.Transport{TLSClientConfig: value(certs.Load(dir, certs.Monitor, "")).Dialing()}}
 	scrape := func() string {
 		resp, err := keepsAlive.Get(url)
-		must(t, err)
+		if err != nil {
+			return err.Error()
+		}
 		defer resp.Body.Close()
 		return resp.Status + string(value(io.ReadAll(resp.Body)))
 	}
 	must(t, mentions(scrape(), "200 OK"))
-	eventually(t, func() error { return mentions(scrape(), "the certificate has expired") })
+	eventually(t, func() error {
+		// The request is refused, or else the connection has been closed and the next handshake is.
+		if got := scrape(); mentions(got, "tls: expired certificate") != nil {
+			return mentions(got, "the certificate has expired")
+		}
+		return nil
+	})
 }

@@ -28,10 +28,15 @@ const auditDir = "audit"
 func (p *process) postGuard() {
 	log := audit.New(audit.Config{FS: p.cfg.FS, Dir: p.cfg.FS.PathJoin(p.cfg.Dir, auditDir), Node: p.advertise, Logger: p.log})
 	p.guarded = security.NewLocal(p.keyring, log)
-	p.guard = guard.New(p.keyring, log, p.guarded.Meter)
+	p.guard = guard.New(p.keyring, log, p.guarded.Meter, p.informed)
 	if p.keyring != nil {
 		p.keyring.Refused = p.guard.RefusedConnection
 	}
+}
+
+// informed reports whether the node knows of every revocation that it may have missed.
+func (p *process) informed() bool {
+	return p.keyring == nil || p.versionRead.Load() && p.guarded.Informed(p.version)
 }
 
 // loadRevoked does not wait for the data directory to be opened, since the HTTP port serves before that.

@@ -155,8 +155,7 @@ func (m *member) run(stop context.Context) error {
 	}
 	work.Go(func() { m.followVersion(ctx) })
 	work.Go(func() { m.watchBackupAge(ctx) })
-	releaseOperators := m.guard.HoldOperators()
-	work.Go(func() { m.security.Follow(ctx, releaseOperators) })
+	work.Go(func() { m.security.Follow(ctx) })
 	work.Go(func() { m.security.CopyRecords(ctx) })
 	servers, operators := m.newServers()
 	work.Go(func() { m.freeSetAside(ctx, operators) })

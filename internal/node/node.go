@@ -69,6 +69,8 @@ type process struct {
 	conversion conversion
 	// loading means that the directory, the log or the state is being opened.
 	loading atomic.Bool
+	// versionRead means that version has the stage that the directory stores.
+	versionRead atomic.Bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 	// aborted takes a failure after which the node cannot stop cleanly.
@@ -192,6 +194,7 @@ func (p *process) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
 	defer p.keepGuardsFiles()()
 	p.version.Advance(p.dir.Identity().Stage)
+	p.versionRead.Store(true)
 	var loss error
 	for {
 		if id := p.dir.Identity(); id.Former.Node != 0 {

@@ -1,7 +1,10 @@
 package node
 
 import (
+	"crypto/tls"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
@@ -159,4 +162,55 @@ func TestTheAuditLogSaysWhoDidWhatAndOutlastsItsNode(t *testing.T) {
 	expect(1, copied...)
 	s.nodes[1].start()
 	expect(0, append(own, copied...)...)
+}
+
+func TestNodesThatMissedARevocationDoNotVouchForEachOther(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSecured(t), t.Context()
+	former := s.issue("former", certs.Admin)
+	stopAll(s.nodes[3:])
+	eventually(t, func() error { return s.revoke(s.admin, 0, former.Key()) })
+	stopAll(s.nodes[:3])
+	for _, n := range s.nodes[3:] {
+		n.start()
+		s.awaitReadiness(n, "certificates are revoked")
+	}
+
+	// Each call waits for longer than the nodes take to give the placement range up and ask each other.
+	conn := s.conn(former.Dialing, 4)
+	var asking sync.WaitGroup
+	for name, call := range map[string]func() string{
+		"audit": func() string { return fmt.Sprint(api.NewSecurityClient(conn).Audit(ctx, &api.AuditRequest{})) },
+		"recover": func() string {
+			return fmt.Sprint(invoke(ctx, conn, api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}))
+		},
+		"locate": func() string { return fmt.Sprint(api.NewKVClient(conn).Locate(ctx, &api.LocateRequest{})) },
+		"leases": func() string { return page(former.Dialing(), "https://"+s.nodes[4].cfg.HTTP+"/v1/leases") },
+	} {
+		asking.Go(func() {
+			if got := call(); !strings.Contains(got, "certificates are revoked") {
+				t.Errorf("%s gave the revoked admin %.200s", name, got)
+			}
+		})
+	}
+	asking.Wait()
+	must(t, mentions(fmt.Sprint(s.read(former, 4)), "certificates are revoked"))
+
+	machine := value(certs.LoadCaller(s.nodes[3].cfg.Certs, certs.Admin))
+	must(t, invoke(ctx, s.conn(machine.Dialing, 4), api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}))
+}
+
+func TestARevocationClosesAnIdleConnectionToTheHTTPPort(t *testing.T) {
+	t.Parallel()
+	s := newSecured(t)
+	leaked := s.issue("leaked", certs.Client)
+	conn := value(tls.Dial("tcp", s.nodes[1].cfg.HTTP, leaked.Dialing()))
+	defer conn.Close()
+	value(io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: node\r\n\r\n"))
+	value(conn.Read(make([]byte, 1)))
+	must(t, s.revoke(s.admin, 0, leaked.Key()))
+	must(t, conn.SetReadDeadline(time.Now().Add(5*time.Second)))
+	if _, err := io.Copy(io.Discard, conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection is still open after 5 s")
+	}
 }

@@ -31,6 +31,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/internal/ops/guard"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/store/monitor"
@@ -124,8 +125,8 @@ func (m *member) closed() string {
 		return "the cluster holds only part of a backup: wait for 'leasekeeper restore', or repeat it if it has stopped"
 	case rules.Version == 0:
 		return "the node has lost its cache, and has yet to read the placement range"
-	case !m.security.Informed():
-		return "the node has yet to hear from another which certificates are revoked"
+	case !m.informed():
+		return guard.ErrUninformed.Error()
 	}
 	return ""
 }

@@ -42,6 +42,7 @@ type Guard interface {
 	// CheckRequest also returns the spans that RecordDeletes must take before the request runs.
 	CheckRequest(*auth.Caller, *api.Request) (deletes []keys.Span, _ error)
 	RecordDeletes(context.Context, *auth.Caller, []keys.Span) error
+	// CheckLookup returns a gRPC status.
 	CheckLookup(*auth.Caller) error
 }
 
@@ -99,12 +100,17 @@ func (s *Server) forbid(who *auth.Caller, req *api.Request) (*api.Response, sess
 	if s.cfg.System {
 		return s.forbidEarlyStep(req), nil
 	}
+	// A node opens once it has the revocations, so a verdict from before that must not let the request in.
+	var closed string
+	if s.cfg.Closed != nil {
+		closed = s.cfg.Closed()
+	}
 	var deletes []keys.Span
 	var denied error
 	if s.cfg.Guard != nil {
 		deletes, denied = s.cfg.Guard.CheckRequest(who, req) // It comes first, since it also records what is refused.
 	}
-	if refused := s.forbidUser(who, req, denied); refused != nil || len(deletes) == 0 {
+	if refused := s.forbidUser(who, req, denied, closed); refused != nil || len(deletes) == 0 {
 		return refused, nil
 	}
 	return nil, s.recording(who, deletes)
@@ -121,7 +127,7 @@ func (s *Server) recording(who *auth.Caller, deletes []keys.Span) session.Prereq
 }
 
 // forbidUser returns the refusal of a user's request, or nil. The guard's verdict is in denied.
-func (s *Server) forbidUser(who *auth.Caller, req *api.Request, denied error) *api.Response {
+func (s *Server) forbidUser(who *auth.Caller, req *api.Request, denied error, closed string) *api.Response {
 	switch {
 	case req.Space != api.Space_SPACE_USER:
 		return session.Refusal(api.Code_CODE_INVALID, usersOnly)
@@ -137,11 +143,8 @@ func (s *Server) forbidUser(who *auth.Caller, req *api.Request, denied error) *a
 	if req.ProvedEpoch != nil {
 		req.ProvedEpoch = s.seals.open(who, req.ProvedEpoch)
 	}
-	if s.cfg.Closed == nil {
-		return nil
-	}
-	if why := s.cfg.Closed(); why != "" {
-		return session.Refusal(api.Code_CODE_UNAVAILABLE, why)
+	if closed != "" {
+		return session.Refusal(api.Code_CODE_UNAVAILABLE, closed)
 	}
 	return nil
 }
@@ -306,7 +309,7 @@ func (s *Server) Locate(ctx context.Context, req *api.LocateRequest) (*api.Locat
 	}
 	if s.cfg.Guard != nil {
 		if err := s.cfg.Guard.CheckLookup(auth.CallerOf(ctx)); err != nil {
-			return nil, status.Error(codes.PermissionDenied, err.Error())
+			return nil, err
 		}
 	}
 	req, err := s.excludeFirstRelease(ctx, req)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -86,25 +85,13 @@ func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.St
 	}
 }
 
-// HoldOperators makes operators' calls wait until the returned function is first called. A node
-// that has been away uses that time to ask whether any of them has been revoked.
-func (g *Guard) HoldOperators() (release func()) {
-	informed := make(chan struct{})
-	g.informed.Store(&informed)
-	return sync.OnceFunc(func() { close(informed) })
-}
-
 // operate runs an operator's call. A command's record is on disk before the command begins, so
 // that no crash leaves its effect without it.
 func (g *Guard) operate(ctx context.Context, method, detail string, run func() error) error {
-	if informed := g.informed.Load(); informed != nil {
-		select {
-		case <-*informed:
-		case <-ctx.Done():
-			return status.FromContextError(ctx.Err()).Err()
-		}
-	}
 	who, class, action := auth.CallerOf(ctx), auth.ClassOf(method), actionOf(method)
+	if err := g.awaitInformed(ctx, who); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	if err := g.checkCall(who, method); err != nil {
 		return status.Error(codes.PermissionDenied, err.Error())
 	}

@@ -15,8 +15,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -38,8 +40,8 @@ type Guard struct {
 	meter   *traffic.Meter
 	// loaded is closed once a starting node has read its own list of revoked keys.
 	loaded chan struct{}
-	// informed, if set, is closed once a starting node has asked the others what is revoked.
-	informed atomic.Pointer[chan struct{}]
+	// informed is false while the node may have missed a revocation.
+	informed func() bool
 
 	mu sync.RWMutex
 	// known saves reading a certificate again for each call on a connection.
@@ -53,8 +55,8 @@ type connection struct {
 }
 
 // New returns a node's guard. The keyring is nil without TLS.
-func New(keyring *certs.Keyring, log *audit.Log, meter *traffic.Meter) *Guard {
-	return &Guard{keyring: keyring, log: log, meter: meter, loaded: make(chan struct{}), known: map[connection]*auth.Caller{}}
+func New(keyring *certs.Keyring, log *audit.Log, meter *traffic.Meter, informed func() bool) *Guard {
+	return &Guard{keyring: keyring, log: log, meter: meter, informed: informed, loaded: make(chan struct{}), known: map[connection]*auth.Caller{}}
 }
 
 func leafOf(state *tls.ConnectionState) *x509.Certificate {
@@ -184,9 +186,16 @@ func malformed(req *api.Request) bool {
 	return err != nil
 }
 
-// CheckLookup says why a caller may not ask where keys are, or returns nil.
+// CheckLookup says, as a gRPC status, why a caller may not ask where keys are, or returns nil.
 func (g *Guard) CheckLookup(who *auth.Caller) error {
-	return g.checkCall(who, api.KV_Locate_FullMethodName)
+	informed := g.informed() // It comes first, so that the check below has the list.
+	if err := g.checkCall(who, api.KV_Locate_FullMethodName); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	if !informed {
+		return status.Error(codes.Unavailable, ErrUninformed.Error())
+	}
+	return nil
 }
 
 // ledgerItself is the caller of the work that the ledger's service starts by itself, such as archiving.

@@ -32,7 +32,7 @@ func recordsOf(t *testing.T, requests ...*api.Request) []*api.AuditRecord {
 	running.Go(func() { log.Run(ctx) })
 	defer running.Wait()
 	defer cancel()
-	g := New(nil, log, traffic.NewMeter(time.Now()))
+	g := New(nil, log, traffic.NewMeter(time.Now()), func() bool { return true })
 	who := &auth.Caller{Name: "reports", Key: auth.KeyID{1}, Role: auth.Client, Addr: "10.0.7.3:53196"}
 	for _, req := range requests {
 		deletes, err := g.CheckRequest(who, req)
@@ -60,7 +60,7 @@ func TestOnlyADeleteThatCouldRunIsRecorded(t *testing.T) {
 }
 
 func TestOnlyProbesAreAnsweredBeforeTheRevokedKeysAreLoaded(t *testing.T) {
-	g := New(new(certs.Keyring), audit.New(audit.Config{FS: vfs.NewMem()}), nil)
+	g := New(new(certs.Keyring), audit.New(audit.Config{FS: vfs.NewMem()}), nil, func() bool { return true })
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
 	for path, want := range map[string]error{"/livez": nil, "/metrics": context.Canceled, "/debug/pprof/": context.Canceled} {

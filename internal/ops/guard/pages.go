@@ -2,6 +2,7 @@ package guard
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"net/http"
 	"strings"
@@ -42,7 +43,12 @@ func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
 			return nil, r.Context().Err()
 		}
 	}
-	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r), who.Has(least))); err != nil {
+	if least == auth.Admin {
+		if err := g.awaitInformed(r.Context(), who); err != nil {
+			return nil, err
+		}
+	}
+	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r.TLS), who.Has(least))); err != nil {
 		return nil, err
 	}
 	if least == auth.Admin {
@@ -51,9 +57,9 @@ func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
 	return r.WithContext(auth.WithCaller(r.Context(), who)), nil
 }
 
-// CheckConnection returns ErrOutdated once the certificate that a request came with is no longer good.
-func (g *Guard) CheckConnection(r *http.Request) error {
-	if leafOf(r.TLS) != nil && !g.keyring.Accepts(r.TLS.VerifiedChains) {
+// CheckConnection returns ErrOutdated once the certificate that a connection came with is no longer good.
+func (g *Guard) CheckConnection(state *tls.ConnectionState) error {
+	if leafOf(state) != nil && !g.keyring.Accepts(state.VerifiedChains) {
 		return ErrOutdated
 	}
 	return nil

@@ -2,10 +2,8 @@ package security
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -15,18 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
-)
-
-const (
-	// followEvery is how often a node reads the list. One that a revocation did not reach at once
-	// has it after this and, if the placement range is down, two times askWithin.
-	followEvery = time.Second
-	// hurryEvery takes its place while the node keeps clients waiting for the list.
-	hurryEvery = 50 * time.Millisecond
-	// peersAsked is how many nodes are asked when the placement range has not answered.
-	peersAsked = 4
 )
 
 // Revoke stores the keys in the placement range, and then tells every node.
@@ -98,7 +85,12 @@ func (s *Service) revoke(ctx context.Context, keys list) (*api.RevokeResponse, e
 	} else if err != nil {
 		return nil, err
 	}
-	resp.Silent = shareRevoked.askAll(ctx, s, s.members(), &api.RevokedKeys{Keys: s.Known()}, func(membership.Node, *api.ShareRevokedResponse) {})
+	nodes := s.members()
+	told := newMajority(nodes)
+	resp.Silent = shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, _ *api.ShareRevokedResponse) { told.count(node) })
+	if !told.reached() {
+		return nil, status.Error(codes.Aborted, "the revocation is stored, but too few nodes have heard of it to be sure that the rest will: repeat it once most nodes answer")
+	}
 	return resp, nil
 }
 
@@ -114,82 +106,4 @@ func (s *Service) checkUnused(ctx context.Context, keys list) error {
 		return nil
 	}
 	return status.Errorf(codes.FailedPrecondition, "node %d runs with a certificate that would be revoked: first give it a new key and certificate, or stop it", slices.Min(users))
-}
-
-// Informed reports whether the node may serve clients. One that has been away must first hear what was revoked meanwhile.
-func (s *Service) Informed() bool {
-	return s.cfg.Local.informed.Load() || s.cfg.Local.keyring == nil || !s.cfg.Version.Allows(version.CertificateRevocation)
-}
-
-// Follow keeps the node's list current until ctx ends. It calls asked after each attempt to, and when it ends.
-func (s *Service) Follow(ctx context.Context, asked func()) {
-	defer asked()
-	if s.cfg.Local.keyring == nil {
-		return
-	}
-	informed := &s.cfg.Local.informed
-	defer informed.Store(false)
-	inform := func() {
-		informed.Store(true)
-		asked()
-	}
-	for pause := time.Duration(0); system.Pause(ctx, pause); {
-		switch {
-		case !s.cfg.Version.Allows(version.CertificateRevocation):
-			inform()
-		case !informed.Load():
-			s.catchUp(ctx, inform)
-		case !s.readRange(ctx):
-			s.askPeers(ctx, inform)
-		}
-		asked()
-		if pause = followEvery; !informed.Load() {
-			pause = hurryEvery
-		}
-	}
-}
-
-// catchUp asks the placement range and other nodes together, since clients are waiting. A node
-// that has just started too may have missed the same revocation. So its list will do only once
-// the range has had its time to answer, as it cannot when a cluster starts without that range.
-func (s *Service) catchUp(ctx context.Context, inform func()) {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	waiting := func() bool { return !s.cfg.Local.informed.Load() && system.Pause(ctx, hurryEvery) }
-	var reading sync.WaitGroup
-	reading.Go(func() {
-		for !s.readRange(ctx) {
-			if !waiting() {
-				return
-			}
-		}
-		inform()
-	})
-	answered := s.askPeers(ctx, inform)
-	for waiting() {
-		answered = s.askPeers(ctx, inform) || answered
-	}
-	if reading.Wait(); answered {
-		inform()
-	}
-}
-
-func (s *Service) readRange(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, askWithin)
-	defer cancel()
-	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do) == nil
-}
-
-// askPeers exchanges lists with a few other nodes, and reports whether any answered. It calls
-// inform as soon as one has that is itself informed.
-func (s *Service) askPeers(ctx context.Context, inform func()) (answered bool) {
-	peers := neighbours(s.members(), s.cfg.Node)
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	shareRevoked.askAll(ctx, s, peers[:min(len(peers), peersAsked)], &api.RevokedKeys{Keys: s.Known()}, func(_ membership.Node, resp *api.ShareRevokedResponse) {
-		s.cfg.Local.Revocations.Learn(resp.GetRevoked().GetKeys())
-		if answered = true; resp.Informed {
-			inform()
-		}
-	})
-	return answered
 }

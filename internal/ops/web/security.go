@@ -8,10 +8,12 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/guard"
 )
@@ -21,18 +23,19 @@ func (s *Server) Guard(g *guard.Guard) {
 	pages := s.http.Handler
 	s.http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r, err := g.BeginPage(r)
-		if err != nil {
-			if errors.Is(err, guard.ErrOutdated) {
-				w.Header().Set("Connection", "close")
-			}
-			http.Error(w, err.Error(), http.StatusForbidden)
-			return
+		if errors.Is(err, guard.ErrOutdated) {
+			w.Header().Set("Connection", "close")
 		}
-		ctx, cancel := context.WithCancel(r.Context())
-		defer cancel()
-		defer time.AfterFunc(certs.ReloadEvery, func() { cancelWithCertificate(ctx, cancel, g, r) }).Stop()
-		pages.ServeHTTP(w, r.WithContext(ctx))
+		switch {
+		case err == nil:
+			pages.ServeHTTP(w, r)
+		case errors.Is(err, guard.ErrUninformed):
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		default:
+			http.Error(w, err.Error(), http.StatusForbidden)
+		}
 	})
+	s.http.ConnState = (&reviews{guard: g, stop: map[net.Conn]context.CancelFunc{}}).follow
 }
 
 // StartTLS is Start with TLS. It also exports the certificates' expiry. The handshake lets in
@@ -44,16 +47,36 @@ func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
 	}}))
 }
 
-// cancelWithCertificate ends a page that streams, such as a profile, once its reader would be refused.
-func cancelWithCertificate(ctx context.Context, cancel func(), g *guard.Guard, r *http.Request) {
-	defer cancel()
-	for g.CheckConnection(r) == nil {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(certs.ReloadEvery):
-		}
+// reviews closes each TLS connection, idle or streaming, once its certificate would be refused.
+type reviews struct {
+	guard *guard.Guard
+
+	mu   sync.Mutex
+	stop map[net.Conn]context.CancelFunc
+}
+
+func (r *reviews) follow(conn net.Conn, state http.ConnState) {
+	secured, ok := conn.(*tls.Conn)
+	if !ok || state == http.StateActive || state == http.StateIdle {
+		return
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if state != http.StateNew {
+		r.stop[conn]()
+		delete(r.stop, conn)
+		return
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop[conn] = stop
+	go func() {
+		for system.Pause(ctx, time.Second) {
+			if r.guard.CheckConnection(new(secured.ConnectionState())) != nil {
+				secured.NetConn().Close()
+				return
+			}
+		}
+	}()
 }
 
 // handshakeEvery is how often a failed handshake is worth a warning. Anybody can cause one.

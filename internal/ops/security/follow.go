@@ -1,0 +1,126 @@
+package security
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+)
+
+const (
+	// followEvery is how often a node reads the list. One that a revocation did not reach at once
+	// has it after this and, if the placement range is down, two times askWithin.
+	followEvery = time.Second
+	// hurryEvery takes its place while the node keeps callers waiting for the list.
+	hurryEvery = 50 * time.Millisecond
+	// peersAsked is how many nodes are asked when the placement range has not answered.
+	peersAsked = 4
+)
+
+// mayHaveRevoked goes by the floor, since a node may have been away while the cluster's version rose to it.
+func mayHaveRevoked(cluster *version.Gate) bool {
+	return cluster.Stage().Floor >= version.CertificateRevocation.Least()
+}
+
+// Informed reports whether the node may serve callers. One that has been away must first hear what was revoked meanwhile.
+func (l *Local) Informed(cluster *version.Gate) bool {
+	return l.informed.Load() || l.keyring == nil || !mayHaveRevoked(cluster)
+}
+
+// Follow keeps the node's list current until ctx ends.
+func (s *Service) Follow(ctx context.Context) {
+	if s.cfg.Local.keyring == nil {
+		return
+	}
+	informed := &s.cfg.Local.informed
+	defer informed.Store(false)
+	for pause := time.Duration(0); system.Pause(ctx, pause); {
+		switch {
+		case !mayHaveRevoked(s.cfg.Version):
+			informed.Store(true)
+		case !informed.Load():
+			informed.Store(s.catchUp(ctx))
+		case !s.readRange(ctx):
+			s.askPeers(ctx)
+		}
+		if pause = followEvery; !informed.Load() {
+			pause = hurryEvery
+		}
+	}
+}
+
+// catchUp reports whether the node has learned every revocation that was confirmed before the call.
+//
+// The placement range has them all. So do most of the nodes between them, since a revocation is confirmed
+// only once most have heard of it. A node counts only if it is informed, as a restart can lose what it heard.
+// Asking every node is costly, so that waits until the range has failed, and some peer is known to be informed.
+func (s *Service) catchUp(ctx context.Context) bool {
+	reading, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	for again := true; again; again = system.Pause(reading, hurryEvery) {
+		if s.readRange(reading) {
+			return true
+		}
+	}
+	if !s.askPeers(ctx) {
+		return false
+	}
+	asking, enough := context.WithCancel(ctx)
+	defer enough()
+	nodes := s.members()
+	informed := newMajority(nodes)
+	s.exchange(asking, nodes, func(node membership.Node) {
+		if informed.count(node); informed.reached() {
+			enough()
+		}
+	})
+	return informed.reached()
+}
+
+func (s *Service) readRange(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do) == nil
+}
+
+// askPeers exchanges lists with a few other nodes, and reports whether any of them is informed.
+func (s *Service) askPeers(ctx context.Context) (informed bool) {
+	peers := neighbours(s.members(), s.cfg.Node)
+	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	s.exchange(ctx, peers[:min(len(peers), peersAsked)], func(membership.Node) { informed = true })
+	return informed
+}
+
+// exchange shares lists with the nodes, and passes on each that is informed, one at a time.
+func (s *Service) exchange(ctx context.Context, nodes []membership.Node, informed func(membership.Node)) {
+	shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, resp *api.ShareRevokedResponse) {
+		s.cfg.Local.Revocations.Learn(resp.GetRevoked().GetKeys())
+		if resp.Informed {
+			informed(node)
+		}
+	})
+}
+
+// majority counts up to more than half of a cluster's nodes. It leaves out those that are
+// decommissioned, which stay on the list after they have been switched off.
+type majority struct{ of, counted int }
+
+func newMajority(nodes []membership.Node) *majority {
+	var all majority
+	for _, node := range nodes {
+		all.count(node)
+	}
+	return &majority{of: all.counted}
+}
+
+func (m *majority) count(node membership.Node) {
+	if !node.Decommissioning {
+		m.counted++
+	}
+}
+
+func (m *majority) reached() bool { return m.counted > m.of/2 }

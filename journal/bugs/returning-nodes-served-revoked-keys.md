@@ -1,0 +1,37 @@
+# Nodes that had missed a revocation served the revoked key
+
+Independent tests of the clients and of earlier suspicions found these, by a model.
+
+| What happened | Cause |
+|---|---|
+| Three nodes were down during a revocation, and started cut off from the rest. The revoked client debited an account through them | Once the placement range had been silent for 1.5 s, any peer's list would do, even from a peer that had just started too |
+| A lone node that knew itself to be uninformed gave a revoked admin its audit log and `/v1/leases` | Operators waited only for the first attempt to catch up, so that `recover` could always get in. Pages and `Locate` did not wait at all |
+| An idle HTTPS connection outlasted its certificate's revocation by two minutes | Certificates were checked only during a request |
+
+## The fix
+
+A starting node is informed once it has read the placement range, or has the lists of more than half of the nodes, counting only informed ones. A revocation is confirmed only once more than half have heard of it, so the two sets share a node.
+Until then the node refuses clients and admins alike, also while it waits for a new ID. Each connection to the HTTP port is reviewed every second, which replaces the watch on streaming pages.
+
+| Other rule for catching up | Why not |
+|---|---|
+| One informed peer will do | This was the obvious patch, and leaves a narrower bug: the peer may have been running, but cut off, during the revocation |
+| Only the placement range will do | With that range down, every restart would close one more node, and users' keys must not depend on it |
+| Count uninformed nodes too, from their files | The file is written after the answer, and a disk can be put back |
+
+| Way in for `recover` and `node confirm` | Why not, or why |
+|---|---|
+| An admin's certificate issued since the node started | `cert renew` gives a revoked key a new date, and it would rest on clocks |
+| An admin's certificate copied to the node's machine | One that is left there is a hole as soon as it is revoked |
+| A flag that lets admins in | It lets the revoked one in too |
+| A node's certificate | Chosen. It needs no new mechanism, and whoever has one can already call as a peer |
+
+## What it costs, and what is left
+
+A restarted node waits for one read of the placement range, where it waited for its nearest peer. If the whole cluster restarts without that range's majority, no client is served until the range is back or recovered.
+
+A node's own key that was revoked still works at a node that missed that. The node must talk to peers in order to catch up, so it cannot refuse them. A node that keeps running while it is cut off also keeps its old list,
+and `/metrics` stays open so that alerts can say why a node is not ready.
+
+**Tests.** `TestNodesThatMissedARevocationDoNotVouchForEachOther` and `TestARevocationClosesAnIdleConnectionToTheHTTPPort` fail without the fix.
+`TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes` and `TestARevocationIsConfirmedOnlyOnceMostNodesHaveIt` try both sides of each majority.
