@@ -20,8 +20,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
 
-// previousCommit is release 0.2.
-const previousCommit = "9cf46bd"
+// previousCommit is release 0.2, and thirdCommit is release 0.3.
+const previousCommit, thirdCommit = "9cf46bd", "78a21007"
 
 var previousBinary = flag.String("previous", "", "the absolute `path` of release 0.2's program (default one built from the repository's history)")
 
@@ -30,16 +30,20 @@ func buildPrevious(t *testing.T) string {
 	if *previousBinary != "" {
 		return *previousBinary
 	}
-	if out, err := exec.Command("git", "cat-file", "-e", previousCommit+"^{commit}").CombinedOutput(); err != nil {
-		t.Skipf("this checkout lacks release 0.2, commit %s: fetch the whole history, or give -previous (%v: %s)", previousCommit, err, out)
+	return buildRelease(t, previousCommit)
+}
+
+func buildRelease(t *testing.T, commit string) string {
+	if out, err := exec.Command("git", "cat-file", "-e", commit+"^{commit}").CombinedOutput(); err != nil {
+		t.Skipf("this checkout lacks commit %s: fetch the whole history (%v: %s)", commit, err, out)
 	}
 	dir := t.TempDir()
 	build := exec.CommandContext(suite, "sh", "-ec", `
 		git -C ../.. archive --output "$1/source.tar" "$2"
 		tar -x -f "$1/source.tar" -C "$1"
-		GOWORK=off go build -C "$1" -buildvcs=false ./cmd/leasekeeper`, "sh", dir, previousCommit)
+		GOWORK=off go build -C "$1" -buildvcs=false ./cmd/leasekeeper`, "sh", dir, commit)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building release 0.2: %v\n%s", err, out)
+		t.Fatalf("building commit %s: %v\n%s", commit, err, out)
 	}
 	return filepath.Join(dir, "leasekeeper")
 }
@@ -131,6 +135,14 @@ func (u upgrading) finalize(t *testing.T) {
 	}
 }
 
+// previousVersion returns the latest cluster version of the earlier program. Release 0.2 prints only its build.
+func (u upgrading) previousVersion(t *testing.T) string {
+	if strings.Contains(string(must(exec.CommandContext(u.ctx, u.previous, "version").Output())(t)), "0.3") {
+		return "3"
+	}
+	return "2"
+}
+
 // checkShutOut requires that the previous release refuses a dead node's directory, and leaves it as it is.
 func (u upgrading) checkShutOut(t *testing.T, id lab.NodeID) {
 	t.Helper()
@@ -139,11 +151,11 @@ func (u upgrading) checkShutOut(t *testing.T, id lab.NodeID) {
 	ctx, cancel := context.WithTimeout(u.ctx, settleTimeout)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, u.previous, "start", "--dir", n.Dir, "--addr", n.Addr, "--http", n.HTTP, "--region", n.Region).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has format 4, and this version reads formats 1 to 2") {
-		t.Errorf("release 0.2 on the directory of node %d gave %v:\n%s", id, err, out)
+	if err == nil || !strings.Contains(string(out), "has format 4, and this version reads formats 1 to "+u.previousVersion(t)) {
+		t.Errorf("the earlier release on the directory of node %d gave %v:\n%s", id, err, out)
 	}
 	if fingerprint(t, n.Dir) != before {
-		t.Errorf("release 0.2 changed the directory of node %d", id)
+		t.Errorf("the earlier release changed the directory of node %d", id)
 	}
 }
 

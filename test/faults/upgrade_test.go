@@ -94,7 +94,10 @@ func rollAndFinalize(t *testing.T, previous string) {
 //
 //lanes:wide
 func TestAClusterOfTwoReleasesKeepsItsPromises(t *testing.T) {
-	previous := buildPrevious(t)
+	verifyBeside(t, buildPrevious(t))
+}
+
+func verifyBeside(t *testing.T, previous string) {
 	result := must(verify.Run(suite, verify.Options{
 		Duration: 45 * time.Second, Seed: uint64(rand.Uint32()), Nodes: nodes, Ranges: 300, RTT: rtt, Rate: min(*rate, 2000),
 		Faults: strings.Fields("kill restart stop pause isolate stall-disk power-loss empty-disk old-disk backup split-crash kill-all split transfer move"),
