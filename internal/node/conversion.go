@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/storage/migrate"
 )
@@ -67,10 +68,8 @@ func (p *process) awaitConversion(ctx context.Context) bool {
 	}
 }
 
-// askVersions returns the newest version of each address that answers.
+// askVersions returns the newest version of each address at which a node may be running.
 func (p *process) askVersions(ctx context.Context, addrs []string) map[string]version.Cluster {
-	ctx, cancel := context.WithTimeout(ctx, conversionTimeout)
-	defer cancel()
 	var (
 		asking sync.WaitGroup
 		mu     sync.Mutex
@@ -78,7 +77,7 @@ func (p *process) askVersions(ctx context.Context, addrs []string) map[string]ve
 	)
 	for _, addr := range addrs {
 		asking.Go(func() {
-			if v, err := p.endpoint.NewestAt(ctx, addr); err == nil {
+			if v, running := p.askVersion(ctx, addr); running {
 				mu.Lock()
 				defer mu.Unlock()
 				newest[addr] = v
@@ -87,4 +86,21 @@ func (p *process) askVersions(ctx context.Context, addrs []string) map[string]ve
 	}
 	asking.Wait()
 	return newest
+}
+
+func (p *process) askVersion(ctx context.Context, addr string) (_ version.Cluster, running bool) {
+	asking, cancel := context.WithTimeout(ctx, conversionTimeout)
+	defer cancel()
+	v, err := p.endpoint.NewestAt(asking, addr)
+	if deadline, _ := asking.Deadline(); err == nil || time.Now().Before(deadline) {
+		return v, err == nil
+	}
+	// A machine's kernel takes connections for a program however slow that is.
+	dialing, cancel := context.WithTimeout(ctx, conversionTimeout)
+	defer cancel()
+	conn, err := dial.TCP(dialing, addr)
+	if err == nil {
+		conn.Close()
+	}
+	return migrate.Mute, err == nil
 }

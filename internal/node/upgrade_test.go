@@ -153,3 +153,21 @@ func TestADirectoryOfTheFirstReleaseIsLeftAloneUntilItCanTakePart(t *testing.T) 
 		n.awaitPage("/readyz", "200 OK")
 	}
 }
+
+func TestAPausedPeerIsNotTakenForAStoppedOne(t *testing.T) {
+	t.Parallel()
+	c, paused := loadCrashed(t), value(net.Listen("tcp", "127.0.0.1:0"))
+	defer paused.Close()
+	dir := filepath.Dir(c.nodes[0].cfg.Dir)
+	before := contents(t, dir)
+	for _, n := range c.nodes[:2] {
+		n.cfg.Join = []string{c.nodes[0].cfg.Addr, paused.Addr().String()}
+		n.start()
+	}
+	for _, n := range c.nodes[:2] {
+		n.awaitPage("/readyz", "may still run release 0.1")
+	}
+	if !maps.Equal(contents(t, dir), before) {
+		t.Error("a directory was changed")
+	}
+}
