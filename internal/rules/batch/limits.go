@@ -32,6 +32,9 @@ const (
 	// MaxTransactionBytes bounds an encoded transaction. It leaves room in a request for one
 	// part together with the names of all the groups.
 	MaxTransactionBytes = MaxRequestBytes - 512<<10
+	// MaxNamesBytes bounds the names of a transaction's key groups, times its parts, since each part is
+	// sent and stores them all. It allows 100 names of 400 bytes, or 32 of the longest.
+	MaxNamesBytes = 4 << 20
 	// NonceBytes is the length of a request ID's nonce.
 	NonceBytes = 16
 	// MaxIDMilli, in the year 10889, is above the time of every request ID.
@@ -51,6 +54,9 @@ const (
 	MaxSelectedBytes = 60 << 20
 	// MaxDeleteKeys bounds the keys that one batch's DeleteRanges remove.
 	MaxDeleteKeys = 10_000
+	// maxListedBytes is where a lone DeleteRange stops once it has left its first key group. Its
+	// log entry then lists the keys, for the shards of a feed.
+	maxListedBytes = 4 << 20
 	// MaxExaminedKeys and MaxExaminedBytes bound what a batch reads, since every
 	// later write on the node waits for it. A lone Scan is exempt, so that it can
 	// count a whole range: it is never logged.

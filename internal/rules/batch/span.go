@@ -87,10 +87,13 @@ func (e *Evaluator) deleteRange(del *api.DeleteRange, out *api.OpResult) error {
 	}
 	var doomed []victim
 	var limit error
+	var listed int
 	known := index(e.Rules.known(del))
 	err := e.data.scan(span, false, func(key []byte, r Record) bool {
 		key = e.data.copy(key)
-		switch {
+		switch listed += len(key); {
+		case listed > maxListedBytes && e.lone && e.Rules != Format1 && !bytes.Equal(keys.Group(key), keys.Group(doomed[0].key)):
+			limit = errDeleteKeys
 		case e.deleted == MaxDeleteKeys && e.Stage != Committing:
 			limit = errDeleteKeys
 		case e.exhausted():

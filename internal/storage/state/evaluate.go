@@ -195,6 +195,12 @@ func tooMuchWritten() *api.Error {
 // they are past MaxWrittenBytes.
 func (r *reader) addWrites(space api.Space, shape batch.Shape) {
 	if first, last, count := r.written(); shape.Spans && count > maxPointDeletes {
+		if !bytes.Equal(keys.Group(first), keys.Group(last)) {
+			// Each shard of a feed must be told of its own groups' keys, which a span cannot do.
+			for key, record := range r.evaluator.Writes() {
+				r.addWrite(space, key, record)
+			}
+		}
 		// A lone DeleteRange leaves nothing between the first and the last key that it removes.
 		x := dataExtent(extent{}, space, keys.Span{Start: first, End: keys.Next(last)})
 		r.effects = r.effects.add(clearEffect, x.lo, x.hi)

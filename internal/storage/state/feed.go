@@ -49,6 +49,8 @@ type changeBuilder struct {
 	filter feed.Filter
 	// change is nil until something has passed the filter.
 	change *api.Change
+	// lastDeleted need not have passed the filter.
+	lastDeleted []byte
 }
 
 func (b *changeBuilder) started() *api.Change {
@@ -59,14 +61,12 @@ func (b *changeBuilder) started() *api.Change {
 }
 
 func (b *changeBuilder) addKey(kind effectKind, key, second []byte) error {
+	if kind == deleteEffect {
+		b.lastDeleted = key
+	}
 	switch {
 	case kind == clearEffect:
-		cleared := keys.Span{Start: key, End: second[min(dataPrefixLen, len(second)):]}
-		if cleared.Overlaps(b.filter.Span) {
-			inside, _ := cleared.Cut(b.filter.Span)
-			c := b.started()
-			c.DeletedSpans = append(c.DeletedSpans, &api.KeySpan{Start: bytes.Clone(inside.Start), End: bytes.Clone(inside.End)})
-		}
+		b.addSpan(keys.Span{Start: key, End: second[min(dataPrefixLen, len(second)):]})
 	case !b.filter.Has(key):
 	case kind == deleteEffect:
 		c := b.started()
@@ -82,6 +82,24 @@ func (b *changeBuilder) addKey(kind effectKind, key, second []byte) error {
 		})
 	}
 	return nil
+}
+
+// addSpan takes a span that is deleted whole. One that crosses key groups follows a list of its
+// keys, unless release 0.3 wrote it. A shard gets its part of that list, and a whole feed the span.
+func (b *changeBuilder) addSpan(cleared keys.Span) {
+	listed := b.lastDeleted != nil && cleared.Contains(b.lastDeleted)
+	if !cleared.Overlaps(b.filter.Span) || listed && b.filter.Shards > 1 {
+		return
+	}
+	inside, _ := cleared.Cut(b.filter.Span)
+	if keys.GroupSpan(inside.Start).Covers(inside) && !b.filter.Has(inside.Start) {
+		return
+	}
+	c := b.started()
+	if listed {
+		c.Deletes = nil
+	}
+	c.DeletedSpans = append(c.DeletedSpans, &api.KeySpan{Start: bytes.Clone(inside.Start), End: bytes.Clone(inside.End)})
 }
 
 // addPart takes the record of a part, which follows any keys that the part's commit has written.

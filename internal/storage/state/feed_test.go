@@ -100,3 +100,42 @@ func TestTheBarrierComesBeforePebblesOwnFlushesAndBeforeSnapshots(t *testing.T) 
 		t.Error("a flush did not wait")
 	}
 }
+
+func TestEachShardHearsOfTheDeletionOfJustItsOwnKeys(t *testing.T) {
+	const count, shards = 2200, 3
+	for name, format := range map[string]string{"one group": "k}%04d", "many groups": "k%04d}", "long keys": "k%04000d}"} {
+		n := newNode(t)
+		st := n.create(1, "a", "z")
+		var all [][]byte
+		for i := range count {
+			all = append(all, fmt.Appendf(nil, format, i))
+			n.w.Put(api.Space_SPACE_USER, all[i], nil, 1)
+		}
+		must(t, n.w.Commit())
+		req := request(nil, &api.Op{Op: &api.Op_DeleteRange{DeleteRange: &api.DeleteRange{Start: []byte("k"), End: []byte("l")}}})
+		shape, _ := shapeFor(req, st.Desc)
+		out, err := n.NewEvaluator(st).Evaluate(req, shape, now)
+		if must(t, err); out.Response.Error != nil {
+			t.Fatal(name, out.Response.Error)
+		}
+		for _, filter := range []feed.Filter{{}, {Shards: shards}, {Shard: 1, Shards: shards}, {Shard: 2, Shards: shards}} {
+			change, err := Effects(out.Command.Data).Change(filter)
+			must(t, err)
+			told := map[string]int{}
+			for _, key := range change.GetDeletes() {
+				told[string(key)]++
+			}
+			for i, key := range all {
+				for _, span := range change.GetDeletedSpans() {
+					if (keys.Span{Start: span.Start, End: span.End}).Contains(key) {
+						told[string(key)]++
+					}
+				}
+				if times := told[string(key)]; times > 1 || times == 1 != (filter.Has(key) && int64(i) < out.Response.Result.Results[0].Number) {
+					t.Errorf("%s: shard %d of %d was told %d times of key %d", name, filter.Shard, filter.Shards, times, i)
+					break
+				}
+			}
+		}
+	}
+}
