@@ -594,7 +594,7 @@ type Request struct {
 	Stamp *Stamp `protobuf:"bytes,8,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// Optional, for a write: the highest Response.timestamp that the caller has seen. The write gets
 	// a higher one, so a feed's mark or a restored backup that has it also has all that the caller
-	// had read or written. One that is over 10 s ahead is refused with CODE_UNAVAILABLE.
+	// had read or written. One that is over 0.5 s ahead is refused with CODE_UNAVAILABLE.
 	After int64 `protobuf:"fixed64,9,opt,name=after,proto3" json:"after,omitempty"`
 	// With forward: the caller knows no route. A node that has no replica for the key
 	// passes the request on as well, and Response.routes then tells the way.

@@ -73,9 +73,11 @@ func TestBadFeedsAndTimestampsAreRefused(t *testing.T) {
 	}
 
 	put := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: []byte("future")}}}}}
-	soon := time.Now().Add(9 * time.Second).UnixMicro()
+	soon := time.Now().Add(3 * time.Second).UnixMicro()
 	if resp := value(api.NewKVClient(n.conn()).Do(t.Context(), &api.Request{Batch: put, After: soon})); resp.Timestamp <= soon {
 		t.Errorf("a write after %d gave %v", soon, resp)
+	} else if lead := time.Until(time.UnixMicro(resp.Timestamp)); lead > time.Second {
+		t.Errorf("a caller has put the cluster's timestamps %v ahead", lead)
 	}
 	if read := value(kv.Do(t.Context(), client.Batch{Then: []client.Op{client.Get("future")}})); read.Timestamp <= soon {
 		t.Errorf("a read of that write has the timestamp %d", read.Timestamp)

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// MaxLead is how far ahead of a node's logical clock a caller's timestamp may be.
-	MaxLead = 10 * time.Second
+	// MaxLead is how far ahead of a node's logical clock a caller's timestamp may be. Nothing shows that the
+	// cluster gave it out, and it spreads to every range, so it gets only the benefit of two healthy clocks' skew.
+	MaxLead = 500 * time.Millisecond
 	// leadMargin is more than two nodes' views of the cluster's time can differ.
 	leadMargin = time.Second
 	// publishStep keeps a busy node from writing the shared reading for every entry.
@@ -45,7 +46,7 @@ func (c *Logical) Read(now Wall) Timestamp { return max(Timestamp(c.floor.Load()
 func (c *Logical) Admits(given Timestamp, now Wall) bool {
 	limit, reading := TimestampOf(now).Add(MaxLead), c.Read(now)
 	if reading > limit.Add(leadMargin) {
-		limit = reading.Add(MaxLead)
+		limit = reading.Add(leadMargin)
 	}
 	return given <= max(limit, reading)
 }
