@@ -107,6 +107,7 @@ func (n *node) listen() {
 	n.server = rpc.NewServer(nil, grpc.WaitForHandlers(true))
 	kv := server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.locate})
 	api.RegisterKVServer(n.server, kv)
+	api.RegisterFeedServer(n.server, oneChange{})
 	n.cluster.change(func() { n.addr = listener.Addr().String() })
 	go func(s *grpc.Server) { _ = s.Serve(newSharedPort(listener, kv)) }(n.server)
 }

@@ -96,11 +96,23 @@ func (c *Client) follow(ctx context.Context, req *api.FeedRequest, deliver func(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(c.life, cancel)()
-	err := follow.Run(ctx, follow.Cluster{ID: c.Cluster(), Locate: c.locator.locate, Pull: c.pull, BufferBytes: feedBufferBytes}, req, deliver)
+	err := follow.Run(ctx, follow.Cluster{ID: c.Cluster(), Locate: c.locator.locate, Pull: c.pull, BufferBytes: feedBufferBytes}, req, c.observing(deliver))
 	if c.life.Err() != nil && errors.Is(err, context.Canceled) {
 		return ErrClosed
 	}
 	return err
+}
+
+// observing has the client's later writes commit after all that its feed delivers.
+func (c *Client) observing(deliver func(*api.FeedResponse) error) func(*api.FeedResponse) error {
+	return func(resp *api.FeedResponse) error {
+		seen := resp.Mark.GetTime()
+		for _, change := range resp.Changes {
+			seen = max(seen, change.Timestamp)
+		}
+		c.router.Observe(seen)
+		return deliver(resp)
+	}
 }
 
 // pull gives each call a connection of its own, so that one which has fallen silent is not used again.

@@ -39,7 +39,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	switch refusal.Code {
 	case api.Code_CODE_OUT_OF_BOUNDS, api.Code_CODE_OVERFLOW, api.Code_CODE_NOT_INTEGER, api.Code_CODE_KEY_NOT_FOUND, api.Code_CODE_ABORTED:
 		// These are recorded under the ID, so they are every attempt's answer.
-		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op, Part: refusal.Part})
+		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op, Part: refusal.Part, Timestamp: resp.Timestamp})
 		return
 	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_OVERLOADED,
 		api.Code_CODE_DENIED, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
@@ -50,6 +50,13 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 	if awaited {
 		r.refused(a, refusal, now)
 	}
+}
+
+// Observe has every later write follow a timestamp that the caller has seen by another path.
+func (r *Router) Observe(timestamp int64) {
+	r.mu.Lock()
+	defer r.unlock()
+	r.latest = max(r.latest, timestamp)
 }
 
 // served notes who answered. That is not the attempt's node if it forwarded.
@@ -119,7 +126,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 			r.retry(c, now)
 			return
 		}
-		c.fault.code, c.fault.op, c.fault.idUnixMilli = refusal.Code, refusal.Op, refusal.IdUnixMilli
+		c.fault.code, c.fault.op, c.fault.part, c.fault.idUnixMilli = refusal.Code, refusal.Op, refusal.Part, refusal.IdUnixMilli
 		r.fail(c, nil)
 	default:
 		r.fail(c, nil)

@@ -65,9 +65,9 @@ type call struct {
 
 // fault is why a call has no result so far.
 type fault struct {
-	code    api.Code
-	message string
-	op      uint32
+	code     api.Code
+	message  string
+	op, part uint32
 	// idUnixMilli is as in api.Error.
 	idUnixMilli int64
 	node        ranges.NodeID
@@ -163,8 +163,8 @@ func (r *Router) fail(c *call, cause error) {
 	if c.abandonAll(); c.joined != nil {
 		c.fault = c.joined.awaitedFault()
 	}
-	err := &Error{Code: c.fault.code, Message: c.fault.message, Op: c.fault.op, IDUnixMilli: c.fault.idUnixMilli, Cause: cause}
-	err.RetryAfterMillis = c.fault.retryAfterMillis
+	err := &Error{Code: c.fault.code, Message: c.fault.message, Op: c.fault.op, Part: c.fault.part, IDUnixMilli: c.fault.idUnixMilli, Cause: cause}
+	err.RetryAfterMillis, err.Timestamp = c.fault.retryAfterMillis, r.latest
 	if c.fault.node != 0 {
 		err.Message = fmt.Sprintf("node %d: %s", c.fault.node, err.Message)
 	}

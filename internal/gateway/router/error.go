@@ -22,6 +22,8 @@ type Error struct {
 	// IDUnixMilli and RetryAfterMillis are as in api.Error.
 	IDUnixMilli      int64
 	RetryAfterMillis uint32
+	// Timestamp is as in api.Response. An error that depends on the data shows writes too.
+	Timestamp int64
 	// Cause is the context's error or ErrClosed, if one of them ended the request.
 	Cause error
 }
@@ -42,4 +44,9 @@ func (e *Error) Unwrap() error { return e.Cause }
 // Proto returns e as it is sent.
 func (e *Error) Proto() *api.Error {
 	return &api.Error{Code: e.Code, Message: e.Error(), Op: e.Op, Part: e.Part, IdUnixMilli: e.IDUnixMilli, RetryAfterMillis: e.RetryAfterMillis}
+}
+
+// Response returns the response that passes e on.
+func (e *Error) Response() *api.Response {
+	return &api.Response{Error: e.Proto(), Timestamp: e.Timestamp}
 }

@@ -224,7 +224,7 @@ func (s *Server) forward(ctx context.Context, req *api.Request, redirect *api.Er
 // response puts a router's error in a response.
 func response(resp *api.Response, err error) *api.Response {
 	if failure, ok := errors.AsType[*router.Error](err); ok {
-		return &api.Response{Error: failure.Proto()}
+		return failure.Response()
 	}
 	return resp
 }

@@ -159,7 +159,7 @@ func (c *call) route() (cancel func()) {
 // responseOf returns a router's answer as a node would send it.
 func responseOf(resp *api.Response, err error) *api.Response {
 	if failure, ok := errors.AsType[*router.Error](err); ok {
-		return &api.Response{Error: failure.Proto()}
+		return failure.Response()
 	}
 	must(err)
 	return resp
