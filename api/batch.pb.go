@@ -666,7 +666,10 @@ type Transaction struct {
 	Parts []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	// How long the caller has been trying under earlier IDs. Of two transactions that
 	// conflict, the one that began first wins.
-	WaitedMillis  uint32 `protobuf:"varint,2,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
+	WaitedMillis uint32 `protobuf:"varint,2,opt,name=waited_millis,json=waitedMillis,proto3" json:"waited_millis,omitempty"`
+	// The last part is tried only once all the others have voted yes. So if it fails, it
+	// did so while their conditions held. This costs a round trip. Release 0.3 ignores it.
+	LastPartWaits bool `protobuf:"varint,3,opt,name=last_part_waits,json=lastPartWaits,proto3" json:"last_part_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -713,6 +716,13 @@ func (x *Transaction) GetWaitedMillis() uint32 {
 		return x.WaitedMillis
 	}
 	return 0
+}
+
+func (x *Transaction) GetLastPartWaits() bool {
+	if x != nil {
+		return x.LastPartWaits
+	}
+	return false
 }
 
 // Part is one key group's share of a transaction. It has the group to itself until the
@@ -806,8 +816,11 @@ type Step struct {
 	ExpectedEpochs []uint64 `protobuf:"varint,130,rep,packed,name=expected_epochs,json=expectedEpochs,proto3" json:"expected_epochs,omitempty"`
 	// This part's entry in expected_epochs.
 	ExpectedEpoch uint64 `protobuf:"varint,131,opt,name=expected_epoch,json=expectedEpoch,proto3" json:"expected_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With VERB_FORGET: the driver is alive and still has prepares on their way, so the
+	// holder should wait afresh before it has the transaction finished.
+	StillPreparing bool `protobuf:"varint,9,opt,name=still_preparing,json=stillPreparing,proto3" json:"still_preparing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -908,6 +921,13 @@ func (x *Step) GetExpectedEpoch() uint64 {
 		return x.ExpectedEpoch
 	}
 	return 0
+}
+
+func (x *Step) GetStillPreparing() bool {
+	if x != nil {
+		return x.StillPreparing
+	}
+	return false
 }
 
 // PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, and
@@ -2351,14 +2371,15 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1b.leasekeeper.v1.TransactionH\x00R\vtransaction\x12*\n" +
 	"\x04step\x18\v \x01(\v2\x14.leasekeeper.v1.StepH\x00R\x04stepB\x04\n" +
-	"\x02op\"^\n" +
+	"\x02op\"\x86\x01\n" +
 	"\vTransaction\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PartR\x05parts\x12#\n" +
-	"\rwaited_millis\x18\x02 \x01(\rR\fwaitedMillis\"o\n" +
+	"\rwaited_millis\x18\x02 \x01(\rR\fwaitedMillis\x12&\n" +
+	"\x0flast_part_waits\x18\x03 \x01(\bR\rlastPartWaits\"o\n" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xd5\x02\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xfe\x02\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2370,7 +2391,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"commitTime\x12\x16\n" +
 	"\x06forget\x18\b \x03(\fR\x06forget\x12(\n" +
 	"\x0fexpected_epochs\x18\x82\x01 \x03(\x04R\x0eexpectedEpochs\x12&\n" +
-	"\x0eexpected_epoch\x18\x83\x01 \x01(\x04R\rexpectedEpoch\"_\n" +
+	"\x0eexpected_epoch\x18\x83\x01 \x01(\x04R\rexpectedEpoch\x12'\n" +
+	"\x0fstill_preparing\x18\t \x01(\bR\x0estillPreparing\"_\n" +
 	"\aPutMany\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +

@@ -529,6 +529,16 @@ func (m *Transaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastPartWaits {
+		i--
+		if m.LastPartWaits {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.WaitedMillis != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitedMillis))
 		i--
@@ -670,6 +680,16 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x8
 		i--
 		dAtA[i] = 0x92
+	}
+	if m.StillPreparing {
+		i--
+		if m.StillPreparing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
 	}
 	if len(m.Forget) > 0 {
 		for iNdEx := len(m.Forget) - 1; iNdEx >= 0; iNdEx-- {
@@ -2236,6 +2256,9 @@ func (m *Transaction) SizeVT() (n int) {
 	if m.WaitedMillis != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitedMillis))
 	}
+	if m.LastPartWaits {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2297,6 +2320,9 @@ func (m *Step) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StillPreparing {
+		n += 2
 	}
 	if len(m.ExpectedEpochs) > 0 {
 		l = 0
@@ -3861,6 +3887,26 @@ func (m *Transaction) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPartWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastPartWaits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4240,6 +4286,26 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			m.Forget = append(m.Forget, make([]byte, postIndex-iNdEx))
 			copy(m.Forget[len(m.Forget)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillPreparing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StillPreparing = bool(v != 0)
 		case 130:
 			if wireType == 0 {
 				var v uint64
@@ -8545,6 +8611,26 @@ func (m *Transaction) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastPartWaits", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LastPartWaits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8919,6 +9005,26 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Forget = append(m.Forget, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StillPreparing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StillPreparing = bool(v != 0)
 		case 130:
 			if wireType == 0 {
 				var v uint64

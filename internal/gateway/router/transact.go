@@ -45,7 +45,7 @@ func (r *Router) Transact(ctx context.Context, req *api.Request) (*api.Response,
 		}
 		// It keeps its age, so that in the end it is the oldest and gives way to none.
 		waited := min(int64(first.WaitedMillis)+time.Since(began).Milliseconds(), math.MaxUint32)
-		again := &api.Transaction{Parts: first.Parts, WaitedMillis: uint32(waited)}
+		again := &api.Transaction{Parts: first.Parts, WaitedMillis: uint32(waited), LastPartWaits: first.LastPartWaits}
 		req = &api.Request{Batch: Transacting(again), Space: req.Space, Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}
 	}
 }

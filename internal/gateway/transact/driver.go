@@ -65,6 +65,8 @@ type Driver struct {
 	// forgotten above it, or a restore to some moment could have an open part and no sign of its commit.
 	resolvedBy int64
 	intake     intake
+	// large has the runs that the driver vouches for.
+	large []*run
 	// epochs has the recovery epochs that the driver has heard of.
 	epochs   ranges.Epochs
 	counters Counters
@@ -100,10 +102,11 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups, d.expectedEpochs(groups))
 	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
-	r.began = now
+	r.began, r.lastWaits = now, given.LastPartWaits
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
+	d.vouchIfLarge(r, len(content))
 	r.mu.Lock()
 	r.advanceAndUnlock()
 }
@@ -135,6 +138,9 @@ func (d *Driver) admit(t *api.Transaction, now clock.Wall) *api.Error {
 	defer d.mu.Unlock()
 	if group := d.intake.busy(groups, now); group != nil {
 		return &api.Error{Code: api.Code_CODE_OVERLOADED, Message: fmt.Sprintf("too many transactions are waiting for key group %q", group)}
+	}
+	if t.LastPartWaits {
+		groups = groups[:len(groups)-1] // Its prepare may never be sent.
 	}
 	d.intake.sent(groups, now)
 	return nil
@@ -170,7 +176,9 @@ func (d *Driver) forgetLater(group []byte, id txn.ID) {
 
 // Flush deletes the records of the transactions that have ended since the last call, with one
 // write for each key group. If that fails, the leaseholders will have it done again.
+// It also vouches for the large transactions that are still being prepared.
 func (d *Driver) Flush() {
+	d.vouch()
 	d.mu.Lock()
 	steps, resolvedBy := d.forgets, d.resolvedBy
 	d.forgets = nil

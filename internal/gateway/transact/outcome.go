@@ -78,8 +78,8 @@ func (r *run) respond(result *api.TransactionResult) *api.Response {
 	first := r.parts[0].answer
 	return &api.Response{
 		Result:   &api.BatchResult{Succeeded: result.Committed, Results: []*api.OpResult{{Transaction: result}}},
-		Revision: first.GetVote().GetRevision(), Timestamp: r.latest(),
-		RangeId: first.GetRangeId(), LeaseSequence: first.GetLeaseSequence(), NodeId: first.GetNodeId(), RecoveryEpoch: first.GetRecoveryEpoch(),
+		Revision: first.GetVote().GetRevision(),
+		RangeId:  first.GetRangeId(), LeaseSequence: first.GetLeaseSequence(), NodeId: first.GetNodeId(), RecoveryEpoch: first.GetRecoveryEpoch(),
 	}
 }
 

@@ -20,6 +20,10 @@ type run struct {
 	caller *api.Request
 	// began is when the caller's prepares were counted in the driver's intake.
 	began clock.Wall
+	// lastWaits is Transaction.LastPartWaits.
+	lastWaits bool
+	// vouched is when the driver last vouched for the run. It belongs to Flush.
+	vouched clock.Wall
 
 	mu    sync.Mutex
 	poll  txn.Poll
@@ -54,7 +58,7 @@ func (d *Driver) newRun(who identity, groups [][]byte, epochs []uint64) *run {
 }
 
 func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
-	if asked == api.Verb_VERB_PREPARE {
+	if asked == api.Verb_VERB_PREPARE && !r.waits(i) {
 		r.driver.mu.Lock()
 		r.driver.intake.answered(r.parts[i].group, r.began)
 		r.driver.mu.Unlock()
@@ -89,7 +93,8 @@ func (r *run) advanceAndUnlock() {
 	answer, outcome := r.answer, (*api.Response)(nil)
 	if answer != nil {
 		if outcome = r.outcome(verdict); outcome != nil {
-			r.answer = nil
+			// A refusal too tells the caller of writes, which its next must follow.
+			r.answer, outcome.Timestamp = nil, r.latest()
 		}
 	}
 	r.mu.Unlock()
@@ -103,11 +108,20 @@ func (r *run) advanceAndUnlock() {
 	}
 }
 
+// waits reports whether a part is prepared only once all the others have voted yes. None of those can
+// then be aborted until this one has voted no, so they all hold their locks while it is tried.
+func (r *run) waits(part int) bool { return r.lastWaits && part == len(r.parts)-1 }
+
 // next returns the step that is due for a part, or nil.
 func (r *run) next(i int, verdict api.Verb) *api.Request {
 	p := &r.parts[i]
+	if r.waits(i) && verdict != api.Verb_VERB_INQUIRE {
+		p.prepare = nil // The others' votes have decided.
+	}
 	step := p.prepare
 	switch {
+	case step != nil && r.waits(i) && r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Prepared }) < i:
+		return nil
 	case step != nil:
 		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
 	case verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):

@@ -37,6 +37,12 @@ func (p *placed[T]) add(item *T, position int) {
 	p.items, p.positions = append(p.items, item), append(p.positions, position)
 }
 
+// before returns the items whose positions are below end.
+func (p *placed[T]) before(end int) placed[T] {
+	n, _ := slices.BinarySearch(p.positions, end)
+	return placed[T]{p.items[:n], p.positions[:n]}
+}
+
 // Divide returns nil for a batch that is to be sent as it is, because it does not name two key groups.
 func Divide(b *api.Batch) (*Divided, error) {
 	if _, err := Check(&api.Request{Batch: b}); !errors.Is(err, errTwoGroups) {
@@ -110,37 +116,45 @@ type Joined struct {
 	Parts []*api.PartResult
 }
 
-// Run has transact run transactions until one decides the batch. transact returns a response
-// with a result or an error, and must fail in the end if it is called for ever.
-func (d *Divided) Run(transact func(*api.Transaction) *api.Response) Joined {
+// Transact runs a transaction, and returns a response with a result or an error. It must fail
+// in the end if it is called for ever.
+type Transact func(*api.Transaction) *api.Response
+
+// Run has transact run transactions until one decides the batch.
+func (d *Divided) Run(transact Transact) Joined {
 	if len(d.shares) == 0 {
 		// Its only keys are in else_ops, which cannot run without a condition.
 		return Joined{Response: &api.Response{Result: &api.BatchResult{Succeeded: true}}}
 	}
+	// doubted has the code of the last error in each branch that could not be confirmed.
+	var doubted struct{ then, orElse api.Code }
 	for {
-		joined, failed := d.attempt(transact, func(s *share) (*api.Part, []int) {
+		then := d.attempt(transact, nil, func(s *share) (*api.Part, []int) {
 			return d.part(s.conditions.items, s.then.items, false), s.then.positions
 		})
-		if undoneByOp(joined.Error) && len(d.batch.Conditions) > 0 {
-			// The operation was tried in its own group, and should not have run if another's conditions fail.
-			var tested Joined
-			if tested, failed = d.attempt(transact, func(s *share) (*api.Part, []int) { return d.part(s.conditions.items, nil, false), nil }); failed != nil {
-				joined = tested
-			} else if tested.Error != nil && !undoneByOp(tested.Error) {
-				joined.Error = &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: tested.Error.Message}
+		if then.undone != nil {
+			var stands bool
+			if then, stands = d.confirmThen(transact, then); !stands && !then.recurs(&doubted.then) {
+				continue
 			}
 		}
-		if failed == nil || len(d.batch.ElseOps) == 0 {
-			return joined
+		if then.failed == nil || len(d.batch.ElseOps) == 0 {
+			return then.Joined
 		}
-		joined, holdAgain := d.attempt(transact, func(s *share) (*api.Part, []int) {
-			if s == failed {
+		orElse := d.attempt(transact, nil, func(s *share) (*api.Part, []int) {
+			if s == then.failed {
 				return d.part(s.conditions.items, s.orElse.items, true), s.orElse.positions
 			}
 			return d.part(nil, s.orElse.items, false), s.orElse.positions
 		})
-		if holdAgain == nil {
-			return joined
+		if orElse.undone != nil && orElse.undone != then.failed {
+			var stands bool
+			if orElse, stands = d.confirmElse(transact, orElse, then.failed); !stands && !orElse.recurs(&doubted.orElse) {
+				continue
+			}
+		}
+		if orElse.failed == nil {
+			return orElse.Joined
 		}
 	}
 }
@@ -161,32 +175,47 @@ func (d *Divided) part(conditions []*api.Condition, ops []*api.Op, otherwise boo
 	return &api.Part{Batch: b, Otherwise: otherwise}
 }
 
+// attempted is the outcome of one transaction.
+type attempted struct {
+	Joined
+	// failed is the share whose conditions made the transaction fail, and undone the one whose data gave its error.
+	failed, undone *share
+}
+
 // attempt runs one transaction. partOf gives each share's part, and its operations' positions in
-// the batch. If a part's conditions make the transaction fail, attempt also returns its share.
-func (d *Divided) attempt(transact func(*api.Transaction) *api.Response, partOf func(*share) (*api.Part, []int)) (joined Joined, failed *share) {
+// the batch. Unless last is nil, its part is tried while all the others hold their locks.
+func (d *Divided) attempt(transact Transact, last *share, partOf func(*share) (*api.Part, []int)) (joined attempted) {
 	var (
 		t         api.Transaction
 		shares    []*share
 		positions [][]int
 	)
-	for _, s := range d.shares {
+	order := d.shares
+	if last != nil {
+		order, t.LastPartWaits = append(slices.DeleteFunc(slices.Clone(order), func(s *share) bool { return s == last }), last), true
+	}
+	for _, s := range order {
 		if part, at := partOf(s); part != nil {
 			t.Parts, shares, positions = append(t.Parts, part), append(shares, s), append(positions, at)
 		}
 	}
 	joined.Response = transact(&t)
 	if e := joined.Error; e != nil {
-		if at := positions[e.Part]; undoneByOp(e) && int(e.Op) < len(at) {
-			e.Op, e.Part = uint32(at[e.Op]), 0
+		if _, malformed := Groups(&t); malformed == nil && (undoneByOp(e) || e.Code == api.Code_CODE_INVALID || e.Code == api.Code_CODE_KEYS_LOST) {
+			joined.undone = shares[e.Part]
 		}
-		return joined, nil
+		if at := positions[e.Part]; undoneByOp(e) && int(e.Op) < len(at) {
+			e.Op = uint32(at[e.Op])
+		}
+		e.Part = 0
+		return joined
 	}
 	outcome, whole := joined.Result.Results[0].Transaction, &api.BatchResult{Succeeded: true}
 	if joined.Result = whole; outcome.Committed {
 		ops := len(slices.Concat(positions...))
 		whole.Results, joined.Parts = make([]*api.OpResult, ops), make([]*api.PartResult, ops)
 	} else {
-		failed, joined.Revision = shares[outcome.FailedPart], outcome.Parts[outcome.FailedPart].Revision
+		joined.failed, joined.Revision = shares[outcome.FailedPart], outcome.Parts[outcome.FailedPart].Revision
 	}
 	for i, part := range outcome.Parts {
 		if part.Result != nil && !part.Result.Succeeded {
@@ -196,5 +225,5 @@ func (d *Divided) attempt(transact func(*api.Transaction) *api.Response, partOf 
 			whole.Results[positions[i][j]], joined.Parts[positions[i][j]] = result, part
 		}
 	}
-	return joined, failed
+	return joined
 }

@@ -38,19 +38,22 @@ func Groups(t *api.Transaction) ([][]byte, error) {
 	if n := len(t.Parts); n == 0 || n > MaxParts {
 		return nil, fmt.Errorf("the transaction has %d parts, and must have from 1 to %d, each for one key group", n, MaxParts)
 	}
-	groups, size := make([][]byte, 0, len(t.Parts)), 0
+	groups, size, names := make([][]byte, 0, len(t.Parts)), 0, 0
 	for i, p := range t.Parts {
-		group, err := checkPart(p)
+		group, err := new(checker).part(p)
 		if err != nil {
 			return nil, fmt.Errorf("part %d: %w", i, err)
 		}
 		if j := slices.IndexFunc(groups, func(g []byte) bool { return bytes.Equal(g, group) }); j >= 0 {
 			return nil, fmt.Errorf("parts %d and %d are both in key group %q: make them one part", j, i, group)
 		}
-		groups, size = append(groups, group), size+p.SizeVT()
+		groups, size, names = append(groups, group), size+p.SizeVT(), names+len(group)
 	}
 	if size > MaxTransactionBytes {
 		return nil, fmt.Errorf("the transaction has %d bytes, and the limit is %d", size, MaxTransactionBytes)
+	}
+	if most := MaxNamesBytes / len(groups); names > most {
+		return nil, fmt.Errorf("the names of the transaction's key groups have %d bytes, and the limit for %d parts is %d: use shorter groups, or fewer", names, len(groups), most)
 	}
 	return groups, nil
 }
@@ -62,7 +65,7 @@ func (c *checker) transaction(t *api.Transaction, space api.Space) error {
 	groups, err := Groups(t)
 	if err == nil {
 		// Even a transaction that only reads logs its votes.
-		c.shape = Shape{Key: groups[0], Writes: true, Grows: true}
+		c.shape = Shape{Key: groups[0], Writes: true}
 	}
 	return err
 }
@@ -71,11 +74,13 @@ func (c *checker) step(step *api.Step) error {
 	if step.Verb < api.Verb_VERB_PREPARE || step.Verb > api.Verb_VERB_FORGET {
 		return fmt.Errorf("a step has the unknown verb %d", step.Verb)
 	}
-	c.shape = Shape{Key: step.Group, Writes: true, Grows: step.Verb == api.Verb_VERB_PREPARE}
+	c.shape = Shape{Key: step.Group, Writes: true}
 	if step.Verb != api.Verb_VERB_PREPARE {
 		return checkGroup(step.Group)
 	}
-	group, err := checkPart(step.Part)
+	var part checker
+	group, err := part.part(step.Part)
+	c.shape.Grows = part.shape.Grows
 	named := func(g []byte) bool { return bytes.Equal(g, group) }
 	if err == nil && (!named(step.Group) || !slices.ContainsFunc(step.Groups, named)) {
 		return fmt.Errorf("a step does not name the key group of its part, %q", group)
@@ -90,13 +95,12 @@ func checkGroup(group []byte) error {
 	return nil
 }
 
-// checkPart allows only a part whose vote can be kept. A part is tried when it votes and run
+// part allows only a part whose vote can be kept. A part is tried when it votes and run
 // again when it commits, so nothing that differs between the two runs may make the second fail.
-func checkPart(p *api.Part) (group []byte, err error) {
+func (c *checker) part(p *api.Part) (group []byte, err error) {
 	if p.GetBatch() == nil {
 		return nil, errors.New("it has no batch")
 	}
-	var c checker
 	if err := c.batch(p.Batch, 1); err != nil {
 		return nil, err
 	}

@@ -61,11 +61,15 @@ func TestTheLargestTransactionCanBePrepared(t *testing.T) {
 	}
 	transaction := &api.Transaction{Parts: []*api.Part{part([]byte("big"), make([]byte, MaxValueBytes))}}
 	for i := range MaxParts - 1 {
-		transaction.Parts = append(transaction.Parts, part(bytes.Repeat([]byte{byte(i)}, MaxKeyBytes), nil))
+		transaction.Parts = append(transaction.Parts, part(bytes.Repeat([]byte{byte(i)}, MaxNamesBytes/MaxParts/MaxParts), nil))
 	}
 	groups, err := Groups(transaction)
 	if err != nil {
 		t.Fatal(err)
+	}
+	// Release 0.3 allowed every name to be of the longest, and its steps and records must still pass.
+	for i := range MaxParts - 1 {
+		groups[1+i] = bytes.Repeat([]byte{byte(i)}, MaxKeyBytes)
 	}
 	step := &api.Step{Verb: api.Verb_VERB_PREPARE, Group: groups[0], Groups: groups, Part: transaction.Parts[0]}
 	if _, err := Check(&api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Step{Step: step}}}}}); err != nil {
@@ -78,5 +82,30 @@ func TestTheLargestTransactionCanBePrepared(t *testing.T) {
 	transaction.Parts = append(transaction.Parts, part([]byte("last"), nil))
 	if _, err := checkTransaction(transaction); !strings.Contains(fmt.Sprint(err), "has 101 parts") {
 		t.Errorf("one part too many: %v", err)
+	}
+}
+
+func TestTheNamesThatEveryPartMustCarryAreLimited(t *testing.T) {
+	for length, allowed := range map[int]bool{MaxNamesBytes / MaxParts / MaxParts: true, MaxNamesBytes/MaxParts/MaxParts + 1: false} {
+		var transaction api.Transaction
+		for i := range MaxParts {
+			transaction.Parts = append(transaction.Parts, &api.Part{Batch: &api.Batch{ThenOps: []*api.Op{get(fmt.Sprintf("%0*d", length, i))}}})
+		}
+		if _, err := checkTransaction(&transaction); (err == nil) != allowed {
+			t.Errorf("names of %d bytes: %v", length, err)
+		}
+	}
+}
+
+func TestAPrepareGrowsItsRangeOnlyIfItsPartDoes(t *testing.T) {
+	for op, grows := range map[string]bool{"get": false, "delete": false, "put": true, "add": true} {
+		var b api.Batch
+		text := `then_ops{step{verb:VERB_PREPARE group:"k" groups:"k" part{batch{then_ops{` + op + `{key:"k"}}}}}}`
+		if err := prototext.Unmarshal([]byte(text), &b); err != nil {
+			t.Fatal(err)
+		}
+		if shape, err := Check(&api.Request{Batch: &b}); err != nil || shape.Grows != grows {
+			t.Errorf("a part with a %s has the shape %+v, %v", op, shape, err)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -86,6 +87,46 @@ func (f *footprint) uses(put *api.Put) bool {
 	return slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return batch.MayWrite(put, test.Key) }) ||
 		slices.ContainsFunc(f.sums, func(s *sum) bool { return batch.MayWrite(put, s.adds[0].Key) }) ||
 		slices.ContainsFunc(f.puts, func(own *api.Put) bool { return len(own.KeySplices) == 0 && batch.MayWrite(put, own.Key) })
+}
+
+// writingWhatIsRead returns those of a group's commuting parts that may write a key which ops read.
+func writingWhatIsRead(open []*Record, ops []*api.Op) (writing []*Record) {
+	for _, r := range open {
+		if slices.ContainsFunc(ops, r.footprint.changesRead) {
+			writing = append(writing, r)
+		}
+	}
+	return writing
+}
+
+// changesRead reports whether f may write a key that op, which only reads, may look at.
+func (f *footprint) changesRead(op *api.Op) bool {
+	if get := op.GetGet(); get != nil {
+		return f.writes(get.Key)
+	}
+	if scan := op.GetScan(); scan != nil {
+		return f.writesIn(keys.Span{Start: scan.Start, End: scan.End})
+	}
+	b := op.GetBatch()
+	return slices.ContainsFunc(b.ThenOps, f.changesRead) || slices.ContainsFunc(b.ElseOps, f.changesRead) ||
+		slices.ContainsFunc(b.Conditions, func(c *api.Condition) bool {
+			return f.writes(c.Key) || len(c.End) > 0 && f.writesIn(keys.Span{Start: c.Key, End: c.End})
+		})
+}
+
+func (f *footprint) writes(key []byte) bool {
+	return slices.ContainsFunc(f.sums, func(s *sum) bool { return s.key == string(key) }) ||
+		slices.ContainsFunc(f.puts, func(put *api.Put) bool { return batch.MayWrite(put, key) })
+}
+
+func (f *footprint) writesIn(span keys.Span) bool {
+	return slices.ContainsFunc(f.sums, func(s *sum) bool { return span.Contains(s.adds[0].Key) }) ||
+		slices.ContainsFunc(f.puts, func(put *api.Put) bool {
+			if len(put.KeySplices) == 0 {
+				return span.Contains(put.Key)
+			}
+			return span.Overlaps(keys.Prefix(put.Key[:put.KeySplices[0].Offset]))
+		})
 }
 
 // alters reports whether s may change what a condition on the same key sees.

@@ -32,11 +32,20 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 		return Decision{Rivals: rivals}, err
 	}
 	trial, headroom, err := s.data.Try(s.Part.Batch)
+	if err != nil {
+		return Decision{}, err
+	}
+	if !r.locked() && !succeeded(s.Part, trial) && !outOfRange(trial.Error) {
+		// Another group may already show a transaction whose part here is still open.
+		if rivals := writingWhatIsRead(open, s.Part.Batch.ElseOps); len(rivals) > 0 {
+			return Decision{Rivals: rivals}, nil
+		}
+	}
 	// One response carries every part's result.
 	share := batch.MaxResultBytes / len(s.Groups)
 	switch {
-	case err != nil:
-		return Decision{}, err
+	case s.Part.Otherwise && trial.Error.GetCode() == api.Code_CODE_NOT_INTEGER:
+		return s.unreadable(trial.Error)
 	case trial.Error == nil && trial.Result.SizeVT()+headroom > share:
 		return s.refuse(&api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf(
 			"each of %d parts may return %d bytes, and the one in key group %q would return more: ask for less", len(s.Groups), share, s.Group)}), nil
@@ -97,10 +106,26 @@ func (s *stepper) reserve(r *Record, open []*Record) (Decision, error) {
 	return s.accept(r), nil
 }
 
+// unreadable follows the trial of a part that needs a condition to fail, and has met a value that is no
+// integer. If a condition met it, then none has failed, and the error is not that of the part's branch.
+func (s *stepper) unreadable(why *api.Error) (Decision, error) {
+	tested, _, err := s.data.Try(&api.Batch{Conditions: s.Part.Batch.Conditions})
+	if err != nil || tested.Error == nil {
+		return s.refuse(why), err
+	}
+	d := s.refuse(nil)
+	d.Vote.Result, d.Vote.Revision = &api.BatchResult{Succeeded: true}, tested.Revision
+	return d, nil
+}
+
+func outOfRange(why *api.Error) bool {
+	return why.GetCode() == api.Code_CODE_OUT_OF_BOUNDS || why.GetCode() == api.Code_CODE_OVERFLOW
+}
+
 // undone follows a trial that an operation has undone. If the open parts could yet make room
 // for a commuting part's add, the part waits to see whether they do.
 func (s *stepper) undone(r *Record, open []*Record, why *api.Error) (Decision, error) {
-	if r.locked() || why.Code != api.Code_CODE_OUT_OF_BOUNDS && why.Code != api.Code_CODE_OVERFLOW {
+	if r.locked() || !outOfRange(why) {
 		return s.refuse(why), nil
 	}
 	var rivals []*Record

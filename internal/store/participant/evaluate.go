@@ -109,6 +109,9 @@ func (l *Locks) step(e *state.Evaluator, req *api.Request, now clock.Wall) (_ st
 	if decision.Save != nil {
 		l.watched = append(l.watched, watch{record: decision.Save})
 	}
+	if step := batch.StepOf(req.Batch); step.StillPreparing {
+		l.waitAfresh(l.table.Find(step.Group, txn.IDOf(req.Id)))
+	}
 	l.wakeAndUnlock()
 	return out, nil, nil
 }

@@ -121,6 +121,13 @@ func (l *Locks) dueRecords(now clock.Mono, census *Census) (due []*txn.Record) {
 	return due
 }
 
+// waitAfresh follows a sign that the driver of a record, which may be nil, is alive.
+func (l *Locks) waitAfresh(r *txn.Record) {
+	if i := slices.IndexFunc(l.watched, func(w watch) bool { return w.record == r }); i >= 0 {
+		l.watched[i].due = unset
+	}
+}
+
 func (c *Census) count(w *watch) {
 	if !w.record.Open() {
 		c.Committed++

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -236,5 +237,46 @@ func TestNoRequestBetweenAVoteAndItsCommitUndoesThePart(t *testing.T) {
 	}
 	if committed < 200 {
 		t.Errorf("only %d parts committed", committed)
+	}
+}
+
+func TestTheElseOfACommutingPartWaitsForWhatItReads(t *testing.T) {
+	const fails = `conditions{key:"a}absent" comparison:COMPARISON_GREATER} `
+	h := newHolder(t)
+	h.vote(1, 2, true, `then_ops{put{key:"a}k"}}`)
+	for _, read := range []string{`get{key:"a}k"}`, `scan{start:"a}" end:"a~"}`, `batch{conditions{key:"a}k"}}`, `batch{then_ops{get{key:"a}k"}}}`} {
+		if vote := h.vote(2, 2, true, fails+`else_ops{`+read+`}`); vote != nil {
+			t.Errorf("%s read past an open part: %v", read, vote)
+		}
+	}
+	if h.vote(3, 2, true, fails+`else_ops{get{key:"a}other"}}`) == nil {
+		t.Error("a read of a key that no part writes had to wait")
+	}
+	h.expectCommit(1)
+	if vote := h.vote(4, 2, true, fails+`else_ops{get{key:"a}k"}}`); len(vote.Result.Results[0].Kvs) != 1 {
+		t.Errorf("after the commit the vote is %v", vote)
+	}
+}
+
+func TestAConditionThatCannotBeTestedHasNotFailed(t *testing.T) {
+	h := newHolder(t)
+	h.write(`then_ops{put{key:"a}n" value:"text"}}`)
+	req := h.prepare(1, false, 0)
+	batch.StepOf(req.Batch).Part = &api.Part{Otherwise: true, Batch: h.request(`conditions{key:"a}n" target:TARGET_INTEGER}`).Batch}
+	if vote := h.answer(req).Vote; vote.Standing != txn.Refused || vote.Error != nil || !vote.Result.GetSucceeded() {
+		t.Errorf("the vote is %v", vote)
+	}
+}
+
+func TestAHolderWaitsAfreshWhenTheDriverIsStillPreparing(t *testing.T) {
+	h, at := newHolder(t), clock.Mono(1)
+	h.runs(h.prepare(1, false, 1))
+	h.set.Tend(at)
+	h.runs(txn.Request(id(1), &api.Step{Verb: api.Verb_VERB_FORGET, Group: []byte("a}"), StillPreparing: true}))
+	for want := range 2 {
+		at = at.Add(openPatience)
+		if h.set.Tend(at); len(h.finished) != want {
+			t.Fatalf("it had the transaction finished %d times, want %d", len(h.finished), want)
+		}
 	}
 }

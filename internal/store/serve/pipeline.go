@@ -47,7 +47,9 @@ type Pipeline struct {
 	running *admission.Ticket
 	// OnlyIfRepeat is that request's.
 	onlyIfRepeat bool
-	behind       int
+	// voting means that it prepares a part which only reads or deletes.
+	voting bool
+	behind int
 }
 
 // OpenPipeline has a replica take writes. st is the range after the last write in its log, which
@@ -141,7 +143,13 @@ func (p *Pipeline) Keep(kept, freed int) error {
 	if p.onlyIfRepeat {
 		return admission.DiskFull // A repeat keeps nothing new, and does not come here.
 	}
-	return p.running.Keep(kept, freed, p.server.peers.Published.DiskFull.Load())
+	full := p.server.peers.Published.DiskFull.Load()
+	if full && p.voting {
+		// A part frees nothing until it commits, and even one that only reads keeps its result.
+		// Counted so, all of that is drawn from the allowance for results, however large it is.
+		kept, freed = 2*kept, 2*kept
+	}
+	return p.running.Keep(kept, freed, full)
 }
 
 // MarkStored follows the engine's commit of the evaluation with the given number.
@@ -164,7 +172,7 @@ func (s *Server) evaluate(p *Pipeline, q Request) {
 		s.reroute(q)
 		return
 	}
-	p.onlyIfRepeat = q.OnlyIfRepeat
+	p.onlyIfRepeat, p.voting = q.OnlyIfRepeat, !q.Shape.Grows && batch.StepOf(q.Batch) != nil
 	now := s.Now()
 	if refusal := p.followCaller(&q, now); refusal != nil {
 		s.Counts.EvaluationsFinished.Add(1)

@@ -1,0 +1,106 @@
+package transact
+
+import (
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+// scripted drives one transaction of the groups a and b, whose steps the test answers.
+type scripted struct {
+	*testing.T
+	*Driver
+	now     clock.Wall
+	sent    []string
+	pending map[string]func(*api.Response)
+	outcome *api.Response
+}
+
+func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
+	s := &scripted{T: t, now: clock.Wall(time.Hour), pending: map[string]func(*api.Response){}}
+	send := func(req *api.Request, done func(*api.Response)) {
+		step := batch.StepOf(req.Batch)
+		name := fmt.Sprintf("%v %s", step.Verb, step.Group)[len("VERB_"):]
+		if step.StillPreparing {
+			name = "VOUCH " + string(step.Group)
+		}
+		s.sent, s.pending[name] = append(s.sent, name), done
+	}
+	s.Driver = New(Config{Send: send, Now: func() clock.Wall { return s.now }, Version: version.NewGate(version.Latest), Logger: slog.Default()})
+	transaction := &api.Transaction{LastPartWaits: lastWaits}
+	for _, key := range []string{"a", "b"} {
+		put := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(key), Value: make([]byte, valueBytes)}}}
+		transaction.Parts = append(transaction.Parts, &api.Part{Batch: &api.Batch{ThenOps: []*api.Op{put}}})
+	}
+	s.Driver.Run(&api.Request{
+		Id:    &api.RequestID{UnixMilli: s.now.UnixMilli(), Nonce: make([]byte, batch.NonceBytes)},
+		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: transaction}}}},
+	}, func(resp *api.Response) { s.outcome = resp })
+	return s
+}
+
+func (s *scripted) expectSent(want string) {
+	s.Helper()
+	if got := fmt.Sprint(s.sent); got != "["+want+"]" {
+		s.Fatalf("it sent %s, want [%s]", got, want)
+	}
+	s.sent = nil
+}
+
+func yes() *api.Response { return &api.Response{Vote: &api.Vote{Standing: txn.Prepared}} }
+
+func declined() *api.Response {
+	return &api.Response{Timestamp: 77, Vote: &api.Vote{Standing: txn.Refused, Error: &api.Error{Code: api.Code_CODE_OUT_OF_BOUNDS}}}
+}
+
+func TestALastPartThatWaitsIsTriedOnlyWhileTheOthersHoldTheirLocks(t *testing.T) {
+	s := begin(t, true, 0)
+	s.expectSent("PREPARE a")
+	s.pending["PREPARE a"](yes())
+	s.expectSent("PREPARE b")
+	s.pending["PREPARE b"](declined())
+	if s.expectSent("ABORT a"); s.outcome.GetError().GetPart() != 1 || len(s.intake) > 0 {
+		t.Errorf("the outcome is %v, and %d groups are awaited", s.outcome, len(s.intake))
+	}
+
+	s = begin(t, true, 0)
+	s.pending["PREPARE a"](declined())
+	s.expectSent("PREPARE a ABORT b")
+	s.pending["ABORT b"](&api.Response{Vote: &api.Vote{Standing: txn.Refused}})
+	if s.outcome.GetError().GetCode() != api.Code_CODE_OUT_OF_BOUNDS || len(s.intake) > 0 {
+		t.Errorf("the outcome is %v, and %d groups are awaited", s.outcome, len(s.intake))
+	}
+}
+
+func TestADeclineHasTheTimestampOfWhatItSaw(t *testing.T) {
+	s := begin(t, false, 0)
+	s.pending["PREPARE a"](yes())
+	if s.pending["PREPARE b"](declined()); s.outcome.GetTimestamp() != 77 {
+		t.Errorf("the outcome is %v", s.outcome)
+	}
+}
+
+func TestADriverVouchesForALargeTransactionUntilItsPreparesAreAnswered(t *testing.T) {
+	for valueBytes, want := range map[int]string{0: "", largeBytes / 2: "VOUCH a VOUCH b"} {
+		s := begin(t, false, valueBytes)
+		flushAfter := func(d time.Duration, want string) {
+			t.Helper()
+			s.now, s.sent = s.now.Add(d), nil
+			s.Flush()
+			s.expectSent(want)
+		}
+		flushAfter(vouchEvery-1, "")
+		flushAfter(1, want)
+		s.pending["PREPARE a"](yes())
+		flushAfter(vouchEvery, want)
+		s.pending["PREPARE b"](failure(api.Code_CODE_UNAVAILABLE, ""))
+		flushAfter(vouchEvery, "")
+	}
+}
