@@ -1,6 +1,7 @@
 package compat
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"flag"
@@ -159,7 +160,7 @@ func (d *duel) send(ctx context.Context, group string, op *pb.RequestOp) (outcom
 	if put := op.GetRequestPut(); put != nil {
 		group = string(keys.Group(put.Key))
 	}
-	if err := d.align(group, want, got); err != nil {
+	if err := cmp.Or(d.checkHeader(ctx, op, got), d.align(group, want, got)); err != nil {
 		return "", fmt.Errorf("%w\n%w", err, shown)
 	}
 	if !proto.Equal(want, got) {
@@ -169,6 +170,35 @@ func (d *duel) send(ctx context.Context, group string, op *pb.RequestOp) (outcom
 }
 
 type headed interface{ GetHeader() *pb.ResponseHeader }
+
+// checkHeader requires that no key is newer than its group's revision. An answer within one group has that revision
+// in its header. A wider one cannot have every group's, and must have none above them, or a watch from it would skip events.
+func (d *duel) checkHeader(ctx context.Context, op *pb.RequestOp, got proto.Message) error {
+	var asked interface {
+		GetKey() []byte
+		GetRangeEnd() []byte
+	} = op.GetRequestRange()
+	if deleted := op.GetRequestDeleteRange(); deleted != nil {
+		asked = deleted
+	}
+	span := keys.Span{Start: asked.GetKey(), End: bytes.TrimPrefix(asked.GetRangeEnd(), []byte{0})}
+	wide := len(asked.GetRangeEnd()) > 0 && !keys.GroupSpan(span.Start).Covers(span)
+	header := got.(headed).GetHeader().Revision
+	for _, kv := range within[*mvccpb.KeyValue](got) {
+		own := header
+		if wide {
+			alone, err := d.ours.Range(ctx, &pb.RangeRequest{Key: kv.Key, CountOnly: true})
+			if err != nil {
+				return err
+			}
+			own = alone.Header.Revision
+		}
+		if kv.ModRevision > own || header > own {
+			return fmt.Errorf("key %q is of revision %d, its group of %d, and the header of %d", kv.Key, kv.ModRevision, own, header)
+		}
+	}
+	return nil
+}
 
 // align checks the revisions in two responses, and then clears them. It leaves a
 // difference in shape for the caller to find.
@@ -186,9 +216,6 @@ func (d *duel) align(group string, want, got proto.Message) error {
 			if err := d.revisions.pair(string(keys.Group(a.Key)), p); err != nil {
 				return err
 			}
-		}
-		if b.ModRevision > gotTop {
-			return fmt.Errorf("key %q is newer than the header", b.Key)
 		}
 		a.CreateRevision, a.ModRevision, b.CreateRevision, b.ModRevision = 0, 0, 0, 0
 	}

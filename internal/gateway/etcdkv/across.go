@@ -37,6 +37,7 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 		if readers[part] == nil {
 			readers[part] = &txnReader{header: &pb.ResponseHeader{Revision: part.Revision}}
 		}
+		resp.Header.Revision = earliest(resp.Header.Revision, part.Revision)
 		one := readers[part].txn(&pb.TxnRequest{Success: requests[i : i+1]}, &api.BatchResult{Succeeded: true, Results: joined.Result.Results[i : i+1]})
 		resp.Responses = append(resp.Responses, one.Responses...)
 	}

@@ -37,7 +37,7 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 		}
 		return deleteResponse(got.OpResult, s.header(got.revision)), nil
 	}
-	d, span := deletion{service: s, previous: r.PrevKv}, spanOf(r.Key, r.RangeEnd)
+	d, span := deletion{service: s, previous: r.PrevKv, revisions: map[uint64]int64{}}, spanOf(r.Key, r.RangeEnd)
 	if r.PrevKv {
 		// Values that are too large to return must be refused before they are gone.
 		doomed, _, err := s.latest(ctx, &pb.RangeRequest{Key: r.Key, RangeEnd: r.RangeEnd})
@@ -69,7 +69,7 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 		return nil, unknownOutcome(fmt.Sprintf("the delete stopped after at least %d keys: %s", d.done.Number, status.Convert(err).Message()))
 	}
 	slices.SortFunc(d.done.Kvs, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	return deleteResponse(&d.done, s.header(d.revision)), nil
+	return deleteResponse(&d.done, s.header(d.revision())), nil
 }
 
 // deletion adds up the steps of one DeleteRange.
@@ -80,8 +80,9 @@ type deletion struct {
 	seen     []*mvccpb.KeyValue
 	lastSeen []byte
 
-	done     api.OpResult
-	revision int64
+	done api.OpResult
+	// revisions has the latest of each range.
+	revisions map[uint64]int64
 	// size is what done's keys will take in a response.
 	size int
 }
@@ -90,7 +91,15 @@ func (d *deletion) add(step answer) {
 	for _, kv := range step.GetKvs() {
 		d.done.Kvs, d.size = append(d.done.Kvs, kv), d.size+listedSize(kv)
 	}
-	d.done.Number, d.revision = d.done.Number+step.GetNumber(), max(d.revision, step.revision)
+	d.done.Number += step.GetNumber()
+	d.revisions[step.rangeID] = max(d.revisions[step.rangeID], step.revision)
+}
+
+func (d *deletion) revision() (revision int64) {
+	for _, r := range d.revisions {
+		revision = earliest(revision, r)
+	}
+	return revision
 }
 
 // atOnce returns how many of pieces may take a step together. Their keys must be sure to fit

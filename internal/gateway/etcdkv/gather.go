@@ -56,8 +56,6 @@ func (p page) counted() keys.Span {
 type gatherer struct {
 	*service
 	chosen *selection
-	// revision is the highest of any range read.
-	revision int64
 	// readings has one for each range whose keys have been taken.
 	readings []reading
 	// memory is charged for the glances that are in hand, and with reserved for what is chosen.
@@ -82,6 +80,13 @@ func (g *gatherer) gather(ctx context.Context, first page) error {
 		}
 	}
 	return nil
+}
+
+func (g *gatherer) revision() (revision int64) {
+	for _, r := range g.readings {
+		revision = earliest(revision, r.at.revision)
+	}
+	return revision
 }
 
 // after returns the part of span from resume on, or nothing without a resume key.
@@ -206,7 +211,6 @@ func (g *gatherer) takeAtOnce(ctx context.Context, span keys.Span) error {
 func (g *gatherer) count(first page) error {
 	g.readings = append(g.readings, reading{first.counted(), first.rangeRevision})
 	g.chosen.count += first.Number
-	g.revision = max(g.revision, first.revision)
 	return g.keep(first.Kvs)
 }
 

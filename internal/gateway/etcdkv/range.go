@@ -61,7 +61,7 @@ func (s *service) latest(ctx context.Context, r *pb.RangeRequest) (*pb.RangeResp
 	if err := g.gather(ctx, first); err != nil {
 		return nil, nil, err
 	}
-	return g.chosen.response(s.header(g.revision)), g.readings, nil
+	return g.chosen.response(s.header(g.revision())), g.readings, nil
 }
 
 // chunkBytes ends a chunk of a stream. With the key that passes it, a chunk is

@@ -7,6 +7,7 @@
 package etcdkv
 
 import (
+	"cmp"
 	"context"
 	"hash/fnv"
 
@@ -49,6 +50,10 @@ type service struct {
 func (s *service) header(revision int64) *pb.ResponseHeader {
 	return &pb.ResponseHeader{ClusterId: s.cluster, MemberId: s.member, Revision: revision}
 }
+
+// earliest combines the revisions of the ranges behind one answer, where 0 is none. Clients watch
+// a key from its answer's revision on, and would miss events if that were above its own range's.
+func earliest(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
 // run returns a response with a result, or an error for etcd's clients.
 func (s *service) run(ctx context.Context, b *api.Batch) (*api.Response, error) {

@@ -33,7 +33,7 @@ type watch struct {
 	*watchStream
 	request *pb.WatchCreateRequest
 	id      int64
-	cancel  context.CancelFunc
+	cancel  context.CancelCauseFunc
 	// answered is closed once the watch has been created or refused.
 	answered chan struct{}
 	created  bool

@@ -3,7 +3,6 @@ package etcdkv
 import (
 	"context"
 	"errors"
-	"math"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -14,8 +13,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
-// History is indexed by time, so a watch looks for its first revision at each of these ages in turn.
-var lookBackAges = []time.Duration{5 * time.Second, time.Minute, 5 * time.Minute, 20 * time.Minute, 55 * time.Minute, math.MaxInt64}
+// History is indexed by time, so a watch searches for the age of its first revision. It starts at firstAge,
+// and gives up on one that is within searchPrecision of the oldest time that is kept.
+const firstAge, searchPrecision = 5 * time.Second, 50 * time.Millisecond
 
 // errFound ends a feed that was followed only to learn one thing.
 var errFound = errors.New("found")
@@ -54,7 +54,9 @@ func (w *watch) lookBack(ctx context.Context, mark *api.FeedMark, now *api.Respo
 	if wanted <= int64(now.RecoveryEpoch) {
 		return "", compactedError{oldest, "a recovery may have undone changes since that revision"}
 	}
-	for _, age := range lookBackAges {
+	// The revision is older than tooYoung. History does not reach back to tooOld, which is 0 until such an age is found.
+	var tooYoung, tooOld time.Duration
+	for age := firstAge; ; {
 		cursor.Time = max(clock.Timestamp(mark.Time).Add(-age), 1)
 		probe := &api.FeedRequest{Cursor: cursor.String(), Revisions: true, MaxLagMillis: uint32(feed.MinLag.Milliseconds())}
 		err := w.followUntil(ctx, probe, func(resp *api.FeedResponse) bool {
@@ -65,12 +67,23 @@ func (w *watch) lookBack(ctx context.Context, mark *api.FeedMark, now *api.Respo
 		})
 		switch {
 		case status.Code(err) == codes.OutOfRange:
-			return "", compactedError{oldest, "the changes since that revision are no longer kept"}
+			tooOld = age
 		case err != nil || oldest <= wanted:
 			return cursor.String(), err
+		case cursor.Time == 1:
+			return "", compactedError{oldest, "that revision is from before the cluster kept changes"}
+		default:
+			tooYoung = age
+		}
+		switch {
+		case tooOld == 0:
+			age *= 8
+		case tooOld-tooYoung > searchPrecision:
+			age = tooYoung + (tooOld-tooYoung)/2
+		default:
+			return "", compactedError{oldest, "the changes since that revision are no longer kept"}
 		}
 	}
-	return "", compactedError{oldest, "that revision is from before the cluster kept changes"}
 }
 
 // firstRevisionFrom returns the lowest revision that a change, or any after it, can have brought about.

@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
@@ -18,6 +21,8 @@ type Follow func(ctx context.Context, req *api.FeedRequest, deliver func(*api.Fe
 
 // noWatchID is what etcd gives a watch that it refuses to create.
 const noWatchID = -1
+
+var errCancelled = errors.New("the client has cancelled the watch")
 
 type watches struct {
 	pb.UnimplementedWatchServer
@@ -89,7 +94,7 @@ func (s *watchStream) take(ctx context.Context, req *pb.WatchRequest) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if cancel := req.GetCancelRequest(); cancel != nil && s.byID[cancel.WatchId] != nil {
-		s.byID[cancel.WatchId].cancel()
+		s.byID[cancel.WatchId].cancel(errCancelled)
 	}
 	// No one revision is true of all key groups, so each watch reports its own progress.
 	if req.GetProgressRequest() != nil {
@@ -102,9 +107,9 @@ func (s *watchStream) take(ctx context.Context, req *pb.WatchRequest) {
 // create returns once the watch has been answered, since clients match answers to requests by their order.
 func (s *watchStream) create(ctx context.Context, req *pb.WatchCreateRequest) {
 	w := &watch{watchStream: s, request: req, answered: make(chan struct{})}
-	ctx, w.cancel = context.WithCancel(ctx)
+	ctx, w.cancel = context.WithCancelCause(ctx)
 	s.work.Go(func() {
-		defer w.cancel()
+		defer w.cancel(nil)
 		err := s.enlist(w)
 		if err == nil {
 			err = w.run(ctx)
@@ -151,7 +156,9 @@ func (w *watch) finish(ctx context.Context, err error) {
 	}
 	missed, compacted := errors.AsType[compactedError](err)
 	switch {
+	case errors.Is(context.Cause(ctx), errCancelled):
 	case ctx.Err() != nil:
+		return // The stream is ending, and a client resumes only the watches that were not cancelled.
 	case compacted:
 		resp.CompactRevision, resp.CancelReason = missed.next, missed.Error()
 	case w.created, status.Code(err) == codes.Unavailable:
@@ -163,4 +170,17 @@ func (w *watch) finish(ctx context.Context, err error) {
 		resp.CancelReason = status.Convert(err).Message()
 	}
 	w.send(resp)
+	if !w.created && isFromNode(ctx) {
+		time.Sleep(rejectionTime)
+		w.send(&pb.WatchResponse{Header: resp.Header, WatchId: noWatchID, Created: true})
+	}
+}
+
+// rejectionTime lets etcd3 reject a refused watch's promise, before the second answer could fulfil it.
+const rejectionTime = 100 * time.Millisecond
+
+// isFromNode reports whether the caller may be npm's etcd3. That reports a refusal, but asks for no
+// more watches on the stream until the refused one is also answered as created.
+func isFromNode(ctx context.Context) bool {
+	return strings.Contains(strings.Join(metadata.ValueFromIncomingContext(ctx, "user-agent"), " "), "grpc-node")
 }

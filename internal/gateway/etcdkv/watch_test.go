@@ -1,0 +1,141 @@
+package etcdkv
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/feed"
+)
+
+const (
+	present      = clock.Timestamp(1_800_000_000_000_000)
+	lastRevision = 7
+)
+
+// quietRange has had one write, some time ago, and keeps its history for a given time.
+type quietRange struct {
+	Backend
+	written, kept time.Duration
+	// broken ends one running feed with each error that it brings.
+	broken chan error
+}
+
+func (quietRange) Do(context.Context, *api.Request) (*api.Response, error) {
+	return &api.Response{Revision: lastRevision, Timestamp: int64(present)}, nil
+}
+
+func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+	from := feed.Cursor{Time: present}
+	resp := &api.FeedResponse{Mark: &api.FeedMark{Cursor: from.String(), Time: int64(present)}}
+	if req.Cursor != "" {
+		from, _ = feed.ParseCursor(req.Cursor)
+	}
+	if from.Time < present.Add(-r.kept) {
+		return status.Error(codes.OutOfRange, "no longer kept")
+	}
+	if from.Time < present.Add(-r.written) {
+		resp.Changes = []*api.Change{{Revision: lastRevision, Puts: []*api.KeyValue{{Key: req.Start}}}}
+	}
+	if err := deliver(resp); err != nil {
+		return err
+	}
+	select {
+	case err := <-r.broken:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// watchCall is a client's end of a stream. Its fields may be read once the test's bubble is idle.
+type watchCall struct {
+	grpc.ServerStream
+	ctx       context.Context
+	creates   []*pb.WatchCreateRequest
+	responses []*pb.WatchResponse
+	ended     error
+}
+
+func (c *watchCall) Context() context.Context { return c.ctx }
+
+func (c *watchCall) Send(resp *pb.WatchResponse) error {
+	c.responses = append(c.responses, resp)
+	return nil
+}
+
+func (c *watchCall) Recv() (*pb.WatchRequest, error) {
+	if len(c.creates) == 0 {
+		<-c.ctx.Done()
+		return nil, c.ctx.Err()
+	}
+	create := c.creates[0]
+	c.creates = c.creates[1:]
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}, nil
+}
+
+func (r quietRange) watch(ctx context.Context, creates ...*pb.WatchCreateRequest) *watchCall {
+	call := &watchCall{ctx: ctx, creates: creates}
+	go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(call) }()
+	time.Sleep(time.Second)
+	synctest.Wait()
+	return call
+}
+
+func TestOneFailingWatchCancelsNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := quietRange{written: time.Minute, kept: time.Hour, broken: make(chan error)}
+		call := r.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a")}, &pb.WatchCreateRequest{Key: []byte("b")})
+		r.broken <- status.Error(codes.Unavailable, "down")
+		synctest.Wait()
+		if status.Code(call.ended) != codes.Unavailable || len(call.responses) != 2 {
+			t.Errorf("the stream gave %v, and ended with %v", call.responses, call.ended)
+		}
+	})
+}
+
+func TestAWatchFindsAnyRevisionThatIsKept(t *testing.T) {
+	for _, kept := range []time.Duration{3 * time.Second, 45 * time.Second, time.Hour, 24 * time.Hour} {
+		for _, written := range []time.Duration{kept / 4, kept - time.Second, kept + time.Second} {
+			synctest.Test(t, func(t *testing.T) {
+				call := quietRange{written: written, kept: kept}.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lastRevision})
+				if got := call.responses[1]; (len(got.Events) == 1) != (written < kept) || (got.CompactRevision != 0) != (written > kept) {
+					t.Errorf("with %v of history, a revision from %v ago gave %v", kept, written, got)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyEtcd3GetsASecondAnswerToARefusedWatch(t *testing.T) {
+	for agent, want := range map[string]int{"grpc-node-js/1.14.0": 2, "grpc-go/1.80.0": 1} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", agent))
+			got := quietRange{}.watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), PrevKv: true}).responses
+			if len(got) != want || !got[0].Canceled || want == 2 && (!got[1].Created || got[1].Canceled) {
+				t.Errorf("%s got %v", agent, got)
+			}
+		})
+	}
+}
+
+func TestAListAcrossRangesHasARevisionThatSkipsNoEvent(t *testing.T) {
+	c, s := newFake(nil, "a", "z")
+	c.edges, c.listed = []string{"m"}, []string{"m"}
+	for range 10 {
+		c.rewrite("a")
+	}
+	resp, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd})
+	if want := c.records["z"].ModRevision; resp.GetHeader().GetRevision() != want {
+		t.Errorf("got %v and %v, and the quiet range is at revision %d", resp, err, want)
+	}
+}
