@@ -50,12 +50,16 @@ func (s *Service) Restore(ctx context.Context, keys []*api.RevokedKey) error {
 // Known returns the keys that the node knows to be revoked.
 func (s *Service) Known() []*api.RevokedKey { return s.cfg.Local.Revocations.Known() }
 
+// Current returns the revoked keys, and whether they are sure to include all that were revoked before the call.
+func (s *Service) Current(ctx context.Context) (keys []*api.RevokedKey, fresh bool) {
+	fresh = !mayHaveRevoked(s.cfg.Version) || s.readRange(ctx)
+	return s.Known(), fresh
+}
+
 // ListRevoked answers from memory if the placement range does not.
 func (s *Service) ListRevoked(ctx context.Context, _ *api.ListRevokedRequest) (*api.RevokedKeys, error) {
-	if s.cfg.Version.Allows(version.CertificateRevocation) {
-		s.readRange(ctx)
-	}
-	return &api.RevokedKeys{Keys: s.Known()}, nil
+	keys, _ := s.Current(ctx)
+	return &api.RevokedKeys{Keys: keys}, nil
 }
 
 func (s *Service) revoke(ctx context.Context, keys list) (*api.RevokeResponse, error) {
