@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -94,9 +95,18 @@ func (l *Ledger) DatedEntriesAfter(ctx context.Context, m Merchant, mark *Bookma
 		c, err := l.history(m).calendar(ctx)
 		if err == nil {
 			// A later entry may have a mark that the calendar lacks.
+			var dating error
+			passed := *mark
 			err = c.in.entriesAfter(ctx, mark, min(last, c.head.seq), func(e storedEntry) bool {
-				return yield(DatedEntry{e.Entry, c.dateOf(e)}, nil)
+				var date Date
+				if date, dating = c.dateOf(ctx, e); dating != nil {
+					*mark = passed
+					return false
+				}
+				passed = *mark
+				return yield(DatedEntry{e.Entry, date}, nil)
 			})
+			err = cmp.Or(dating, err)
 		}
 		if err != nil {
 			yield(DatedEntry{}, err)
@@ -132,6 +142,8 @@ type calendar struct {
 	marks []dayMark
 	// today is by this machine's clock.
 	today Date
+	// commits has the blocks of entries that nextCommitDate has read.
+	commits map[int64][]commitDate
 }
 
 func (in *history) calendar(ctx context.Context) (*calendar, error) {
@@ -139,7 +151,7 @@ func (in *history) calendar(ctx context.Context) (*calendar, error) {
 		return nil, err
 	}
 	k := in.m.keys()
-	c := &calendar{in: in, today: DateOf(in.l.now())}
+	c := &calendar{in: in, today: DateOf(in.l.now()), commits: map[int64][]commitDate{}}
 	// The head is read with the last page, so it has no entry whose mark is missing.
 	for rest := client.Prefix(k.of(dayMarks)); rest.Start != ""; {
 		h, found, err := in.readHead(ctx, client.Scan(rest, client.ScanOptions{}))
@@ -166,9 +178,14 @@ func (c *calendar) latestMark() Date {
 	return c.marks[len(c.marks)-1].day
 }
 
+// nextMark returns the position of the first mark that was made after an entry.
+func (c *calendar) nextMark(seq int64) int {
+	return sort.Search(len(c.marks), func(i int) bool { return c.marks[i].seq >= seq })
+}
+
 // bounds returns the earliest and latest dates that the marks allow an entry.
 func (c *calendar) bounds(seq int64) (earliest, latest Date) {
-	next := sort.Search(len(c.marks), func(i int) bool { return c.marks[i].seq >= seq })
+	next := c.nextMark(seq)
 	latest = LastDate
 	if next > 0 {
 		earliest = c.marks[next-1].day
@@ -179,21 +196,25 @@ func (c *calendar) bounds(seq int64) (earliest, latest Date) {
 	return earliest, latest
 }
 
-func (c *calendar) dateOf(e storedEntry) Date {
+func (c *calendar) dateOf(ctx context.Context, e storedEntry) (Date, error) {
 	earliest, latest := c.bounds(e.Seq)
 	date := earliest // A post that gives its own time makes that day's mark.
 	switch e.timing {
 	case timeOfCommit, timeOfLeg:
 		date = DateOf(e.Time)
 	case timeOfEarlierRelease:
+		next, err := c.nextCommitDate(ctx, e.Seq)
+		if err != nil {
+			return 0, err
+		}
 		// Unlike the entry's own time, the highest so far never goes back.
-		date = DateOf(time.UnixMilli(e.latest))
+		date = min(DateOf(time.UnixMilli(e.latest)), next)
 		if latest == LastDate {
 			date = min(date, c.today) // No mark bounds it yet, and its poster may have dated it ahead.
 		}
 	case timeOfPoster:
 	}
-	return min(max(date, earliest), latest)
+	return min(max(date, earliest), latest), nil
 }
 
 // entriesBefore counts the entries that were committed before a day.
@@ -202,12 +223,16 @@ func (c *calendar) dateOf(e storedEntry) Date {
 // entries, could change its answer as they grow. This one finds the count bit by bit. It treats an entry
 // that has yet to be made just as it will once a mark puts that entry on a later day, so its answer lasts.
 func (c *calendar) entriesBefore(ctx context.Context, day Date) (int64, error) {
-	var count int64
-	for step := int64(1) << bits.Len64(uint64(c.head.seq)); step > 0; step /= 2 {
-		switch before, err := c.isBefore(ctx, count+step, day); {
+	return countWhile(c.head.seq, func(seq int64) (bool, error) { return c.isBefore(ctx, seq, day) })
+}
+
+// countWhile finds, bit by bit, the last number for which holds is true, or 0. It must be false above most.
+func countWhile(most int64, holds func(int64) (bool, error)) (count int64, _ error) {
+	for step := int64(1) << bits.Len64(uint64(most)); step > 0; step /= 2 {
+		switch more, err := holds(count + step); {
 		case err != nil:
 			return 0, err
-		case before:
+		case more:
 			count += step
 		}
 	}
@@ -223,8 +248,9 @@ func (c *calendar) isBefore(ctx context.Context, seq int64, day Date) (before bo
 		return true, nil
 	}
 	err = c.in.m.walk(ctx, c.in.scanGroup, c.in.scanArchive, seq, seq, func(e storedEntry) error {
-		before = c.dateOf(e) < day
-		return nil
+		date, err := c.dateOf(ctx, e)
+		before = date < day
+		return err
 	})
 	return before, err
 }

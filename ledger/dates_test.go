@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const monday Date = 20_000
@@ -105,4 +107,36 @@ func TestADayThatIsOverNeverChanges(t *testing.T) {
 			}
 		}
 	})
+}
+
+// checkDatesOfRuns posts runs of entries as 0.2 did, dated far ahead. After each run comes one new entry, and then the next day.
+func checkDatesOfRuns(t *testing.T, runs ...int) error {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	var want []Date
+	for i, run := range runs {
+		day := monday + Date(i)
+		s.setClocks(l, noonOf(day))
+		for n := range run {
+			postAsOf02(t, l, shop, Posting{ID: fmt.Sprint(i, n), Time: noonOf(monday + 30)})
+		}
+		check(t, errorOf(l.Post(ctx, shop, Posting{ID: fmt.Sprint(i)})))
+		want = append(want, slices.Repeat([]Date{day}, run+1)...)
+	}
+	s.setClocks(l, noonOf(monday+5))
+	if got := datesOf(t, l, shop); !slices.Equal(got, want) {
+		return fmt.Errorf("the dates are %v", slices.Compact(got))
+	}
+	got, err := l.Period(ctx, shop, monday, monday)
+	if check(t, err); got != (Period{1, int64(runs[0] + 1), true}) {
+		return fmt.Errorf("the first day is %+v", got)
+	}
+	return nil
+}
+
+func TestAnEntryOfRelease02IsDatedNoLaterThanTheNextCommit(t *testing.T) {
+	check(t, checkDatesOfRuns(t, 4))
+	check(t, checkDatesOfRuns(t, 3, 1, 2))
+	check(t, checkDatesOfRuns(t, 700, 2))
+	known.Failure(t, "old-entries-dated-late", checkDatesOfRuns(t, 700, 900))
 }
