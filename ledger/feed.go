@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
+	"strings"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -60,7 +62,7 @@ func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts cli
 				continue
 			}
 			for _, kv := range event.Change.GetPuts() {
-				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && !yield(m.posted(kv, event.Change.CommitTime), nil) {
+				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && !yield(m.posted(kv, event.Change, prefix), nil) {
 					return
 				}
 			}
@@ -68,15 +70,21 @@ func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts cli
 	}
 }
 
-func (m Merchant) posted(kv *client.KeyValue, commitTime int64) FeedEvent {
+// posted takes one of the puts of a change, which has only the keys that start with prefix.
+func (m Merchant) posted(kv *client.KeyValue, change *client.Change, prefix string) FeedEvent {
 	stored, err := m.parseEntry(kv)
 	if err == nil && kv.Version != 1 {
 		err = m.damaged("entry %d has been written over", stored.Seq)
 	}
+	// Every post raises the head in the same write.
+	head := m.keys().of(headKey)
+	if err == nil && strings.HasPrefix(head, prefix) && !slices.ContainsFunc(change.Puts, func(put *client.KeyValue) bool { return string(put.Key) == head }) {
+		err = m.damaged("entry %d has been written by something other than a post", stored.Seq)
+	}
 	if damage, damaged := errors.AsType[*DamageError](err); damaged {
 		return FeedEvent{Damage: damage}
 	}
-	return FeedEvent{Entry: &FeedEntry{Merchant: m, Entry: stored.Entry, CommitTime: commitTime}}
+	return FeedEvent{Entry: &FeedEntry{Merchant: m, Entry: stored.Entry, CommitTime: change.CommitTime}}
 }
 
 // ownerOfLiveEntry reports whether key is that of an entry in a merchant's key group.

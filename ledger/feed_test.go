@@ -26,6 +26,7 @@ func TestAFeedHasOnlyNewEntries(t *testing.T) {
 			{Puts: put("}/e/", "another program's", 1)},
 			{Puts: put("east/{00000042}/e/000000000008", "garbage", 1)},
 			{Puts: put("east/{00000042}/e/000000000007", entry, 2)},
+			{Puts: put("east/{00000042}/e/000000000009", entry, 1)},
 		}})
 	}
 	var got []string
@@ -39,7 +40,7 @@ func TestAFeedHasOnlyNewEntries(t *testing.T) {
 			break
 		}
 	}
-	if want := []string{"east/42 7 a1 -30 note at 9", "damage", "damage", "c <nil>"}; !slices.Equal(got, want) {
+	if want := []string{"east/42 7 a1 -30 note at 9", "damage", "damage", "damage", "c <nil>"}; !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
 }

@@ -55,7 +55,7 @@ func TestATrialBalanceTakesOffOnlyWhatItsHeadsHadAndItsCutLacks(t *testing.T) {
 	}
 	committed := func(seq, amount, at int64) *api.Change {
 		value := fmt.Appendf(nil, "v2 0 0 0 %d 1 x", amount)
-		return &api.Change{CommitTime: at, Puts: []*api.KeyValue{{Key: []byte(busy.keys().entry(liveEntries, seq)), Value: value, Version: 1}}}
+		return &api.Change{CommitTime: at, Puts: []*api.KeyValue{{Key: []byte(busy.keys().of(headKey))}, {Key: []byte(busy.keys().entry(liveEntries, seq)), Value: value, Version: 1}}}
 	}
 
 	// The fourth entry is a transfer's leg that committed before the third, and the fifth came after the head was read.
