@@ -2205,6 +2205,167 @@ func (x *ReconcileResponse) GetBalance() int64 {
 	return 0
 }
 
+type TornTransfersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TornTransfersRequest) Reset() {
+	*x = TornTransfersRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TornTransfersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TornTransfersRequest) ProtoMessage() {}
+
+func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TornTransfersRequest.ProtoReflect.Descriptor instead.
+func (*TornTransfersRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+type TornTransfersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their IDs. The list stops at 2 MiB.
+	Transfers []*TornTransfer `protobuf:"bytes,1,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	// How many there are in all.
+	Count         int64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TornTransfersResponse) Reset() {
+	*x = TornTransfersResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TornTransfersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TornTransfersResponse) ProtoMessage() {}
+
+func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TornTransfersResponse.ProtoReflect.Descriptor instead.
+func (*TornTransfersResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *TornTransfersResponse) GetTransfers() []*TornTransfer {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *TornTransfersResponse) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type TornTransfer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in LedgerEntry.
+	Transfer string `protobuf:"bytes,2,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// It has one of the legs that are left.
+	Merchant *Merchant `protobuf:"bytes,3,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// What all of those add up to.
+	Sum           int64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TornTransfer) Reset() {
+	*x = TornTransfer{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TornTransfer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TornTransfer) ProtoMessage() {}
+
+func (x *TornTransfer) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TornTransfer.ProtoReflect.Descriptor instead.
+func (*TornTransfer) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *TornTransfer) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TornTransfer) GetTransfer() string {
+	if x != nil {
+		return x.Transfer
+	}
+	return ""
+}
+
+func (x *TornTransfer) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *TornTransfer) GetSum() int64 {
+	if x != nil {
+		return x.Sum
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
@@ -2366,8 +2527,16 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
-	"\abalance\x18\x02 \x01(\x03R\abalance2\xac\n" +
-	"\n" +
+	"\abalance\x18\x02 \x01(\x03R\abalance\"\x16\n" +
+	"\x14TornTransfersRequest\"i\n" +
+	"\x15TornTransfersResponse\x12:\n" +
+	"\ttransfers\x18\x01 \x03(\v2\x1c.leasekeeper.v1.TornTransferR\ttransfers\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\x82\x01\n" +
+	"\fTornTransfer\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
+	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
+	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum2\x8a\v\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
@@ -2384,7 +2553,8 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12Y\n" +
 	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
-	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12Y\n" +
+	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12\\\n" +
+	"\rTornTransfers\x12$.leasekeeper.v1.TornTransfersRequest\x1a%.leasekeeper.v1.TornTransfersResponse\x12Y\n" +
 	"\fTrialBalance\x12#.leasekeeper.v1.TrialBalanceRequest\x1a$.leasekeeper.v1.TrialBalanceResponse\x12O\n" +
 	"\x04Feed\x12!.leasekeeper.v1.LedgerFeedRequest\x1a\".leasekeeper.v1.LedgerFeedResponse0\x01B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
@@ -2400,7 +2570,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -2437,7 +2607,10 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*ListAccountsRequest)(nil),    // 32: leasekeeper.v1.ListAccountsRequest
 	(*ListAccountsResponse)(nil),   // 33: leasekeeper.v1.ListAccountsResponse
 	(*ReconcileResponse)(nil),      // 34: leasekeeper.v1.ReconcileResponse
-	nil,                            // 35: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*TornTransfersRequest)(nil),   // 35: leasekeeper.v1.TornTransfersRequest
+	(*TornTransfersResponse)(nil),  // 36: leasekeeper.v1.TornTransfersResponse
+	(*TornTransfer)(nil),           // 37: leasekeeper.v1.TornTransfer
+	nil,                            // 38: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -2461,52 +2634,56 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 18: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	15, // 19: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	0,  // 20: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	35, // 21: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	38, // 21: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 	31, // 22: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
 	30, // 23: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
 	31, // 24: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
 	0,  // 25: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
 	14, // 26: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
 	0,  // 27: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	2,  // 28: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 29: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 30: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 31: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 32: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 33: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 34: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	21, // 35: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	23, // 36: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	24, // 37: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	18, // 38: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	19, // 39: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	19, // 40: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	32, // 41: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	19, // 42: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	26, // 43: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	28, // 44: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 45: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 46: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 47: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 48: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 49: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 50: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 51: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	22, // 52: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	17, // 53: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	25, // 54: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	20, // 55: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	20, // 56: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	20, // 57: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	33, // 58: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	34, // 59: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	27, // 60: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	29, // 61: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	45, // [45:62] is the sub-list for method output_type
-	28, // [28:45] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	37, // 28: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
+	0,  // 29: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
+	2,  // 30: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 31: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 32: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	9,  // 33: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	11, // 34: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	12, // 35: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	15, // 36: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	21, // 37: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	23, // 38: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	24, // 39: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	18, // 40: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	19, // 41: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	19, // 42: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	32, // 43: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	19, // 44: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	35, // 45: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	26, // 46: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	28, // 47: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 48: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 49: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	8,  // 50: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	10, // 51: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	14, // 52: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	13, // 53: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	17, // 54: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	22, // 55: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	17, // 56: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	25, // 57: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	20, // 58: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	20, // 59: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	20, // 60: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	33, // 61: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	34, // 62: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	36, // 63: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	27, // 64: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	29, // 65: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	48, // [48:66] is the sub-list for method output_type
+	30, // [30:48] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -2529,7 +2706,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,23 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Post_FullMethodName         = "/leasekeeper.v1.Ledger/Post"
-	Ledger_PostAll_FullMethodName      = "/leasekeeper.v1.Ledger/PostAll"
-	Ledger_Balance_FullMethodName      = "/leasekeeper.v1.Ledger/Balance"
-	Ledger_List_FullMethodName         = "/leasekeeper.v1.Ledger/List"
-	Ledger_Lookup_FullMethodName       = "/leasekeeper.v1.Ledger/Lookup"
-	Ledger_Statement_FullMethodName    = "/leasekeeper.v1.Ledger/Statement"
-	Ledger_Transfer_FullMethodName     = "/leasekeeper.v1.Ledger/Transfer"
-	Ledger_Hold_FullMethodName         = "/leasekeeper.v1.Ledger/Hold"
-	Ledger_Capture_FullMethodName      = "/leasekeeper.v1.Ledger/Capture"
-	Ledger_Void_FullMethodName         = "/leasekeeper.v1.Ledger/Void"
-	Ledger_OpenAccount_FullMethodName  = "/leasekeeper.v1.Ledger/OpenAccount"
-	Ledger_CloseAccount_FullMethodName = "/leasekeeper.v1.Ledger/CloseAccount"
-	Ledger_GetAccount_FullMethodName   = "/leasekeeper.v1.Ledger/GetAccount"
-	Ledger_ListAccounts_FullMethodName = "/leasekeeper.v1.Ledger/ListAccounts"
-	Ledger_Reconcile_FullMethodName    = "/leasekeeper.v1.Ledger/Reconcile"
-	Ledger_TrialBalance_FullMethodName = "/leasekeeper.v1.Ledger/TrialBalance"
-	Ledger_Feed_FullMethodName         = "/leasekeeper.v1.Ledger/Feed"
+	Ledger_Post_FullMethodName          = "/leasekeeper.v1.Ledger/Post"
+	Ledger_PostAll_FullMethodName       = "/leasekeeper.v1.Ledger/PostAll"
+	Ledger_Balance_FullMethodName       = "/leasekeeper.v1.Ledger/Balance"
+	Ledger_List_FullMethodName          = "/leasekeeper.v1.Ledger/List"
+	Ledger_Lookup_FullMethodName        = "/leasekeeper.v1.Ledger/Lookup"
+	Ledger_Statement_FullMethodName     = "/leasekeeper.v1.Ledger/Statement"
+	Ledger_Transfer_FullMethodName      = "/leasekeeper.v1.Ledger/Transfer"
+	Ledger_Hold_FullMethodName          = "/leasekeeper.v1.Ledger/Hold"
+	Ledger_Capture_FullMethodName       = "/leasekeeper.v1.Ledger/Capture"
+	Ledger_Void_FullMethodName          = "/leasekeeper.v1.Ledger/Void"
+	Ledger_OpenAccount_FullMethodName   = "/leasekeeper.v1.Ledger/OpenAccount"
+	Ledger_CloseAccount_FullMethodName  = "/leasekeeper.v1.Ledger/CloseAccount"
+	Ledger_GetAccount_FullMethodName    = "/leasekeeper.v1.Ledger/GetAccount"
+	Ledger_ListAccounts_FullMethodName  = "/leasekeeper.v1.Ledger/ListAccounts"
+	Ledger_Reconcile_FullMethodName     = "/leasekeeper.v1.Ledger/Reconcile"
+	Ledger_TornTransfers_FullMethodName = "/leasekeeper.v1.Ledger/TornTransfers"
+	Ledger_TrialBalance_FullMethodName  = "/leasekeeper.v1.Ledger/TrialBalance"
+	Ledger_Feed_FullMethodName          = "/leasekeeper.v1.Ledger/Feed"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -105,6 +106,9 @@ type LedgerClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error)
+	// TornTransfers finds the transfers whose legs do not add up to zero, as after a recovery.
+	// It reads every entry of every account, so it can take hours.
+	TornTransfers(ctx context.Context, in *TornTransfersRequest, opts ...grpc.CallOption) (*TornTransfersResponse, error)
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error)
@@ -272,6 +276,16 @@ func (c *ledgerClient) Reconcile(ctx context.Context, in *AccountRequest, opts .
 	return out, nil
 }
 
+func (c *ledgerClient) TornTransfers(ctx context.Context, in *TornTransfersRequest, opts ...grpc.CallOption) (*TornTransfersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TornTransfersResponse)
+	err := c.cc.Invoke(ctx, Ledger_TornTransfers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TrialBalanceResponse)
@@ -368,6 +382,9 @@ type LedgerServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error)
+	// TornTransfers finds the transfers whose legs do not add up to zero, as after a recovery.
+	// It reads every entry of every account, so it can take hours.
+	TornTransfers(context.Context, *TornTransfersRequest) (*TornTransfersResponse, error)
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error)
@@ -429,6 +446,9 @@ func (UnimplementedLedgerServer) ListAccounts(context.Context, *ListAccountsRequ
 }
 func (UnimplementedLedgerServer) Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Reconcile not implemented")
+}
+func (UnimplementedLedgerServer) TornTransfers(context.Context, *TornTransfersRequest) (*TornTransfersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method TornTransfers not implemented")
 }
 func (UnimplementedLedgerServer) TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrialBalance not implemented")
@@ -727,6 +747,24 @@ func _Ledger_Reconcile_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_TornTransfers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TornTransfersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).TornTransfers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_TornTransfers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).TornTransfers(ctx, req.(*TornTransfersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_TrialBalance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrialBalanceRequest)
 	if err := dec(in); err != nil {
@@ -822,6 +860,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Reconcile",
 			Handler:    _Ledger_Reconcile_Handler,
+		},
+		{
+			MethodName: "TornTransfers",
+			Handler:    _Ledger_TornTransfers_Handler,
 		},
 		{
 			MethodName: "TrialBalance",

@@ -123,6 +123,9 @@ func (l *locator) askInTurn(ctx context.Context, req *api.LocateRequest, raced i
 }
 
 func (l *locator) clusterID() string {
+	if l == nil {
+		return "" // A client from Through locates nothing.
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.cluster

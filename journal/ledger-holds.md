@@ -37,6 +37,7 @@ And a commuting part can test the clock as it votes, so the store itself refuses
 
 Two limits remain. Only a recorded expiry is final, so if most nodes' clocks are put back, a hold that only reads have seen expired is open again.
 And a debit that races an expiry is judged with the holds that were open when its call began. Neither can spend money twice.
+Both later showed as wrong answers, and were fixed: see [the hold that opened again](bugs/an-expired-hold-opens-again.md) and [the declined debit](bugs/an-expired-hold-declines-a-debit.md).
 
 ## Remembering a hold
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,9 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 	if !currencyForm.MatchString(currency) {
 		return Account{}, fmt.Errorf("%w: a currency is three capital letters, such as EUR, not %.20q", ErrInvalid, currency)
 	}
+	if err := m.checkListable(); err != nil {
+		return Account{}, err
+	}
 	k := m.keys()
 	a, err := l.changeAccount(ctx, m, client.Batch{
 		If: []client.Condition{client.Missing(k.of(currencyKey)), k.head().field(writtenField).Is(client.Less, closedMark)},
@@ -97,25 +101,29 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 // From then on new posts get ErrClosed. It can still be read, and repeats still get their first answers.
 func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	head := m.keys().head()
-	a, err := l.changeAccount(ctx, m, client.Batch{
+	closing := client.Batch{
 		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0), m.keys().funds(heldField).Is(client.Equal, 0)},
 		Then: []client.Op{head.field(writtenField).Raise(closedMark)},
-	})
+	}
+	a, err := l.changeAccount(ctx, m, closing)
+	if err == nil && a.Held > 0 && a.Balance == 0 {
+		a, err = l.changeAccount(ctx, m, closing) // See releaseExpired.
+	}
 	if err == nil && !a.Closed {
 		return Account{}, fmt.Errorf("%w: %s has a balance of %d, and %d is held", ErrNotEmpty, m.Name(), a.Balance, a.Held)
 	}
 	return a, err
 }
 
-// Account returns the state of m's account, or ErrNoAccount.
+// Account returns the state of m's account, or ErrNoAccount. It first records the end of any holds that have expired, if it can.
 func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
-	account, hadExpired, err := l.readAccount(ctx, m)
-	if hadExpired && l.transactor != nil {
+	account, err := l.accountAfterExpiry(ctx, m)
+	if errors.Is(err, client.ErrDiskFull) || errors.Is(err, client.ErrDenied) {
 		// A capture that voted in time may still be under way. A read that does not overtake waits for it.
-		account, _, err = (&Ledger{kv: l.transactor, now: l.now}).readAccount(ctx, m)
+		return (&Ledger{kv: cmp.Or[client.Requester](l.transactor, l.kv), now: l.now}).accountWithoutWriting(ctx, m)
 	}
 	return account, err
 }

@@ -22,6 +22,9 @@ func (b Bookmark) fingerprint() fingerprint {
 	return fingerprint{first: b.First, last: b.Last, hash: b.Hash}
 }
 
+// isBare reports whether b is past some entries, and knows nothing of them.
+func (b Bookmark) isBare() bool { return b.First == 0 && b.Last > 0 }
+
 // seal is the value of a bookmark's LeaseSequence. While a merchant's seal stays the same, its entries
 // are only added to, so a bookmark with that seal needs no other check.
 //
@@ -38,13 +41,13 @@ const (
 )
 
 // sealOf takes the revision at which m's head was created, which an erasure changes, and a
-// number that every recovery or restore of its key group changes.
-func sealOf(m Merchant, created int64, era uint64) seal {
+// number that every recovery or restore of its key group changes. Both can be the same in another cluster.
+func sealOf(m Merchant, created int64, era uint64, cluster string) seal {
 	hash := func(text string) seal {
 		sum := sha256.Sum256([]byte(text))
 		return seal(binary.BigEndian.Uint64(sum[:]))
 	}
-	return sealMark | hash(m.String())&sealMerchant | hash(fmt.Sprintf("%v %d %d", m, created, era))&sealHistory
+	return sealMark | hash(m.String())&sealMerchant | hash(fmt.Sprintf("%v %d %d%s", m, created, era, cluster))&sealHistory
 }
 
 // isOfAnotherMerchant is false for a value that 0.2 stored, which names no merchant.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -11,15 +12,16 @@ import (
 )
 
 // A hold expires when the store's clock passes its time, whether or not anybody writes that down. From then on the store
-// refuses its capture, and Account leaves it out. Its keys and counters are changed by the next write that could depend on
-// them. So nothing runs on a timer, and no caller's clock decides anything.
+// refuses its capture, and the next call whose answer depends on the hold records its end. So nothing runs on a timer,
+// no caller's clock decides anything, and no answer is undone if the store's clock steps back.
 
 const (
 	// expiredPerBatch holds take 9 of a batch's 1,024 operations each.
 	expiredPerBatch = 100
-	// expiredPerRead is how many Account reads at a time.
+	// expiredPerRead is how many are read at a time, and ended by batches that are in flight together.
 	expiredPerRead = 2000
 	// clockAllowance is how far the caller's clock may be behind the store's before that costs a second read.
+	// It is also more than the store's clock can step back while the nodes' clocks keep within their allowed skew.
 	clockAllowance = time.Second
 )
 
@@ -42,8 +44,8 @@ func (l *Ledger) expiredHolds(m Merchant) *expiredHolds {
 func (e *expiredHolds) done() bool { return e.rest.Start >= e.rest.End }
 
 // ops returns the operations that read the next page.
-func (e *expiredHolds) ops(most int) []client.Op {
-	return []client.Op{client.GetWithClock(e.m.keys().of(fundsKey)), client.Scan(e.rest, client.ScanOptions{MaxKeys: most})}
+func (e *expiredHolds) ops() []client.Op {
+	return []client.Op{client.GetWithClock(e.m.keys().of(fundsKey)), client.Scan(e.rest, client.ScanOptions{MaxKeys: expiredPerRead})}
 }
 
 // take reads the results of ops.
@@ -75,30 +77,41 @@ func (m Merchant) parseDue(kv *client.KeyValue) (storedHold, error) {
 }
 
 // releaseExpired records the end of m's holds that have expired. Every write that could depend on one does this first.
+//
+// It reads, and so misses a hold that has expired while its own write is still being replicated. A later write counts that
+// hold, and returns only once reads see it. So a call refuses for lack of money only if it has done this after a write of its own.
 func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
-	k := m.keys()
 	for expired := l.expiredHolds(m); !expired.done(); {
-		found, err := l.kv.Do(ctx, client.Batch{Then: expired.ops(expiredPerBatch)})
+		found, err := l.kv.Do(ctx, client.Batch{Then: expired.ops()})
 		if err != nil {
 			return err
 		}
 		holds, err := expired.take(found.Ops)
+		if err = cmp.Or(err, l.expire(ctx, m, holds)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// expire records the end of holds whose time has passed, unless they have ended already.
+func (l *Ledger) expire(ctx context.Context, m Merchant, holds []storedHold) error {
+	k, writes := m.keys(), l.together()
+	for some := range slices.Chunk(holds, expiredPerBatch) {
 		var ends []client.Op
-		for _, h := range holds {
+		for _, h := range some {
 			if h.amount == 0 {
 				ends = append(ends, k.deleteHold(h)...) // It has been captured.
 			} else {
 				ends = append(ends, k.endHold(h, HoldExpired)...)
 			}
 		}
-		if len(ends) > 0 {
-			_, err = l.kv.Do(ctx, client.Batch{Then: ends})
-		}
-		if err != nil {
+		writes.Go(func() error {
+			_, err := l.kv.Do(ctx, client.Batch{Then: ends})
 			return err
-		}
+		})
 	}
-	return nil
+	return writes.Wait()
 }
 
 // unexpired is a condition of each capture. It already fails in the hold's last millisecond, which is over by the next attempt.
@@ -106,23 +119,48 @@ func (k keys) unexpired(h storedHold, now time.Time) client.Condition {
 	return k.hold(h.id, holdExpiresField).IsNow(client.Greater, time.Millisecond, now)
 }
 
-// readAccount returns m's account without the holds that have expired, and reports whether its counters still
-// had any. It only reads, so it works on a full disk and for a caller that may not write.
-func (l *Ledger) readAccount(ctx context.Context, m Merchant) (_ Account, hadExpired bool, _ error) {
+// accountAfterExpiry returns m's account once it has no hold that had expired when the call began.
+func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, error) {
+	const currency = 2
+	k, expired := m.keys(), l.expiredHolds(m)
+	for {
+		h, found, err := l.readHead(ctx, m, append(expired.ops(), client.Get(k.of(currencyKey)))...)
+		if err != nil {
+			return Account{}, err
+		}
+		holds, err := expired.take(found)
+		if err != nil {
+			return Account{}, err
+		}
+		if h.openHolds == 0 || len(holds) == 0 && expired.done() {
+			return m.accountOf(h, found[currency])
+		}
+		if err := l.expire(ctx, m, holds); err != nil {
+			return Account{}, err
+		}
+		if expired.done() {
+			expired.rest.Start = k.of(dueHolds)
+		}
+	}
+}
+
+// accountWithoutWriting is for a full disk, and a caller that may not write. It leaves out the holds
+// that expired more than clockAllowance ago, since a later one could open again.
+func (l *Ledger) accountWithoutWriting(ctx context.Context, m Merchant) (Account, error) {
 	k := m.keys()
 attempts:
 	for range postAttempts {
 		var freed, changesAtFirst int64
 		for expired, first := l.expiredHolds(m), true; ; first = false {
 			const currency, refused = 2, 3
-			h, found, err := l.readHead(ctx, m, append(expired.ops(expiredPerRead), client.Get(k.of(currencyKey)), client.Get(k.of(refusedKey)))...)
+			h, found, err := l.readHead(ctx, m, append(expired.ops(), client.Get(k.of(currencyKey)), client.Get(k.of(refusedKey)))...)
 			if err != nil {
-				return Account{}, false, err
+				return Account{}, err
 			}
 			// This count rises whenever a hold is placed or ends, so pages that agree on it are of the same holds.
 			var changes int64
 			if _, err := m.parseNumbers(found[refused], &changes); err != nil {
-				return Account{}, false, err
+				return Account{}, err
 			} else if first {
 				changesAtFirst = changes
 			} else if changes != changesAtFirst {
@@ -130,17 +168,18 @@ attempts:
 			}
 			holds, err := expired.take(found)
 			if err != nil {
-				return Account{}, false, err
+				return Account{}, err
 			}
 			for _, hold := range holds {
-				freed += hold.amount
+				if hold.expires < expired.storeTime-clockAllowance.Milliseconds() {
+					freed += hold.amount
+				}
 			}
 			if expired.done() || h.openHolds == 0 {
 				h.held -= freed
-				account, err := m.accountOf(h, found[currency])
-				return account, freed > 0, err
+				return m.accountOf(h, found[currency])
 			}
 		}
 	}
-	return Account{}, false, fmt.Errorf("%w: the holds of %s kept changing while they were read", client.ErrOverloaded, m.Name())
+	return Account{}, fmt.Errorf("%w: the holds of %s kept changing while they were read", client.ErrOverloaded, m.Name())
 }

@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestACallerWithASlowClockFindsAHoldExpired(t *testing.T) {
@@ -79,4 +82,73 @@ func TestACaptureThatArrivesAfterTheExpiryLoses(t *testing.T) {
 	})
 	wantError(t, errorOf(delayed.Capture(ctx, buyer, "a", payment("c", 100))), ErrHoldEnded)
 	s.wantFunds(1000, 0)
+}
+
+// captureAfterAStepBack reads an account so late after its hold has expired, and captures the hold once the clock has gone back twice as far.
+func captureAfterAStepBack(t *testing.T, late time.Duration, diskFull bool) error {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+	s.stopped.Add(int64(time.Minute + late))
+	s.intercept.Store(new(func(*api.Request) bool { return diskFull }))
+	shown, err := l.Account(ctx, buyer)
+	check(t, err)
+	s.intercept.Store(nil)
+	s.stopped.Add(-int64(2 * late))
+	if _, err := l.Capture(ctx, buyer, "a", payment("c", 100)); shown.Held == 0 && !errors.Is(err, ErrHoldEnded) {
+		return fmt.Errorf("the capture of a hold that was shown as expired got %s", nameOf(err))
+	}
+	return nil
+}
+
+func TestAHoldThatWasShownAsExpiredStaysSo(t *testing.T) {
+	check(t, captureAfterAStepBack(t, 240*time.Millisecond, false))
+	check(t, captureAfterAStepBack(t, 240*time.Millisecond, true))
+	check(t, captureAfterAStepBack(t, 10*time.Second, false))
+	known.Failure(t, "unrecorded-expiry", captureAfterAStepBack(t, 10*time.Second, true))
+}
+
+// The hold has been evaluated and has expired before the call begins, but reads see it only from the call's nth request on.
+func TestAHoldThatExpiresBeforeReadsSeeItStopsNothing(t *testing.T) {
+	ctx := t.Context()
+	for name, try := range map[string]func(*Ledger) error{
+		"post":     func(l *Ledger) error { return errorOf(l.Post(ctx, buyer, payout("p", 0))) },
+		"transfer": func(l *Ledger) error { return errorOf(l.Transfer(ctx, payment("t", 0))) },
+		"hold": func(l *Ledger) error {
+			return errorOf(l.Hold(ctx, buyer, Hold{ID: "b", Amount: 1, For: time.Hour, Floor: new(int64(-1))}))
+		},
+		"close": func(l *Ledger) error { return errorOf(l.Close(ctx, buyer)) },
+		"many posts": func(l *Ledger) error {
+			answers, err := l.PostAll(ctx, buyer, []Posting{payout("p", 0)})
+			check(t, err)
+			return answers[0].Err
+		},
+		"void": func(l *Ledger) error {
+			if l.Void(ctx, buyer, "a") == nil {
+				return errors.New("it was voided")
+			}
+			return nil
+		},
+	} {
+		for nth := 1; nth < 5; nth++ {
+			s, requests := newMarket(t), 0
+			check(t, errors.Join(errorOf(s.ledger(nil).Post(ctx, buyer, payout("all", 1000))), s.ledger(nil).allowHolds(ctx, buyer)))
+			place := sync.OnceFunc(func() {
+				s.stopped.Add(-int64(time.Hour))
+				_, _ = s.ledger(nil).Hold(ctx, buyer, Hold{ID: "a", Amount: 600, For: time.Minute})
+				s.stopped.Add(int64(time.Hour))
+			})
+			l := s.ledger(func(req *api.Request) {
+				requests++
+				if shape, _ := batch.Check(req); shape.Writes || requests == nth {
+					place()
+				}
+			})
+			l.serial = true
+			l.holding.set(buyer, true)
+			if err := try(l); err != nil {
+				t.Errorf("%s, from request %d: %v", name, nth, err)
+			}
+		}
+	}
 }

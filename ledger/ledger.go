@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"tallybrook.example/leasekeeper/client"
@@ -29,6 +30,8 @@ type Ledger struct {
 	kv client.Requester
 	// transactor is nil if New was given a Requester that has no transactions.
 	transactor client.Transactor
+	// cluster is the ID of the cluster, or empty if kv does not tell it.
+	cluster string
 	// currencies has those of the accounts that transfers have used.
 	currencies remembered[string]
 	// holding says which accounts have had a hold.
@@ -44,22 +47,31 @@ type Ledger struct {
 	pause time.Duration
 	// now is time.Now, except in tests.
 	now func() time.Time
-	// serial means that a transfer reads its accounts one after another.
+	// serial means that the requests of a group from together go one after another.
 	serial bool
 }
 
 // New returns a ledger on kv, which the caller still closes. Transfers need kv to be a client.Transactor.
 //
 // Reads and posts do not wait for transfers that are under way, unless kv is a wrapper of the caller's own.
-// Such a wrapper should pass its requests to the client's Overtaking view.
+// Such a wrapper should pass its requests to the client's Overtaking view. Unless it has the client's
+// method Cluster, use NewInCluster.
 func New(kv client.Requester) *Ledger {
+	if c, tells := kv.(interface{ Cluster() string }); tells {
+		return NewInCluster(kv, c.Cluster())
+	}
+	return NewInCluster(kv, "")
+}
+
+// NewInCluster is New, given the ID of kv's cluster. That tells its bookmarks from those of another.
+func NewInCluster(kv client.Requester, cluster string) *Ledger {
 	transactor, _ := kv.(client.Transactor)
 	// The view of a client that is embedded in a wrapper would bypass the wrapper.
 	if c, unwrapped := kv.(*client.Client); unwrapped {
 		kv = c.Overtaking()
 	}
 	return &Ledger{
-		kv: kv, transactor: transactor, pause: purgePause, now: time.Now,
+		kv: kv, transactor: transactor, cluster: cluster, pause: purgePause, now: time.Now,
 		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
 	}
 }
@@ -70,6 +82,15 @@ func NewDeterministic(kv client.Requester, now func() time.Time) *Ledger {
 	l := New(kv)
 	l.now, l.serial = now, true
 	return l
+}
+
+// together returns a group for requests that need not wait for each other.
+func (l *Ledger) together() *errgroup.Group {
+	requests := new(errgroup.Group)
+	if l.serial {
+		requests.SetLimit(1)
+	}
+	return requests
 }
 
 // Balance returns the sum of m's entries, which is 0 if there are none.

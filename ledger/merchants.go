@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 
 	"tallybrook.example/leasekeeper/client"
@@ -137,4 +139,16 @@ func merchantAt(key string) (m Merchant, isAccount bool, next string) {
 	number, _ := strconv.ParseUint(match[2], 10, 32) // It is eight digits.
 	m = Merchant{Region: match[1], Number: uint32(number)}
 	return m, true, client.Prefix(m.String()).End
+}
+
+// checkListable refuses an account whose keys lie in another's archive, where no listing or trial balance looks.
+// It guards the calls that can open one. Any that an earlier release opened can still be read, and emptied by a transfer.
+func (m Merchant) checkListable() error {
+	if !strings.Contains(m.Region, "~") {
+		return nil
+	}
+	if _, isAccount, _ := merchantAt(m.keys().of(headKey)); !isAccount {
+		return fmt.Errorf("%w: the region %.100q names a part of another account's archive", ErrInvalid, m.Region)
+	}
+	return nil
 }

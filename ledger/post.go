@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -46,7 +47,7 @@ const keysOverhead = 160
 // The first post opens m's account, with no currency. A new post to a closed one gets ErrClosed.
 func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, error) {
 	a, err := m.newAttempt(p, l.now())
-	if err != nil {
+	if err = cmp.Or(err, m.checkListable()); err != nil {
 		return Receipt{}, err
 	}
 	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
@@ -63,10 +64,11 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 // earlier call did that, and otherwise the result of a's verdict.
 func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (record *client.KeyValue, verdict *client.OpResult, _ error) {
 	upgraded := false
-	for range postAttempts {
+	for sent := range postAttempts {
 		if record, err := l.prepare(ctx, m, a); record != nil || err != nil {
 			return record, nil, err
 		}
+		a.tentative = a.holding && sent == 0
 		result, err := l.kv.Do(ctx, a.batch())
 		switch {
 		case errors.Is(err, client.ErrNotInteger) && !upgraded:
@@ -81,7 +83,9 @@ func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (recor
 				_ = l.learn(m, result.Ops[thenHead]) // The batch has just read it as a head.
 			}
 			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
-			return nil, result.Ops[thenVerdict], nil
+			if verdict := result.Ops[thenVerdict]; verdict.Batch.Succeeded || !a.tentative {
+				return nil, verdict, nil
+			}
 		case result.FailedCondition == ifIDUnused:
 			return result.Ops[elseID].Kvs[0], nil, nil
 		default:
@@ -166,7 +170,7 @@ func (l *Ledger) noteOverflow(ctx context.Context, m Merchant, a *attempt) error
 }
 
 func (m Merchant) archiveKeptMoving() error {
-	return fmt.Errorf("%w: the archive of %v kept moving during one post", client.ErrOverloaded, m)
+	return fmt.Errorf("%w: the archive of %v kept moving during one call", client.ErrOverloaded, m)
 }
 
 // learn remembers the latest round from the result of getting m's head.
@@ -203,12 +207,14 @@ type attempt struct {
 	refusal refusal
 	// holding means that the batch is for a holding account, and for no other.
 	holding bool
+	// tentative means that a broken floor is not to be recorded, since an expired hold may be the cause: see releaseExpired.
+	tentative bool
 	// hold, if it is set, is to be placed instead of an entry.
 	hold *Hold
 }
 
 func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
-	if err := p.Check(m); err != nil {
+	if err := p.check(m); err != nil {
 		return attempt{}, err
 	}
 	a := attempt{keys: m.keys(), Posting: p, content: digestOf(p.Amount, p.Data), timing: timeOfPoster, now: now}
@@ -219,7 +225,9 @@ func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
 }
 
 // Check returns the ErrInvalid that posting p to m would get, or nil.
-func (p Posting) Check(m Merchant) error {
+func (p Posting) Check(m Merchant) error { return cmp.Or(p.check(m), m.checkListable()) }
+
+func (p Posting) check(m Merchant) error {
 	return errors.Join(m.checkID(p.ID), m.checkKey(p.ID), p.checkTime(), p.checkSize())
 }
 
@@ -313,7 +321,9 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	}
 	if tooLow, possible := a.highestDeclined(); possible {
 		b.If = []client.Condition{a.spendable(head, a.holding).Is(client.Greater, tooLow)}
-		b.Else = a.refuse(id, declined)
+		if !a.tentative {
+			b.Else = a.refuse(id, declined)
+		}
 	}
 	return client.Nested(b)
 }

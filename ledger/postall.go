@@ -49,7 +49,7 @@ type Answer struct {
 // Repeat the call to post the rest, in order. A recovery of m's key group during the
 // call may have lost its earlier posts, and so ends it with client.ErrUnavailable.
 func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]Answer, error) {
-	if err := m.check(); err != nil {
+	if err := cmp.Or(m.check(), m.checkListable()); err != nil {
 		return nil, err
 	}
 	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
@@ -106,6 +106,18 @@ type importer struct {
 	*history
 	// upgraded means that the call has brought the merchant to format 2.
 	upgraded bool
+	// touched means that the call has made a write, after which reads see every hold from before the call.
+	touched bool
+}
+
+func (in *importer) releaseExpired(ctx context.Context) error {
+	if !in.touched {
+		if _, err := in.l.runOnHead(ctx, in.m, in.m.keys().fenceIfNew(), in.m.keys().touchHead()); err != nil {
+			return err
+		}
+		in.touched = true
+	}
+	return in.l.releaseExpired(ctx, in.m)
 }
 
 // settle records a final answer, and returns any other error.
@@ -139,8 +151,8 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 	for _, p := range posts {
 		p.holding = holding
 	}
-	if holding {
-		if err := l.releaseExpired(ctx, m); err != nil {
+	if holding && slices.ContainsFunc(posts, func(p *openPost) bool { return p.Floor != nil }) {
+		if err := in.releaseExpired(ctx); err != nil {
 			return err
 		}
 	}

@@ -35,7 +35,7 @@ func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), check
 		return Statement{}, err
 	}
 	if err = l.addUp(ctx, m, s, visit, checkIDs); err == nil {
-		err = l.checkRefusals(ctx, m, s.refused)
+		err = l.checkRefusals(ctx, m)
 	}
 	if err == nil {
 		err = in.lasts(ctx) // Parts of two histories can add up.
@@ -82,8 +82,7 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(En
 // account is what a key group says of its whole ledger.
 type account struct {
 	Statement
-	refused refusals
-	moved   fingerprint
+	moved fingerprint
 }
 
 // statement uses one batch, which sees one instant.
@@ -91,10 +90,10 @@ func (in *history) statement(ctx context.Context) (account, error) {
 	m, k := in.m, in.m.keys()
 	h, found, err := in.readHead(ctx,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
-		client.Get(k.of(refusedKey)), client.Get(k.of(listedKey)), client.Get(k.of(movedKey)),
+		client.Get(k.of(movedKey)),
 		client.Scan(client.Prefix(k.of(openHolds)), client.ScanOptions{MaxKeys: checkedHolds}))
 	if err == nil {
-		err = m.checkFunds(h, found[4])
+		err = m.checkFunds(h, found[2])
 	}
 	if err != nil {
 		return account{}, err
@@ -102,11 +101,8 @@ func (in *history) statement(ctx context.Context) (account, error) {
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
 		return account{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	s := account{Statement: Statement{Entries: h.seq, Balance: h.balance}, refused: refusals{listed: lastList(found[2])}}
-	if _, err := m.parseNumbers(found[1], &s.refused.count); err != nil {
-		return account{}, err
-	}
-	s.moved, err = m.parseFingerprint(found[3])
+	s := account{Statement: Statement{Entries: h.seq, Balance: h.balance}}
+	s.moved, err = m.parseFingerprint(found[1])
 	return s, err
 }
 

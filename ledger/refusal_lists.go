@@ -251,11 +251,12 @@ func (n *listedNotes) lacks(id string) bool {
 	return !found
 }
 
-// checkLists checks that the chain from last back is whole, and that each ID in it is still refused.
-func (l *Ledger) checkLists(ctx context.Context, m Merchant, last listName) error {
+// checkLists checks that the chain from last back is whole, and that each ID in it is still refused. It shows visit each ID.
+func (l *Ledger) checkLists(ctx context.Context, m Merchant, last listName, visit func(id string)) error {
 	for ids, err := range l.chain(ctx, m, last, "") {
 		var checks errgroup.Group
 		for _, id := range ids {
+			visit(id)
 			checks.Go(func() error { return l.checkRefused(ctx, m, id) })
 		}
 		if err := cmp.Or(err, checks.Wait()); err != nil {

@@ -1,10 +1,9 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
-	"encoding/hex"
-	"errors"
+	"hash/maphash"
+	"slices"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -20,79 +19,58 @@ func (a *attempt) refuse(id string, why refusal) []client.Op {
 	return ops
 }
 
-// refusals is what a key group says of its refused posts at one instant.
-type refusals struct {
-	// count also covers those that are still in the group, and so in no list.
-	count  int64
-	listed listName
-}
-
 // checkRefusals checks that a repeat of each of the refused posts would find its record.
-func (l *Ledger) checkRefusals(ctx context.Context, m Merchant, refused refusals) error {
-	found, err := l.countRefusals(ctx, m, refused.count)
-	if err != nil {
-		return err
-	} else if found < refused.count {
-		return m.damaged("the records of %d of its %d declines are missing", refused.count-found, refused.count)
+func (l *Ledger) checkRefusals(ctx context.Context, m Merchant) error {
+	k := m.keys()
+	for range postAttempts {
+		began, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(k.of(refusedKey)), client.Get(k.of(listedKey))}, WantRevision: true})
+		if err != nil {
+			return err
+		}
+		var count int64
+		listed := lastList(began.Ops[1])
+		if _, err := m.parseNumbers(began.Ops[0], &count); err != nil || count == 0 && listed == "" {
+			return err
+		}
+		// A later refusal must not make up the count for one that is missing.
+		found, err := l.refusedInGroup(ctx, m, began.Revision)
+		if err != nil {
+			return err
+		}
+		ended, err := l.get(ctx, k.of(listedKey))
+		if err != nil {
+			return err
+		}
+		if err := l.checkLists(ctx, m, listed, func(id string) { found = append(found, maphash.String(hashSeed, id)) }); err != nil {
+			return err
+		}
+		slices.Sort(found)
+		switch missing := count - int64(len(slices.Compact(found))); {
+		case missing <= 0:
+			return nil
+		case lastList(ended.Ops[0]) == listed:
+			return m.damaged("the records of %d of its %d declines are missing", missing, count)
+		}
+		// Some may have left the group unseen, and the new lists have later ones too.
 	}
-	return l.checkLists(ctx, m, refused.listed)
+	return m.archiveKeptMoving()
 }
 
-// countRefusals counts the IDs whose first answer was a refusal, and may stop once it has enough. It
-// reads the group first, so a record that Archive moves meanwhile is seen in one place or in both.
-func (l *Ledger) countRefusals(ctx context.Context, m Merchant, enough int64) (found int64, _ error) {
-	k, live := m.keys(), map[string]bool{}
-	for _, place := range []string{liveIDs, archiveIDs, stampedIDs} {
-		if found >= enough {
-			break
+// refusedInGroup returns the hashes of the IDs that were refused by the given revision, and are still in the group.
+func (l *Ledger) refusedInGroup(ctx context.Context, m Merchant, revision int64) (hashes []uint64, _ error) {
+	k := m.keys()
+	for kv, err := range l.kv.All(ctx, k.ids(liveIDs, "", ""), client.ScanOptions{}) {
+		if err != nil {
+			return nil, err
 		}
-		previous := ""
-		for kv, err := range l.kv.All(ctx, k.ids(place, "", ""), client.ScanOptions{}) {
-			if err != nil {
-				return 0, err
-			}
-			id, counts := k.nameIn(place, kv.Key), true
-			if place == liveIDs {
-				live[id] = true
-			}
-			if !m.isRefusal(kv) {
-				continue
-			}
-			switch place {
-			case liveIDs:
-				found++
-				continue
-			case stampedIDs:
-				if id, counts, err = l.overwritten(ctx, m, kv); err != nil {
-					return 0, err
-				}
-			}
-			if counts && !live[id] && id != previous {
-				found++
-			}
-			previous = id
+		if kv.ModRevision <= revision && m.isRefusal(kv) {
+			hashes = append(hashes, maphash.String(hashSeed, k.nameIn(liveIDs, kv.Key)))
 		}
 	}
-	return found, nil
+	return hashes, nil
 }
 
 func (m Merchant) isRefusal(kv *client.KeyValue) bool {
 	record, err := m.parseIDRecord("", kv.Value)
 	return err == nil && record.refusal != ""
-}
-
-// overwritten returns the ID of a refusal's stamped copy, and whether a late copy of a receipt has
-// its plain key. That still leads a repeat to the refusal, which a missing key would not.
-func (l *Ledger) overwritten(ctx context.Context, m Merchant, stamped *client.KeyValue) (string, bool, error) {
-	k := m.keys()
-	encoded, _, _ := bytes.Cut(stamped.Key[len(k.of(stampedIDs)):], []byte(stampMark))
-	id, err := hex.DecodeString(string(encoded))
-	if err != nil {
-		return "", false, m.damaged("%q is not a copy of a record", stamped.Key)
-	}
-	plain, err := l.kv.Get(ctx, k.id(archiveIDs, string(id)))
-	if errors.Is(err, client.ErrNotFound) {
-		return string(id), false, nil
-	}
-	return string(id), err == nil && !m.isRefusal(plain), err
 }

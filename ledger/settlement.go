@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"tallybrook.example/leasekeeper/client"
 )
 
@@ -36,6 +34,8 @@ type leg struct {
 	answer *Answer
 	// capturing is the hold that pays for the leg, as of the latest read, or nil.
 	capturing *storedHold
+	// wasShort means that the leg has broken its floor. The first time, an expired hold may be the cause: see releaseExpired.
+	wasShort bool
 	// trace matters only if that hold is not open.
 	trace holdTrace
 }
@@ -182,10 +182,7 @@ func (s *settlement) checkSums() error {
 
 // each calls look for all of legs at once.
 func (s *settlement) each(legs []*leg, look func(int, *leg) error) error {
-	var looks errgroup.Group
-	if s.l.serial {
-		looks.SetLimit(1)
-	}
+	looks := s.l.together()
 	for i, g := range legs {
 		looks.Go(func() error { return look(i, g) })
 	}
@@ -327,7 +324,10 @@ func (s *settlement) committed(legs []*leg, result client.TransactionResult, upk
 func (s *settlement) undone(g *leg, failure *client.Error) error {
 	switch {
 	case errors.Is(failure, client.ErrOutOfBounds) && failure.Op != entryOps+boundPurged:
-		s.short, s.why = g, declined
+		if g.wasShort || !g.holding {
+			s.short, s.why = g, declined
+		}
+		g.wasShort = true
 	case errors.Is(failure, client.ErrOverflow) && failure.Op != entryOps+addWrittenOfLeg:
 		s.short, s.why = g, overflowed
 	case errors.Is(failure, client.ErrNotInteger) && g.head.exists():

@@ -33,7 +33,12 @@ func (in *history) entriesAfter(ctx context.Context, mark *Bookmark, last int64,
 	if err != nil {
 		return err
 	}
-	err = in.m.walk(ctx, in.scanGroup, in.scanArchive, mark.Last+1, min(last, newest), func(e storedEntry) error {
+	first, last := mark.Last+1, min(last, newest)
+	if mark.isBare() && last < first && mark.Last <= newest {
+		// It would stay a bare number, by which no later call could tell whether entries have been lost.
+		first, last, visit = mark.Last, mark.Last, func(storedEntry) bool { return true }
+	}
+	err = in.m.walk(ctx, in.scanGroup, in.scanArchive, first, last, func(e storedEntry) error {
 		passed := mark.fingerprint()
 		passed.add(e.Entry)
 		mark.First, mark.Last, mark.Hash = cmp.Or(mark.First, e.Seq), passed.last, passed.hash
@@ -81,9 +86,13 @@ func (in *history) resume(ctx context.Context, mark *Bookmark) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	now, then := sealOf(in.m, h.created, in.era), seal(mark.LeaseSequence)
+	now, then := sealOf(in.m, h.created, in.era, in.l.cluster), seal(mark.LeaseSequence)
 	if then.isOfAnotherMerchant(now) {
 		return 0, fmt.Errorf("%w: the bookmark is of another merchant than %v", ErrInvalid, in.m)
+	}
+	// Release 0.3 left the cluster out of its seals.
+	if mark.isBare() && then&sealMark != 0 && then != now && then != sealOf(in.m, h.created, in.era, "") {
+		return 0, ErrRewritten
 	}
 	if mark.First > 0 && (then != now || mark.Last > h.seq) {
 		found := fingerprint{first: mark.First}

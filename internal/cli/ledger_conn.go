@@ -32,7 +32,7 @@ const (
 
 // ledgerReads are the calls that move no money, so that their failure is never an unknown outcome.
 var ledgerReads = []string{
-	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName,
+	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName, api.Ledger_Lookup_FullMethodName, api.Ledger_TornTransfers_FullMethodName,
 	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName, api.Ledger_TrialBalance_FullMethodName,
 }
 
@@ -71,6 +71,8 @@ func ledgerErrorName(err error) string {
 	return ""
 }
 
+var errLacksCall = errors.New("runs an earlier release, which lacks this call: upgrade it, or name another node with --addr")
+
 var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "invalid": exitUsage}
 
 func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
@@ -104,7 +106,7 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 		case code == codes.PermissionDenied:
 			return namedError{failure, "denied"}
 		case code == codes.Unimplemented:
-			return fmt.Errorf("%s runs an earlier release, which lacks this call: upgrade it, or name another node with --addr", node.addr)
+			return fmt.Errorf("%s %w", node.addr, errLacksCall)
 		default:
 			failure, mayHaveHappened = namedError{l.cluster.explain(err), "unavailable"}, writes
 		}

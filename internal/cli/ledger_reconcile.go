@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -20,28 +21,41 @@ import (
 // reconcileTimeout is the default of --timeout, since one request reads all of an account's entries.
 const reconcileTimeout = 10 * time.Minute
 
+// tornTimeout takes its place for the one request that reads those of all accounts.
+const tornTimeout = 24 * time.Hour
+
 func newLedgerReconcileCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reconcile {ACCOUNT | --all}",
 		Short: "Check that accounts' entries add up",
 		Long: `Read every entry of an account, or of all accounts. Check that none is missing or
 altered, that they add up to the balance, and that no ID could be posted again.
-Posts may go on meanwhile. Exits 1 if any account is damaged, and names each.`,
+Posts may go on meanwhile. Exits 1 if any account is damaged, and names each.
+
+With --all and no --prefix, it then names each transfer that has lost a leg.`,
 		Example: `  leasekeeper ledger reconcile east/42
   leasekeeper ledger reconcile --all --prefix east/`,
 		Args: arguments(0, 1),
 	}
 	all := cmd.Flags().Bool("all", false, "check every account")
-	prefix := cmd.Flags().String("prefix", "", "with --all, only the accounts whose keys start with this, such as east/")
+	prefix := addAccountPrefixFlag(cmd)
 	cluster := addLedgerFlags(cmd)
 	cluster.timeout, cmd.Flag("timeout").DefValue = reconcileTimeout, reconcileTimeout.String()
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *all == (len(args) == 1) || !*all && *prefix != "" {
+		if *all == (len(args) == 1) || !*all && prefix() != "" {
 			return usagef(cmd, "give either one account, or --all with an optional --prefix")
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
 			run := &reconcileRun{books: books, result: reconcileResult{Damaged: []damagedAccount{}}}
-			work := func() error { return run.all(cmd.Context(), *prefix) }
+			work := func() error {
+				if err := run.all(cmd.Context(), prefix()); err != nil || prefix() != "" || len(run.result.Damaged) > 0 {
+					return err
+				}
+				if cluster.timeout == reconcileTimeout {
+					cluster.timeout = tornTimeout
+				}
+				return run.transfers(cmd)
+			}
 			if !*all {
 				m, err := ledger.ParseMerchant(args[0])
 				if err != nil {
@@ -63,6 +77,16 @@ type reconcileResult struct {
 	Accounts int64            `json:"accounts,string"`
 	Entries  int64            `json:"entries,string"`
 	Damaged  []damagedAccount `json:"damaged"`
+	// Torn has the first of TornCount transfers.
+	Torn      []tornTransfer `json:"torn,omitempty"`
+	TornCount int64          `json:"torn_count,string,omitempty"`
+}
+
+type tornTransfer struct {
+	ID       blob   `json:"id"`
+	Transfer string `json:"transfer"`
+	Account  blob   `json:"account"`
+	Sum      int64  `json:"sum,string"`
 }
 
 type damagedAccount struct {
@@ -76,10 +100,16 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 		for _, d := range r.Damaged {
 			fmt.Fprintf(w, "%s\t%s\n", d.Account, safeLines(d.Problem))
 		}
+		for _, t := range r.Torn {
+			fmt.Fprintf(w, "transfer %s (%s) has lost a leg: those that are left, such as in %s, add up to %d\n", t.ID, safeLines(t.Transfer), t.Account, t.Sum)
+		}
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
 	})
 	if err == nil && len(r.Damaged) > 0 {
 		return namedError{fmt.Errorf("found damage in %s", count(len(r.Damaged), "account")), "damaged"}
+	}
+	if err == nil && r.TornCount > 0 {
+		return namedError{fmt.Errorf("found %s with a lost leg: repeat each", count(r.TornCount, "transfer")), "damaged"}
 	}
 	return err
 }
@@ -112,6 +142,9 @@ func (r *reconcileRun) all(ctx context.Context, prefix string) error {
 	checks.SetLimit(accountsAtOnce)
 	for req := (&api.ListAccountsRequest{Prefix: prefix, Limit: ledger.MaxList}); ; {
 		page, err := r.books.ListAccounts(ctx, req)
+		if err == nil && prefix != "" && len(req.After)+len(page.Merchants) == 0 {
+			return namedError{fmt.Errorf("no account starts with %.100q, so nothing was checked", prefix), "no-account"}
+		}
 		for _, m := range page.GetMerchants() {
 			checks.Go(func() error { return r.check(ctx, m) })
 		}
@@ -136,4 +169,18 @@ func (r *reconcileRun) check(ctx context.Context, m *api.Merchant) error {
 		r.result.Entries += found.Entries
 	}
 	return nil
+}
+
+func (r *reconcileRun) transfers(cmd *cobra.Command) error {
+	found, err := r.books.TornTransfers(cmd.Context(), new(api.TornTransfersRequest))
+	if errors.Is(err, errLacksCall) {
+		cmd.PrintErrf("Transfers were not checked for lost legs: %v.\n", err)
+		return nil
+	}
+	for _, t := range found.GetTransfers() {
+		account := ledger.Merchant{Region: t.Merchant.GetRegion(), Number: t.Merchant.GetNumber()}
+		r.result.Torn = append(r.result.Torn, tornTransfer{t.Id, t.Transfer, blob(account.Name()), t.Sum})
+	}
+	r.result.TornCount = found.GetCount()
+	return err
 }

@@ -29,15 +29,15 @@ const (
 type Service struct {
 	api.UnimplementedLedgerServer
 	follow client.FollowFunc
-	// trialBalances counts those under way.
-	trialBalances atomic.Int64
-	cluster       string
-	books         *ledger.Ledger
+	// surveys counts those under way.
+	surveys atomic.Int64
+	cluster string
+	books   *ledger.Ledger
 }
 
 // New returns the service of a node in the given cluster. do and follow are its KV and Feed services for users.
 func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
-	return &Service{cluster: cluster, follow: follow, books: ledger.New(follow.Through(do))}
+	return &Service{cluster: cluster, follow: follow, books: ledger.NewInCluster(follow.Through(do), cluster)}
 }
 
 // serve is run for a call about one merchant.

@@ -33,6 +33,9 @@ func (s *Service) Statement(ctx context.Context, req *api.StatementRequest) (*ap
 		} else if req.ToDate != "" {
 			last, resp.LastSeq, resp.Final = period.Last, period.Last, period.Final
 		}
+		if period.First > period.Last {
+			last = min(last, period.Last) // The first day may be yet to come, so an entry that is posted meanwhile need not be in it.
+		}
 
 		// One entry past the page shows whether there is a next page.
 		past := min(mark.Last, math.MaxInt64-ledger.MaxList-1) + int64(req.Limit) + 1

@@ -35,7 +35,7 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.KV":   {UsesKeys: {"Do", "Stream", "Locate"}},
 	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
-		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance"},
+		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers"},
 		WritesLedger: {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void"},
 	},
 	"leasekeeper.v1.Admin": {

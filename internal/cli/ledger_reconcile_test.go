@@ -1,0 +1,32 @@
+package cli
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+func TestReconcileDoesNotPassWithoutCheckingAnything(t *testing.T) {
+	serveLedger(t)
+	runSteps(t,
+		step{args: "ledger reconcile --all --prefix east/1", out: "accounts that add up: 1, entries: 0\n"},
+		step{args: "ledger reconcile --all --prefix eats/", code: exitFailed, err: `no account starts with "eats/"`},
+	)
+}
+
+func TestReconcileNamesTheTransfersThatARecoveryHasTorn(t *testing.T) {
+	const transfer = "ledger transfer --id pay --leg east/1=-5 --leg west/2=5"
+	r := serveLedger(t)
+	outputOf(t, "ledger open west/2 --currency EUR", transfer)
+	if _, err := client.Through(r.do).DeleteRange(t.Context(), client.Prefix("west/")); err != nil {
+		t.Fatal(err)
+	}
+	var out strings.Builder
+	code := Run(t.Context(), strings.Fields("ledger reconcile --all"), nil, &out, &out)
+	if code != exitFailed || !regexp.MustCompile(`transfer pay .*east/1.* -5`).MatchString(out.String()) {
+		t.Errorf("it exited %d with %s", code, &out)
+	}
+	outputOf(t, "ledger open west/2 --currency EUR", transfer, "ledger reconcile --all")
+}

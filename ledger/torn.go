@@ -1,0 +1,130 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// TornTransfer is one whose legs do not add up to zero, because a recovery or a partial restore has lost some.
+type TornTransfer struct {
+	// ID and Name are the ID and the Transfer of its entries.
+	ID, Name string
+	// Merchant has one of the legs that are left, and Sum is what all of those add up to.
+	Merchant Merchant
+	Sum      int64
+}
+
+// SettlingID, with a transfer's name after it, is the ID of a post that stands in for legs which cannot be posted again.
+const SettlingID = "settle-"
+
+const (
+	// transferBuckets take 8 MB.
+	transferBuckets = 1 << 20
+	// accountsAtOnce bounds the pages of entries that are in memory.
+	accountsAtOnce = 64
+)
+
+// TornTransfers finds the transfers from before the call that lack a leg, unless the legs that they lack add up to zero.
+// It reads every entry of every account, twice if any is torn or transfers go on meanwhile. It needs a client.Transactor.
+func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
+	if l.transactor == nil {
+		return nil, errNoTransactor
+	}
+	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}}
+	if err := s.addUp(ctx); err != nil || slices.Max(s.sums) == 0 {
+		return nil, err
+	}
+	return s.name(ctx)
+}
+
+// tornSearch first adds up all legs in buckets. So it need only remember the transfers of the few buckets that are not zero.
+type tornSearch struct {
+	l    *Ledger
+	sums []uint64
+	// lastLeg has the number of the last leg that addUp saw in each account, by the hash of its Merchant.
+	lastLeg map[uint64]int64
+}
+
+// bucket also returns a weight, which keeps two torn transfers in one bucket from cancelling out.
+func (s *tornSearch) bucket(name string) (sum *uint64, weight uint64) {
+	hash := maphash.String(hashSeed, name)
+	return &s.sums[hash%transferBuckets], hash | 1
+}
+
+func (s *tornSearch) addUp(ctx context.Context) error {
+	began := s.l.now()
+	return s.eachLeg(ctx, func(m Merchant, name string, e Entry) {
+		// The transfers that are made meanwhile are often seen in part, and would fill the buckets.
+		if made := e.Time.Add(-clockAllowance); e.Transfer != "" && made.After(began) && made.Before(s.l.now()) {
+			return
+		}
+		sum, weight := s.bucket(name)
+		*sum += weight * uint64(e.Amount)
+		s.lastLeg[maphash.Comparable(hashSeed, m)] = e.Seq
+	})
+}
+
+// name judges only transfers of which addUp saw a leg. Those had committed before any account is read again.
+func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
+	open := map[string]TornTransfer{}
+	err := s.eachLeg(ctx, func(m Merchant, name string, e Entry) {
+		if sum, _ := s.bucket(name); *sum == 0 {
+			return
+		}
+		t := open[name]
+		if t.Sum += e.Amount; e.Transfer != "" && e.Seq <= s.lastLeg[maphash.Comparable(hashSeed, m)] {
+			t.ID, t.Name, t.Merchant = e.ID, name, m
+		}
+		open[name] = t
+	})
+	if err != nil {
+		return nil, err
+	}
+	var torn []TornTransfer
+	for _, t := range open {
+		if t.Sum != 0 && t.Name != "" {
+			torn = append(torn, t)
+		}
+	}
+	slices.SortFunc(torn, func(a, b TornTransfer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) })
+	return torn, nil
+}
+
+// eachLeg shows visit every leg, and every post that stands in for one, with its transfer's name. The visits do not overlap.
+func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name string, e Entry)) error {
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(accountsAtOnce)
+	for m, err := range s.l.Merchants(ctx, "") {
+		if err != nil {
+			return cmp.Or(reads.Wait(), err)
+		}
+		reads.Go(func() error {
+			// This read does not overtake, so it waits for legs that have committed and have yet to be applied.
+			if _, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}}); err != nil {
+				return err
+			}
+			for e, err := range s.l.Entries(ctx, m, 1, math.MaxInt64) {
+				if err != nil {
+					return err
+				}
+				if settled, settles := strings.CutPrefix(e.ID, SettlingID); e.Transfer != "" || settles && len(settled) == transferNameBytes {
+					mu.Lock()
+					visit(m, cmp.Or(e.Transfer, settled), e)
+					mu.Unlock()
+				}
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
+}
