@@ -18,6 +18,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -143,7 +144,7 @@ type probed struct {
 }
 
 // bestNode returns the first node to answer that it is serving. Failing that it
-// returns the first to answer at all, which init needs, or else the last failure.
+// returns the first to answer at all, which init needs, or else a refusal of the certificate, or the last failure.
 //
 // Addresses change hands, so nodes that are not of the given cluster count as failures.
 // If none is given, it hears the other addresses out, and fails if they disagree.
@@ -167,7 +168,8 @@ func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string, cluster strin
 				}
 				member = next
 			}
-			if patience == nil || next.serving && !best.serving {
+			saysLess := next.err != nil && best.err != nil && follow.CertificateRefused(best.err)
+			if patience == nil && !saysLess || next.serving && !best.serving {
 				best = next
 			}
 			if best.serving && cluster != "" {

@@ -36,7 +36,11 @@ type renewing struct {
 }
 
 func (r renewing) ClientHandshake(ctx context.Context, authority string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return credentials.NewTLS(r.security()).ClientHandshake(ctx, authority, conn)
+	secured, info, err := credentials.NewTLS(r.security()).ClientHandshake(ctx, authority, conn)
+	if err != nil {
+		return nil, nil, err
+	}
+	return refusable{secured}, info, nil
 }
 
 func (r renewing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
