@@ -850,9 +850,11 @@ type EndedSubscription struct {
 	Closed int64     `protobuf:"varint,4,opt,name=closed,proto3" json:"closed,omitempty"`
 	Reason EndReason `protobuf:"varint,5,opt,name=reason,proto3,enum=leasekeeper.v1.EndReason" json:"reason,omitempty"`
 	// What the node's replica knows of their range, if it has one.
-	Leader        uint32   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
-	Generation    uint64   `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	Nodes         []uint32 `protobuf:"varint,8,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	Leader     uint32   `protobuf:"varint,6,opt,name=leader,proto3" json:"leader,omitempty"`
+	Generation uint64   `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Nodes      []uint32 `protobuf:"varint,8,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// If the node's history lacks the next change and has later ones: the least after that it could serve.
+	KeptAfter     int64 `protobuf:"varint,9,opt,name=kept_after,json=keptAfter,proto3" json:"kept_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -943,6 +945,13 @@ func (x *EndedSubscription) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *EndedSubscription) GetKeptAfter() int64 {
+	if x != nil {
+		return x.KeptAfter
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_feed_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_feed_proto_rawDesc = "" +
@@ -1013,7 +1022,7 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\fPulledChange\x12.\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.leasekeeper.v1.ChangeR\x06change\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xea\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\x89\x02\n" +
 	"\x11EndedSubscription\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1024,7 +1033,9 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x12\x14\n" +
-	"\x05nodes\x18\b \x03(\rR\x05nodes*U\n" +
+	"\x05nodes\x18\b \x03(\rR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"kept_after\x18\t \x01(\x03R\tkeptAfter*U\n" +
 	"\tEndReason\x12\x19\n" +
 	"\x15END_REASON_NO_REPLICA\x10\x00\x12\x12\n" +
 	"\x0eEND_REASON_GAP\x10\x01\x12\x19\n" +

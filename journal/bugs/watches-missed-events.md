@@ -6,11 +6,12 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 |---|---|---|
 | When one watch failed, etcd's Go client closed the stream's other watches with no error | Ending the stream ended their contexts, and each took that for the client's own cancellation and confirmed it | A watch is confirmed as cancelled only if the client asked for that |
 | A watch from a list's revision skipped writes, if the list crossed ranges | The list had the highest of its ranges' revisions, which the other range had yet to reach | A list, delete or `Txn` has the least |
-| A revision from 10 s ago was "compacted" with 45 s of history, or just after a restore | The search tried six fixed ages, and gave up at the first that was too old | It multiplies the age by 8, and then bisects to within 50 ms of the oldest kept time |
+| A revision from 10 s ago was "compacted" with 45 s of history, or just after a restore | The search tried six fixed ages, and gave up at the first that was too old | Nodes say where their history goes on after a gap, and the search starts again from there |
 | After a node's restart, npm's `etcd3` lost all its watches but the first, silently | It resumes a watch across groups by revision, which is refused. Its queue of watches to create moves on only after a success | A caller on grpc-js gets a second answer, which says "created" |
 
 ## Wrong turns
 
+- The search first bisected between the last two ages. But while any node is down, each age that is too old takes 30 s to refuse, so a true error would have taken nine minutes.
 - The first version kept the least revision of every page read. `TestARewrittenKeyIsNeverShownBesideOlderOnes` caught that a range which is read again must have its later revision. The same goes for a delete of several steps in one range.
 - The comparison with etcd required that no key be newer than its answer's header. Across ranges no number can satisfy that and also skip no event, so it now compares each key with its own group's revision, and the header with all of them. A header above every revision, which watches would decode, was dropped: a program that ignores events up to its list's revision would have ignored them all.
 - For `etcd3`, an answer that suits every client was wanted. "Created" and then "compacted" would make Go's users list and watch again for ever. "Created" with the ID -1 and then "cancelled" suits Go, but fulfils `etcd3`'s promise, so a program with no listener for errors would lose a refusal that it gets today. So the node goes by the user agent.

@@ -13,9 +13,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
-// History is indexed by time, so a watch searches for the age of its first revision. It starts at firstAge,
-// and gives up on one that is within searchPrecision of the oldest time that is kept.
-const firstAge, searchPrecision = 5 * time.Second, 50 * time.Millisecond
+// History is indexed by time, so a watch looks for its first revision at growing ages.
+const firstAge, ageFactor = 5 * time.Second, 8
 
 // errFound ends a feed that was followed only to learn one thing.
 var errFound = errors.New("found")
@@ -54,36 +53,27 @@ func (w *watch) lookBack(ctx context.Context, mark *api.FeedMark, now *api.Respo
 	if wanted <= int64(now.RecoveryEpoch) {
 		return "", compactedError{oldest, "a recovery may have undone changes since that revision"}
 	}
-	// The revision is older than tooYoung. History does not reach back to tooOld, which is 0 until such an age is found.
-	var tooYoung, tooOld time.Duration
-	for age := firstAge; ; {
-		cursor.Time = max(clock.Timestamp(mark.Time).Add(-age), 1)
-		probe := &api.FeedRequest{Cursor: cursor.String(), Revisions: true, MaxLagMillis: uint32(feed.MinLag.Milliseconds())}
-		err := w.followUntil(ctx, probe, func(resp *api.FeedResponse) bool {
+	// probe sets oldest to the first revision after a time.
+	probe := func(after clock.Timestamp) error {
+		cursor.Time = max(after, 1)
+		req := &api.FeedRequest{Cursor: cursor.String(), Revisions: true, MaxLagMillis: uint32(feed.MinLag.Milliseconds())}
+		return w.followUntil(ctx, req, func(resp *api.FeedResponse) bool {
 			if len(resp.Changes) > 0 {
 				oldest = firstRevisionFrom(resp.Changes[0])
 			}
 			return len(resp.Changes) > 0 || resp.Mark.GetTime() >= now.Timestamp
 		})
-		switch {
-		case status.Code(err) == codes.OutOfRange:
-			tooOld = age
-		case err != nil || oldest <= wanted:
-			return cursor.String(), err
-		case cursor.Time == 1:
-			return "", compactedError{oldest, "that revision is from before the cluster kept changes"}
-		default:
-			tooYoung = age
-		}
-		switch {
-		case tooOld == 0:
-			age *= 8
-		case tooOld-tooYoung > searchPrecision:
-			age = tooYoung + (tooOld-tooYoung)/2
-		default:
-			return "", compactedError{oldest, "the changes since that revision are no longer kept"}
-		}
 	}
+	for age := firstAge; err == nil && oldest > wanted && cursor.Time > 1; age *= ageFactor {
+		err = probe(clock.Timestamp(mark.Time).Add(-age))
+	}
+	for gap := new(feed.GapError); errors.As(err, &gap) && gap.KeptAfter > cursor.Time; {
+		err = probe(gap.KeptAfter)
+	}
+	if status.Code(err) == codes.OutOfRange || err == nil && oldest > wanted {
+		return "", compactedError{oldest, "the changes since that revision are no longer kept"}
+	}
+	return cursor.String(), err
 }
 
 // firstRevisionFrom returns the lowest revision that a change, or any after it, can have brought about.

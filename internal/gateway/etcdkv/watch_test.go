@@ -14,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
@@ -41,7 +42,7 @@ func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver fu
 		from, _ = feed.ParseCursor(req.Cursor)
 	}
 	if from.Time < present.Add(-r.kept) {
-		return status.Error(codes.OutOfRange, "no longer kept")
+		return follow.Status(&feed.GapError{Err: feed.ErrCompacted, KeptAfter: present.Add(-r.kept)})
 	}
 	if from.Time < present.Add(-r.written) {
 		resp.Changes = []*api.Change{{Revision: lastRevision, Puts: []*api.KeyValue{{Key: req.Start}}}}

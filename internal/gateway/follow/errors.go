@@ -21,11 +21,21 @@ var kinds = map[codes.Code]error{
 func Status(err error) error {
 	for code, kind := range kinds {
 		if errors.Is(err, kind) {
-			return status.Error(code, err.Error())
+			return statusError{err, code}
 		}
 	}
 	return status.Error(codes.Unavailable, err.Error())
 }
+
+// statusError keeps a status's cause for callers in this process.
+type statusError struct {
+	error
+	code codes.Code
+}
+
+func (e statusError) GRPCStatus() *status.Status { return status.New(e.code, e.Error()) }
+
+func (e statusError) Unwrap() error { return e.error }
 
 // Kind returns the error of package feed that a status stands for, or nil.
 func Kind(code codes.Code) error { return kinds[code] }

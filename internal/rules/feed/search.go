@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type search struct {
 	// Later rounds look through the history of every node, since a former replica may have it.
 	gapSince clock.Mono
 	retryAt  clock.Mono
+	// keptAfter is the earliest end of the gap that any node has reported, or zero.
+	keptAfter clock.Timestamp
 	round
 }
 
@@ -46,6 +49,9 @@ func (s *search) hear(node ranges.NodeID, ended *api.EndedSubscription) {
 	s.asked = append(slices.Clip(s.asked), node)
 	if ended.Reason != api.EndReason_END_REASON_NO_REPLICA {
 		s.replica, s.leader = true, ranges.NodeID(ended.Leader)
+	}
+	if after := clock.Timestamp(ended.KeptAfter); after != 0 {
+		s.keptAfter = min(cmp.Or(s.keptAfter, after), after)
 	}
 	s.gap = s.gap || ended.Reason == api.EndReason_END_REASON_GAP
 	s.hope = s.hope || ended.Reason == api.EndReason_END_REASON_NOT_LEADER
@@ -122,7 +128,19 @@ func (t *Tracker) endRound(piece *Piece[progress], now clock.Mono) error {
 	return nil
 }
 
+// GapError is an ErrCompacted that may say where the history goes on.
+type GapError struct {
+	Err error
+	// KeptAfter is the earliest time from which a feed of the same keys would pass this gap, or zero if no later change is kept.
+	KeptAfter clock.Timestamp
+}
+
+func (e *GapError) Error() string { return e.Err.Error() }
+
+func (e *GapError) Unwrap() error { return e.Err }
+
 func compacted(piece *Piece[progress], nobodyHas string) error {
 	since := time.UnixMicro(int64(piece.State.after)).UTC().Format(time.RFC3339)
-	return fmt.Errorf("%w: %s the changes to the keys in %v since %s: start with no cursor, and read the keys afresh", ErrCompacted, nobodyHas, piece.Span, since)
+	err := fmt.Errorf("%w: %s the changes to the keys in %v since %s: start with no cursor, and read the keys afresh", ErrCompacted, nobodyHas, piece.Span, since)
+	return &GapError{err, piece.State.search.keptAfter}
 }

@@ -67,6 +67,8 @@ type subscription struct {
 	pass     uint64
 	// stuck means that the reader has found a gap, and ended that the consumer has been told.
 	stuck, ended bool
+	// keptAfter is where that gap ends.
+	keptAfter clock.Timestamp
 	// check is nil unless the keys have waited for their lease to be confirmed.
 	check *leaseCheck
 }
@@ -187,7 +189,7 @@ func (s *Session) deliver(record *history.Record) error {
 		case record.Epoch > s.maxEpoch:
 			return rewritten(p.Span, record.Epoch)
 		case record.Previous > sub.after:
-			sub.stuck = true
+			sub.stuck, sub.keptAfter = true, record.Previous
 			continue
 		}
 		if running && string(run.End) != string(p.Span.Start) {

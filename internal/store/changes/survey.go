@@ -151,6 +151,7 @@ func (s *Session) startReading(sub *subscription, expected clock.Timestamp) {
 func (s *Session) end(p *piece, reason api.EndReason, leader ranges.NodeID, desc *ranges.Descriptor) {
 	ended := &api.EndedSubscription{
 		Start: p.Span.Start, End: p.Span.End, After: int64(p.State.after), Closed: int64(p.State.closed), Reason: reason, Leader: uint32(leader),
+		KeptAfter: int64(p.State.keptAfter),
 	}
 	if desc != nil {
 		ended.Generation = desc.Generation
