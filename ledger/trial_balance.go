@@ -30,6 +30,15 @@ func (l *Ledger) TrialBalance(ctx context.Context, prefix string) (TrialBalance,
 	if _, inside, _ := strings.Cut(prefix, "}"); inside != "" {
 		return TrialBalance{}, fmt.Errorf("%w: the prefix %.100q has only a part of an account", ErrInvalid, prefix)
 	}
+	result, err := l.addUpAtACut(ctx, prefix)
+	if errors.Is(err, client.ErrCompacted) {
+		// Replicas that have just been rebuilt or confirmed may have no changes from as far back as the cut.
+		return l.addUpAtACut(ctx, prefix)
+	}
+	return result, err
+}
+
+func (l *Ledger) addUpAtACut(ctx context.Context, prefix string) (TrialBalance, error) {
 	// The reads start after the cut's mark, so each head has every entry that had committed by then.
 	cut, err := l.markNow(ctx, prefix)
 	if err != nil {

@@ -73,3 +73,19 @@ func TestATrialBalanceTakesOffOnlyWhatItsHeadsHadAndItsCutLacks(t *testing.T) {
 		t.Errorf("an account that has lost its balance gave %v", err)
 	}
 }
+
+func TestATrialBalanceTakesANewCutIfNoNodeCanFollowItsFirst(t *testing.T) {
+	l := withChanges(newMarket(t).kv)
+	store, refused := l.kv.(fed), false
+	follow := store.FollowFunc
+	store.FollowFunc = func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+		if req.Cursor != "" && !refused {
+			refused = true
+			return client.ErrCompacted
+		}
+		return follow(ctx, req, deliver)
+	}
+	if got, err := New(store).TrialBalance(t.Context(), ""); err != nil || got.Totals["EUR"].Int64() != 1000 {
+		t.Errorf("got %v, %v", got, err)
+	}
+}
