@@ -100,7 +100,16 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 // Close closes m's account for good, or fails with ErrNotEmpty unless it has no balance and no hold.
 // From then on new posts get ErrClosed. It can still be read, and repeats still get their first answers.
 func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
+	if err := m.check(); err != nil {
+		return Account{}, err
+	}
 	head := m.keys().head()
+	if l.transactor != nil {
+		// A transaction is refused while the cluster may still have nodes of release 0.2, which have no answer for a post to a closed account.
+		if _, err := l.transactor.Transact(ctx, client.Part{Batch: client.Batch{Then: []client.Op{client.Get(string(head))}}}); err != nil {
+			return Account{}, err
+		}
+	}
 	closing := client.Batch{
 		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0), m.keys().funds(heldField).Is(client.Equal, 0)},
 		Then: []client.Op{head.field(writtenField).Raise(closedMark)},

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -28,7 +29,9 @@ const (
 // Service implements api.LedgerServer.
 type Service struct {
 	api.UnimplementedLedgerServer
-	follow client.FollowFunc
+	// Version, if it is set before the first call, refuses what another node could answer wrongly.
+	Version *version.Gate
+	follow  client.FollowFunc
 	// surveys counts those under way.
 	surveys atomic.Int64
 	cluster string

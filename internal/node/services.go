@@ -87,6 +87,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	})
 	feeds := m.serveFeeds(s)
 	books := registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)
+	books.Version = m.version
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
 		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, &m.driver)
