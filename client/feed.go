@@ -82,7 +82,8 @@ type Feeder interface {
 // nodes still keep the changes, which by default they do for an hour.
 //
 // An error is the last thing that it yields. That matches ErrCompacted, ErrRewritten,
-// ErrOtherCluster, ErrInvalid, ErrDenied, ErrClosed or the context's error.
+// ErrOtherCluster, ErrInvalid, ErrDenied, ErrClosed or the context's error. Before the first mark it
+// can also be ErrOverloaded, if a node has no room for another feed.
 func (c *Client) Feed(ctx context.Context, span Span, opts FeedOptions) iter.Seq2[FeedEvent, error] {
 	return FollowFunc(c.follow).Feed(ctx, span, opts)
 }
@@ -181,6 +182,8 @@ func feedError(ctx context.Context, err error) error {
 		return &Error{Code: api.Code_CODE_INVALID, text: text}
 	case code == codes.PermissionDenied:
 		return &Error{Code: api.Code_CODE_DENIED, text: text}
+	case code == codes.ResourceExhausted:
+		return &Error{Code: api.Code_CODE_OVERLOADED, text: text}
 	case kind != nil:
 		return &Error{text: text, cause: kind}
 	}

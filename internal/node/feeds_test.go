@@ -3,16 +3,19 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
@@ -111,4 +114,32 @@ func TestTheLedgersRightsAreEnoughForItsFeedAndTrialBalance(t *testing.T) {
 		}
 		return second(stream.Recv())
 	})
+}
+
+func TestARelayedFeedIsHeldToItsCallersRights(t *testing.T) {
+	t.Parallel()
+	s := newSecured(t)
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(t.Context(), follow.RelayHeader, "2"), 2*time.Minute)
+	defer cancel()
+	feeds := api.NewFeedClient(s.conn(s.issue("app", certs.Client, auth.Grant{Right: auth.Read, Prefix: "a"}).Dialing, 0))
+	for _, c := range []struct {
+		feedEnd, subscriptionEnd string
+		want                     codes.Code
+	}{{"b", "b", codes.OK}, {"c", "b", codes.PermissionDenied}, {"b", "c", codes.InvalidArgument}} {
+		eventually(t, func() error {
+			stream, err := feeds.Pull(ctx)
+			if err != nil {
+				return err
+			}
+			_ = stream.Send(&api.PullRequest{ // Recv reports any failure.
+				Feed:          &api.FeedRequest{Start: []byte("a"), End: []byte(c.feedEnd)},
+				Subscriptions: []*api.Subscription{{Start: []byte("a"), End: []byte(c.subscriptionEnd)}}, Credit: 1,
+			})
+			_, err = stream.Recv()
+			if header, _ := stream.Header(); status.Code(err) != c.want || err == nil && len(header[follow.RelayHeader]) == 0 {
+				return fmt.Errorf("%+v gave the status %v, and the header %v", c, status.Convert(err), header)
+			}
+			return nil
+		})
+	}
 }

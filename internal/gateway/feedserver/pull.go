@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
@@ -47,9 +48,12 @@ func (s *Server) Pull(stream api.Feed_PullServer) error {
 	if err := s.admit(stream.Context(), first.Feed); err != nil {
 		return err
 	}
+	if to := metadata.ValueFromIncomingContext(stream.Context(), follow.RelayHeader); len(to) > 0 {
+		return s.relay(stream, first, to[0])
+	}
 	p := &pull{server: s, stream: stream, feed: first.Feed, requests: make(chan *api.PullRequest)}
 	if p.session, err = s.cfg.Changes.NewSession(first.Feed); err != nil {
-		return follow.Status(err)
+		return sessionStatus(err)
 	}
 	defer p.session.Close()
 
@@ -82,7 +86,7 @@ func (p *pull) receive(ctx context.Context) error {
 func (p *pull) take(req *api.PullRequest) error {
 	p.credit += int64(req.Credit)
 	if err := p.session.Subscribe(req); err != nil {
-		return follow.Status(err)
+		return sessionStatus(err)
 	}
 	return nil
 }
@@ -95,7 +99,7 @@ func (p *pull) turn(ctx context.Context) error {
 	pacer := p.server.cfg.Admission.NewPacer()
 	resp, caughtUp, err := p.session.Step()
 	if err != nil {
-		return follow.Status(err)
+		return sessionStatus(err)
 	}
 	resting, stopResting := context.WithTimeout(ctx, maxRest)
 	_ = pacer.Yield(resting) // The waits below notice the end of the call.
@@ -155,4 +159,11 @@ func (p *pull) wait(ctx context.Context, appended <-chan struct{}, due <-chan ti
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)
+}
+
+func sessionStatus(err error) error {
+	if errors.Is(err, changes.ErrTooManyFeeds) {
+		return status.Error(codes.ResourceExhausted, err.Error())
+	}
+	return follow.Status(err)
 }

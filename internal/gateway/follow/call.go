@@ -29,8 +29,9 @@ type event struct {
 
 // call is one Pull call. Requests queue here, so that the feed never waits for a node.
 type call struct {
-	node ranges.NodeID
-	addr string
+	// entry is the node at addr, which passes the call on unless it is node.
+	node, entry ranges.NodeID
+	addr        string
 	// window is how many bytes the node may send ahead of what has been delivered.
 	window int
 
@@ -41,7 +42,8 @@ type call struct {
 
 // startCall returns a call whose last event is an error, unless ctx ends first.
 func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
-	c := &call{node: node, addr: f.addrs[node], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), queued: make(chan struct{}, 1)}
+	entry := f.detours.entry(node)
+	c := &call{node: node, entry: entry, addr: f.addrs[entry], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), queued: make(chan struct{}, 1)}
 	report := func(e event) {
 		select {
 		case f.events <- e:
@@ -67,7 +69,7 @@ func (c *call) send(req *api.PullRequest) {
 
 func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) error {
 	if c.addr == "" {
-		return fmt.Errorf("the address of node %d is not known yet", c.node)
+		return fmt.Errorf("the address of node %d is not known yet", c.entry)
 	}
 	var sending sync.WaitGroup
 	defer sending.Wait()
@@ -75,14 +77,17 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) err
 	defer cancel()
 	watchdog := time.AfterFunc(firstSilence, cancel)
 	defer watchdog.Stop()
-	stream, err := cluster.Pull(ctx, c.node, c.addr)
+	stream, err := c.open(ctx, cluster)
 	if err != nil {
 		return err
 	}
 	sending.Go(func() { c.keepSending(ctx, stream) })
 
-	for consumed := 0; ; {
+	for consumed, first := 0, true; ; first = false {
 		resp, err := stream.Recv()
+		if err == nil && first {
+			err = c.checkSender(stream)
+		}
 		if err != nil {
 			return err
 		}

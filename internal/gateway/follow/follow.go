@@ -25,6 +25,8 @@ const (
 	locateEvery = time.Second
 	// keepaliveEvery is how long a feed that is connected goes with no mark before it delivers an empty response.
 	keepaliveEvery = 2 * time.Second
+	// roomTimeout is how long a new feed waits for a node to have room for it.
+	roomTimeout = 5 * time.Second
 )
 
 // Cluster is how a feed reaches the nodes.
@@ -45,10 +47,11 @@ type follower struct {
 	tracker *feed.Tracker
 	deliver func(*api.FeedResponse) error
 
-	addrs  map[ranges.NodeID]string
-	calls  map[ranges.NodeID]*call
-	events chan event
-	work   sync.WaitGroup
+	addrs   map[ranges.NodeID]string
+	calls   map[ranges.NodeID]*call
+	detours detours
+	events  chan event
+	work    sync.WaitGroup
 	// served means that some node has answered, so the cluster has feeds.
 	served bool
 	// refusedBy has the nodes that have refused the caller's certificate since any node last answered.
@@ -57,18 +60,22 @@ type follower struct {
 	nodes       chan *api.LocateResponse
 	locateAt    clock.Mono
 	keepaliveAt clock.Mono
+	// giveUpAt ends the wait for room. A feed that has had a mark or a change waits for as long as it takes.
+	giveUpAt clock.Mono
 }
 
 // Run gives a feed's responses to deliver, which may take as long as it likes. It retries through
 // every fault, and returns only the error of ctx or of deliver, or one of the final statuses of the Feed service.
+// Before its first mark it can also end with ResourceExhausted.
 func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 	tracker, err := feed.NewTracker(cluster.ID, req)
 	if err != nil {
 		return Status(err)
 	}
 	f := &follower{
-		Cluster: cluster, request: req, tracker: tracker, deliver: deliver, keepaliveAt: now().Add(keepaliveEvery),
-		calls: map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
+		Cluster: cluster, request: req, tracker: tracker, deliver: deliver, keepaliveAt: now().Add(keepaliveEvery), giveUpAt: now().Add(roomTimeout),
+		detours: detours{failures: map[ranges.NodeID]int{}},
+		calls:   map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -173,6 +180,9 @@ func (f *follower) step(ctx context.Context) error {
 		return nil
 	}
 	f.keepaliveAt = now().Add(keepaliveEvery)
+	if mark != nil {
+		f.giveUpAt = clock.Never
+	}
 	return f.deliver(&api.FeedResponse{Mark: mark})
 }
 
@@ -196,15 +206,18 @@ func (f *follower) take(ctx context.Context, e event) error {
 			return err
 		}
 		delete(f.calls, e.node)
+		f.detours.failed(e.node)
 		f.tracker.Fail(e.node, now())
 		f.refreshNodes(ctx)
 		return nil
 	}
 	f.served = true
+	f.detours.answered(f.calls[e.node])
 	clear(f.refusedBy)
 	if f.tracker.Receive(e.node, e.response); len(e.response.Changes) == 0 {
 		return nil
 	}
+	f.giveUpAt = clock.Never
 	resp := &api.FeedResponse{Changes: make([]*api.Change, len(e.response.Changes))}
 	for i, pulled := range e.response.Changes {
 		resp.Changes[i] = pulled.Change
@@ -216,6 +229,8 @@ func (f *follower) take(ctx context.Context, e event) error {
 func (f *follower) final(node ranges.NodeID, err error) error {
 	switch code := status.Code(err); {
 	case code == codes.InvalidArgument, code == codes.PermissionDenied, code == codes.DataLoss:
+		return err
+	case code == codes.ResourceExhausted && now() > f.giveUpAt:
 		return err
 	case CertificateRefused(err):
 		// One node alone may have the wrong authority.
