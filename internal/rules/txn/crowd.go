@@ -46,6 +46,10 @@ type fieldUse struct {
 	raise, least, most int64
 }
 
+func newCrowd(keys int) *crowd {
+	return &crowd{keys: make(map[string]keyUse, keys), fields: map[field]fieldUse{}}
+}
+
 // crowdWith returns the crowd for a group's open parts, of which c covers all but the last. Either may be nil.
 func crowdWith(c *crowd, open []*Record) *crowd {
 	newest := open[len(open)-1]
@@ -57,7 +61,7 @@ func crowdWith(c *crowd, open []*Record) *crowd {
 		return nil
 	}
 	// Starting again only once most of it has been resolved keeps the cost for each part constant.
-	c = &crowd{keys: make(map[string]keyUse, 3*len(open)), fields: map[field]fieldUse{}}
+	c = newCrowd(3 * len(open))
 	for _, r := range open {
 		c.add(r.footprint)
 	}
@@ -138,7 +142,8 @@ func (c *crowd) writes(key []byte) bool {
 	return c.keys[string(key)].put || slices.ContainsFunc(c.spliced, func(put splicedPut) bool { return batch.MayWrite(put.Put, key) })
 }
 
-// disturbs is footprint.disturbs, in both directions, between f and any of the parts.
+// disturbs reports whether running f could change what any of the parts tests or puts, or leave a value
+// that it cannot add to, or the other way round. Bounds are left to escrow.
 func (c *crowd) disturbs(f *footprint, exists func(key []byte) bool) bool {
 	return slices.ContainsFunc(f.puts, func(put *api.Put) bool {
 		if len(put.KeySplices) > 0 {

@@ -6,8 +6,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // crowdMember draws a commuting part with one or two items, so that a clash has a single cause.
@@ -86,5 +88,65 @@ func TestACrowdCoversEveryOpenPartAndStaysSmall(t *testing.T) {
 	}
 	if table.Apply(&Decision{Drop: slices.Clone(table.OpenIn(group))}); len(table.crowds) > 0 {
 		t.Error("a crowd outlasts its parts")
+	}
+}
+
+// disturbs reports whether running f could change what other tests or puts, or leave a value
+// that other cannot add to. Bounds are left to escrow.
+func (f *footprint) disturbs(other *footprint, exists func(key []byte) bool) bool {
+	for _, put := range f.puts {
+		if other.exposedTo(put) {
+			return true
+		}
+	}
+	for _, s := range f.sums {
+		for _, test := range other.tests {
+			if s.key == string(test.Key) && s.alters(test, exists) {
+				return true
+			}
+		}
+		for _, theirs := range other.sums {
+			if s.count != theirs.count && s.key == theirs.key {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// exposedTo reports whether put may write a key that f tests, adds to, or puts under a fixed name.
+func (f *footprint) exposedTo(put *api.Put) bool {
+	return slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return batch.MayWrite(put, test.Key) }) ||
+		slices.ContainsFunc(f.sums, func(s *sum) bool { return batch.MayWrite(put, s.adds[0].Key) }) ||
+		slices.ContainsFunc(f.puts, func(own *api.Put) bool { return len(own.KeySplices) == 0 && batch.MayWrite(put, own.Key) })
+}
+
+// largePart records 1,000 IDs of its own.
+func largePart(n int) *Record {
+	b := new(api.Batch)
+	for i := range 1000 {
+		key := fmt.Appendf(nil, "g}%04d-%04d", n, i)
+		b.Conditions, b.ThenOps = append(b.Conditions, &api.Condition{Key: key}), append(b.ThenOps, &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: key}}})
+	}
+	return &Record{footprint: footprintOf(&api.Part{Batch: b, Commuting: true})}
+}
+
+// Comparing each key with each takes hundreds of times as long as making the parts did.
+func TestFindingARivalAmongLargePartsCostsAboutTheirSize(t *testing.T) {
+	began := time.Now()
+	var open []*Record
+	for n := range 200 {
+		open = append(open, largePart(n))
+	}
+	limit, least := 10*time.Since(began), time.Hour
+	for try := 0; try < 5 && least > limit; try++ {
+		began = time.Now()
+		if rivals, err := new(stepper).conflicts(largePart(7), open); err != nil || !slices.Equal(rivals, open[7:8]) {
+			t.Fatalf("it found %d rivals, %v", len(rivals), err)
+		}
+		least = min(least, time.Since(began))
+	}
+	if least > limit {
+		t.Errorf("it took %v, and the limit is %v", least, limit)
 	}
 }

@@ -10,10 +10,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
-// footprint is what a commuting part relies on, and what it will change.
+// footprint is what a commuting part relies on, and what it will change. Its lists are in key order.
 type footprint struct {
 	tests []*api.Condition
 	puts  []*api.Put
+	// spliced has those of the puts whose keys are spliced, in any order.
+	spliced []*api.Put
 	// sums has one entry for each field that the part adds to.
 	sums []*sum
 }
@@ -23,12 +25,14 @@ func footprintOf(p *api.Part) *footprint {
 	if !p.Commuting {
 		return nil
 	}
-	f := &footprint{tests: p.Batch.Conditions}
+	f := &footprint{tests: slices.Clone(p.Batch.Conditions)}
 	ops := p.Batch.ThenOps
 	padded := make([]bool, len(ops))
 	for _, op := range ops {
 		if put := op.GetPut(); put != nil {
-			f.puts = append(f.puts, put)
+			if f.puts = append(f.puts, put); len(put.KeySplices) > 0 {
+				f.spliced = append(f.spliced, put)
+			}
 			for _, s := range put.KeySplices {
 				padded[s.Op] = padded[s.Op] || s.Width > 0
 			}
@@ -43,15 +47,39 @@ func footprintOf(p *api.Part) *footprint {
 		s := f.sumAt(at)
 		if s == nil {
 			s = newSum(at)
-			f.sums = append(f.sums, s)
+			place, _ := slices.BinarySearchFunc(f.sums, add.Key, compareKey)
+			f.sums = slices.Insert(f.sums, place, s)
 		}
 		s.append(add, padded[i])
 	}
+	sortByKey(f.tests)
+	sortByKey(f.puts)
 	return f
 }
 
+// keyed is a condition, a put or a sum.
+type keyed interface{ GetKey() []byte }
+
+func (s *sum) GetKey() []byte { return s.adds[0].Key }
+
+func compareKey[T keyed](item T, key []byte) int { return bytes.Compare(item.GetKey(), key) }
+
+func sortByKey[T keyed](items []T) {
+	slices.SortFunc(items, func(a, b T) int { return compareKey(a, b.GetKey()) })
+}
+
+// naming returns those of sorted whose key, as it was sent, is the given one.
+func naming[T keyed](sorted []T, key []byte) []T {
+	start, _ := slices.BinarySearchFunc(sorted, key, compareKey)
+	end := start
+	for end < len(sorted) && compareKey(sorted[end], key) == 0 {
+		end++
+	}
+	return sorted[start:end]
+}
+
 func (f *footprint) sumAt(at field) *sum {
-	for _, s := range f.sums {
+	for _, s := range naming(f.sums, []byte(at.key)) {
 		if s.field == at {
 			return s
 		}
@@ -59,34 +87,13 @@ func (f *footprint) sumAt(at field) *sum {
 	return nil
 }
 
-// disturbs reports whether running f could change what other tests or puts, or leave a value
-// that other cannot add to. Bounds are left to escrow.
-func (f *footprint) disturbs(other *footprint, exists func(key []byte) bool) bool {
-	for _, put := range f.puts {
-		if other.uses(put) {
-			return true
-		}
-	}
-	for _, s := range f.sums {
-		for _, test := range other.tests {
-			if s.key == string(test.Key) && s.alters(test, exists) {
-				return true
-			}
-		}
-		for _, theirs := range other.sums {
-			if s.count != theirs.count && s.key == theirs.key {
-				return true
-			}
-		}
-	}
-	return false
+// uses reports whether f tests key, adds to it, or puts it under a fixed name.
+func (f *footprint) uses(key []byte) bool {
+	return len(naming(f.tests, key))+len(naming(f.sums, key)) > 0 || f.putsFixed(key)
 }
 
-// uses reports whether put may write a key that f tests, adds to, or puts under a fixed name.
-func (f *footprint) uses(put *api.Put) bool {
-	return slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return batch.MayWrite(put, test.Key) }) ||
-		slices.ContainsFunc(f.sums, func(s *sum) bool { return batch.MayWrite(put, s.adds[0].Key) }) ||
-		slices.ContainsFunc(f.puts, func(own *api.Put) bool { return len(own.KeySplices) == 0 && batch.MayWrite(put, own.Key) })
+func (f *footprint) putsFixed(key []byte) bool {
+	return slices.ContainsFunc(naming(f.puts, key), func(put *api.Put) bool { return len(put.KeySplices) == 0 })
 }
 
 // writingWhatIsRead returns those of a group's commuting parts that may write a key which ops read.
@@ -115,8 +122,8 @@ func (f *footprint) changesRead(op *api.Op) bool {
 }
 
 func (f *footprint) writes(key []byte) bool {
-	return slices.ContainsFunc(f.sums, func(s *sum) bool { return s.key == string(key) }) ||
-		slices.ContainsFunc(f.puts, func(put *api.Put) bool { return batch.MayWrite(put, key) })
+	return len(naming(f.sums, key)) > 0 || f.putsFixed(key) ||
+		slices.ContainsFunc(f.spliced, func(put *api.Put) bool { return batch.MayWrite(put, key) })
 }
 
 func (f *footprint) writesIn(span keys.Span) bool {
@@ -167,8 +174,7 @@ func seesChange(test *api.Condition, was, now batch.Record) bool {
 func (t *Table) MayOvertake(group []byte, data batch.View, writes iter.Seq2[[]byte, batch.Record]) (bool, error) {
 	open, crowd := t.OpenIn(group), t.crowds[string(group)]
 	for key, now := range writes {
-		write := &api.Put{Key: key}
-		if crowd != nil && !crowd.uses(key) || !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(write) }) {
+		if crowd != nil && !crowd.uses(key) || !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(key) }) {
 			continue
 		}
 		was, err := data.Get(key)
@@ -183,12 +189,11 @@ func mayChange(open []*Record, key []byte, was, now batch.Record) bool {
 	var checked []field
 	for _, r := range open {
 		f := r.footprint
-		if slices.ContainsFunc(f.puts, func(put *api.Put) bool { return len(put.KeySplices) == 0 && bytes.Equal(put.Key, key) }) ||
-			slices.ContainsFunc(f.tests, func(test *api.Condition) bool { return bytes.Equal(test.Key, key) && seesChange(test, was, now) }) {
+		if f.putsFixed(key) || slices.ContainsFunc(naming(f.tests, key), func(test *api.Condition) bool { return seesChange(test, was, now) }) {
 			return false
 		}
-		for _, s := range f.sums {
-			if s.key != string(key) || slices.Contains(checked, s.field) {
+		for _, s := range naming(f.sums, key) {
+			if slices.Contains(checked, s.field) {
 				continue
 			}
 			checked = append(checked, s.field)

@@ -67,6 +67,9 @@ func (s *stepper) accept(r *Record) Decision {
 
 // conflicts returns the open parts beside which r cannot even be tried.
 func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err error) {
+	if r.locked() || len(open) == 0 {
+		return slices.Clone(open), nil
+	}
 	found := map[string]bool{}
 	exists := func(key []byte) bool {
 		if _, known := found[string(key)]; !known {
@@ -75,11 +78,14 @@ func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err er
 		}
 		return found[string(key)]
 	}
-	if s.crowd != nil && !r.locked() && !s.crowd.disturbs(r.footprint, exists) {
+	if s.crowd != nil && !s.crowd.disturbs(r.footprint, exists) {
 		return nil, err
 	}
+	// As a crowd of one, the part can be compared with another by one lookup for each of that one's keys.
+	alone := newCrowd(0)
+	alone.add(r.footprint)
 	for _, other := range open {
-		if r.locked() || other.locked() || r.footprint.disturbs(other.footprint, exists) || other.footprint.disturbs(r.footprint, exists) {
+		if other.locked() || alone.disturbs(other.footprint, exists) {
 			rivals = append(rivals, other)
 		}
 	}
