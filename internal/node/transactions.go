@@ -20,7 +20,8 @@ func (m *member) newTransactionDriver() *transact.Driver {
 			m.transactions.Finish(record)
 		}
 	}
-	return transact.New(transact.Config{Send: m.sendStep, Now: m.sampled().Now, Version: m.version, Logger: m.log})
+	rangeOf := func(group []byte) []byte { return m.router.RangeStart(group) }
+	return transact.New(transact.Config{Send: m.sendStep, RangeOf: rangeOf, Now: m.sampled().Now, Version: m.version, Logger: m.log})
 }
 
 func (m *member) sendStep(req *api.Request, done func(*api.Response)) {

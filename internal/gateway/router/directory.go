@@ -101,6 +101,16 @@ func (r *Router) Cached(key, end []byte) []byte {
 	return r.spaces[api.Space_SPACE_USER].Encode(key, end, cachedPageBytes)
 }
 
+// RangeStart returns the first key of the range that has a user key, or that key if no route is cached.
+func (r *Router) RangeStart(key []byte) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if route := r.spaces[api.Space_SPACE_USER].Find(key, false); route.Known() {
+		return route.Start()
+	}
+	return key
+}
+
 // NextGap returns the first user key from key on that has no route, if there is one.
 func (r *Router) NextGap(key []byte) (gap []byte, found bool) {
 	r.mu.Lock()

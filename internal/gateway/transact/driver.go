@@ -35,6 +35,8 @@ type Config struct {
 	// Send takes a request to its range's leaseholder, and retries for StepTimeout. It calls done
 	// once, perhaps before it returns, with a response that has a vote or an error.
 	Send func(req *api.Request, done func(*api.Response))
+	// RangeOf returns a name that a key group shares with the others of its range. If it is nil, each group stands alone.
+	RangeOf func(group []byte) []byte
 	// Now returns the cluster's time.
 	Now     func() clock.Wall
 	Version *version.Gate
@@ -53,7 +55,8 @@ type Counters struct {
 
 // Driver is safe for concurrent use.
 type Driver struct {
-	cfg Config
+	cfg     Config
+	outages outages
 
 	mu sync.Mutex
 	// adopted has the transactions that Finish is working on.
@@ -79,7 +82,10 @@ type identity struct {
 
 // New returns a driver, whose Flush the caller must call a few times a second.
 func New(cfg Config) *Driver {
-	return &Driver{cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{}}
+	return &Driver{
+		cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{},
+		outages: outages{probing: map[string]bool{}, stuck: map[identity][][]byte{}},
+	}
 }
 
 // Run runs a request whose batch is a transaction. It calls done once, perhaps before it returns.
@@ -131,9 +137,12 @@ func (d *Driver) check(req *api.Request) *api.Error {
 	return nil
 }
 
-// admit counts t's prepares as sent, unless one of its groups is too busy.
+// admit counts t's prepares as sent, unless one of its groups is too busy, or down.
 func (d *Driver) admit(t *api.Transaction, now clock.Wall) *api.Error {
 	groups, _ := batch.Groups(t) // It has passed the check.
+	if refusal := d.refuseIfDown(groups); refusal != nil {
+		return refusal
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if group := d.intake.busy(groups, now); group != nil {
@@ -150,6 +159,9 @@ func (d *Driver) admit(t *api.Transaction, now clock.Wall) *api.Error {
 // part cannot be reached it gives up after a while, so the caller must ask again.
 func (d *Driver) Finish(record *txn.Record) {
 	who := identity{record.ID, record.Digest}
+	if d.isStuck(who) {
+		return
+	}
 	d.mu.Lock()
 	_, busy := d.adopted[who]
 	if !busy {

@@ -20,7 +20,10 @@ type scripted struct {
 	now     clock.Wall
 	sent    []string
 	pending map[string]func(*api.Response)
+	request *api.Request
 	outcome *api.Response
+	// record is what a holder would have of the last prepare.
+	record *txn.Record
 }
 
 func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
@@ -28,6 +31,9 @@ func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
 	send := func(req *api.Request, done func(*api.Response)) {
 		step := batch.StepOf(req.Batch)
 		name := fmt.Sprintf("%v %s", step.Verb, step.Group)[len("VERB_"):]
+		if step.Verb == api.Verb_VERB_PREPARE {
+			s.record = &txn.Record{Age: txn.Age{ID: txn.IDOf(req.Id)}, Digest: step.Digest, Groups: step.Groups}
+		}
 		if step.StillPreparing {
 			name = "VOUCH " + string(step.Group)
 		}
@@ -39,11 +45,17 @@ func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
 		put := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(key), Value: make([]byte, valueBytes)}}}
 		transaction.Parts = append(transaction.Parts, &api.Part{Batch: &api.Batch{ThenOps: []*api.Op{put}}})
 	}
-	s.Driver.Run(&api.Request{
+	s.request = &api.Request{
 		Id:    &api.RequestID{UnixMilli: s.now.UnixMilli(), Nonce: make([]byte, batch.NonceBytes)},
 		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: transaction}}}},
-	}, func(resp *api.Response) { s.outcome = resp })
+	}
+	s.submit()
 	return s
+}
+
+func (s *scripted) submit() {
+	s.outcome = nil
+	s.Driver.Run(s.request, func(resp *api.Response) { s.outcome = resp })
 }
 
 func (s *scripted) expectSent(want string) {
@@ -103,4 +115,25 @@ func TestADriverVouchesForALargeTransactionUntilItsPreparesAreAnswered(t *testin
 		s.pending["PREPARE b"](failure(api.Code_CODE_UNAVAILABLE, ""))
 		flushAfter(vouchEvery, "")
 	}
+}
+
+func TestARangeThatIsDownCostsOneStepAtATimeHoweverManyTransactionsNeedIt(t *testing.T) {
+	s, timedOut := begin(t, false, 0), failure(api.Code_CODE_UNAVAILABLE, "")
+	s.pending["PREPARE a"](yes())
+	s.pending["PREPARE b"](timedOut)
+	s.pending["INQUIRE b"](timedOut)
+	s.expectSent("PREPARE a PREPARE b INQUIRE b")
+	for _, probed := range []*api.Response{timedOut, {Vote: new(api.Vote)}} {
+		for range 3 {
+			s.Finish(s.record)
+			if s.submit(); s.outcome.GetError().GetCode() != api.Code_CODE_UNAVAILABLE {
+				t.Fatalf("a new transaction got %v", s.outcome)
+			}
+		}
+		s.expectSent("FORGET b")
+		s.pending["FORGET b"](probed)
+	}
+	s.Finish(s.record)
+	s.submit()
+	s.expectSent("INQUIRE a INQUIRE b PREPARE a PREPARE b")
 }

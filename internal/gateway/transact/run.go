@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"bytes"
 	"sync"
 
 	"tallybrook.example/leasekeeper/api"
@@ -87,8 +88,10 @@ func (r *run) advanceAndUnlock() {
 		}
 	}
 	r.awaited += len(sends)
+	var missing [][]byte
 	if !r.ended && (verdict == api.Verb_VERB_FORGET || r.awaited == 0) {
 		r.end(verdict)
+		missing = r.missing(verdict)
 	}
 	answer, outcome := r.answer, (*api.Response)(nil)
 	if answer != nil {
@@ -99,6 +102,7 @@ func (r *run) advanceAndUnlock() {
 	}
 	r.mu.Unlock()
 
+	r.driver.noteOutage(r.identity, missing)
 	for _, send := range sends {
 		send()
 	}
@@ -172,6 +176,16 @@ func (r *run) end(verdict api.Verb) {
 			d.forgetLater(r.parts[i].group, r.id)
 		}
 	}
+}
+
+// missing returns the groups that a run which has ended could not reach with its verdict.
+func (r *run) missing(verdict api.Verb) (groups [][]byte) {
+	for i, p := range r.parts {
+		if verdict != api.Verb_VERB_FORGET && p.sent == verdict && r.poll.Needs(i, verdict) && unreachable(p.failure) {
+			groups = append(groups, bytes.Clone(p.group))
+		}
+	}
+	return groups
 }
 
 // torn returns a part that may be missing from a transaction that has committed, or nil. A restored
