@@ -19,6 +19,9 @@ import (
 // progressEvery keeps a quiet watch's revision well within the history that nodes keep.
 const progressEvery = time.Minute
 
+// createTimeout outlasts the 10 s in which a range with a majority has a lease again.
+const createTimeout = 15 * time.Second
+
 // compactedError means that a watch cannot list some events. Clients then read the keys again.
 type compactedError struct {
 	// next is a revision from which it could.
@@ -54,7 +57,7 @@ func (w *watch) run(ctx context.Context) error {
 	if err := w.check(); err != nil {
 		return err
 	}
-	mark, err := w.firstMark(ctx)
+	mark, err := w.begin(ctx)
 	if err != nil {
 		return err
 	}
@@ -67,9 +70,9 @@ func (w *watch) run(ctx context.Context) error {
 	if w.next == 0 && w.oneGroup {
 		w.next = now.Revision + 1
 	}
-	w.send(&pb.WatchResponse{Header: w.header(now.Revision), WatchId: w.id, Created: true})
-	w.created = true
-	close(w.answered)
+	if !w.created {
+		w.confirm(now.Revision)
+	}
 
 	req := &api.FeedRequest{Start: w.span.Start, End: w.span.End, Cursor: mark.Cursor}
 	if w.oneGroup && w.next <= now.Revision {
@@ -81,11 +84,38 @@ func (w *watch) run(ctx context.Context) error {
 	switch status.Code(err) {
 	case codes.OutOfRange, codes.DataLoss:
 		return compactedError{w.revision + 1, status.Convert(err).Message()}
-	case codes.ResourceExhausted:
-		return unavailable(status.Convert(err).Message())
 	default:
 		return err
 	}
+}
+
+// begin returns the first mark. Clients create watches one at a time, so a range that is down must not
+// delay the answer for long. A watch that names its revision needs nothing from the range for that.
+func (w *watch) begin(ctx context.Context) (*api.FeedMark, error) {
+	if w.request.StartRevision == 0 {
+		limited, cancel := context.WithTimeout(ctx, createTimeout)
+		defer cancel()
+		mark, err := w.firstMark(limited)
+		if status.Code(err) == codes.DeadlineExceeded {
+			err = status.Errorf(codes.DeadlineExceeded, "%sthe watched keys' ranges did not answer in %v: watch again", prefix, createTimeout)
+		}
+		return mark, err
+	}
+	// A feed that is over before it starts still says whether the caller may have it.
+	over, cancel := context.WithCancel(ctx)
+	cancel()
+	if _, err := w.firstMark(over); err != nil && status.Code(err) != codes.Canceled {
+		return nil, err
+	}
+	w.confirm(w.request.StartRevision - 1)
+	return w.firstMark(ctx)
+}
+
+// confirm answers that the watch is created. If the stream ends now, etcd3 resumes after the given revision.
+func (w *watch) confirm(revision int64) {
+	w.send(&pb.WatchResponse{Header: w.header(revision), WatchId: w.id, Created: true})
+	w.created = true
+	close(w.answered)
 }
 
 func (w *watch) check() error {

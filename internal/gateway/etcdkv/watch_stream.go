@@ -154,6 +154,9 @@ func (w *watch) finish(ctx context.Context, err error) {
 		defer close(w.answered)
 		resp.WatchId, resp.Created = noWatchID, true
 	}
+	if w.created && status.Code(err) == codes.ResourceExhausted {
+		err = unavailable(status.Convert(err).Message())
+	}
 	missed, compacted := errors.AsType[compactedError](err)
 	switch {
 	case errors.Is(context.Cause(ctx), errCancelled):

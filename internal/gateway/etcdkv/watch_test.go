@@ -36,6 +36,10 @@ func (quietRange) Do(context.Context, *api.Request) (*api.Response, error) {
 }
 
 func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+	if string(req.Start) == "down" {
+		<-ctx.Done()
+		return status.FromContextError(ctx.Err()).Err()
+	}
 	from := feed.Cursor{Time: present}
 	resp := &api.FeedResponse{Mark: &api.FeedMark{Cursor: from.String(), Time: int64(present)}}
 	if req.Cursor != "" {
@@ -54,7 +58,7 @@ func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver fu
 	case err := <-r.broken:
 		return err
 	case <-ctx.Done():
-		return ctx.Err()
+		return status.FromContextError(ctx.Err()).Err()
 	}
 }
 
@@ -139,4 +143,22 @@ func TestAListAcrossRangesHasARevisionThatSkipsNoEvent(t *testing.T) {
 	if want := c.records["z"].ModRevision; resp.GetHeader().GetRevision() != want {
 		t.Errorf("got %v and %v, and the quiet range is at revision %d", resp, err, want)
 	}
+}
+
+func TestAWatchOfARangeThatIsDownHoldsNoOtherUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		down, healthy := []byte("down"), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lastRevision}
+		r := quietRange{written: time.Second, kept: time.Hour}
+		got := r.watch(t.Context(), &pb.WatchCreateRequest{Key: down, StartRevision: 3}, healthy).responses
+		// A client that is cut off now resumes after the header's revision.
+		if len(got) != 3 || got[1].Header.Revision != lastRevision-1 || len(got[2].Events) != 1 {
+			t.Errorf("beside a resumed watch, the stream gave %v", got)
+		}
+		call := r.watch(t.Context(), &pb.WatchCreateRequest{Key: down}, healthy)
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		if got = call.responses; len(got) != 3 || got[0].CancelReason == "" || len(got[2].Events) != 1 {
+			t.Errorf("beside a new watch, the stream gave %v", got)
+		}
+	})
 }
