@@ -374,7 +374,7 @@ func tryFrames(t *testing.T, n *testNode, kind string, security rpc.Security) {
 
 func tryPages(t *testing.T, n *testNode, kind string, security rpc.Security) {
 	for path, allowed := range map[string]string{
-		"/livez": probes, "/readyz": probes, "/metrics": certified,
+		"/livez": probes, "/readyz": probes, "/metrics": unrestricted + " monitor",
 		"/": operators, "/assets/main.js": operators, "/console/live": operators, "/console/ranges?filter=all": operators, "/console/top": operators,
 		"/v1/leases": operators, "/debug/pprof/": operators, "/livez/../v1/leases": operators, "/leasekeeper.v1.Ledger/../v1/leases": operators,
 	} {

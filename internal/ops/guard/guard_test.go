@@ -79,3 +79,11 @@ func TestEveryDeleteOfABurstOutlastsAPowerCut(t *testing.T) {
 		t.Errorf("the log has %d records of %d", len(got), len(burst))
 	}
 }
+
+func TestOnlyAClientWithEveryRightReadsTheMetrics(t *testing.T) {
+	for who, allowed := range map[*auth.Caller]bool{{Role: auth.Monitor}: true, {Role: auth.Client}: true, {Role: auth.Client, Rights: new(auth.Rights)}: false} {
+		if err := mayOpen(who, "/metrics"); (err == nil) != allowed {
+			t.Errorf("%+v got %v", who, err)
+		}
+	}
+}

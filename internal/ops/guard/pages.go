@@ -26,6 +26,14 @@ func roleFor(path string) auth.Role {
 	return auth.Admin
 }
 
+func mayOpen(who *auth.Caller, path string) error {
+	least := roleFor(path)
+	if least == auth.Monitor && who.Rights != nil {
+		return errors.New("permission denied: the metrics name keys that this certificate may not read: make one with 'leasekeeper cert create-monitor'")
+	}
+	return who.Has(least)
+}
+
 // ErrOutdated means that a connection's certificate would no longer pass a handshake.
 var ErrOutdated = errors.New("the certificate has expired or been revoked, or its authority is no longer trusted")
 
@@ -48,7 +56,7 @@ func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
 			return nil, err
 		}
 	}
-	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r.TLS), who.Has(least))); err != nil {
+	if err := g.refused(who, action, cmp.Or(g.CheckConnection(r.TLS), mayOpen(who, r.URL.Path))); err != nil {
 		return nil, err
 	}
 	if least == auth.Admin {
