@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,6 +25,7 @@ type files struct {
 	fs           vfs.FS
 	dir          string
 	node         string
+	kind         Kind
 	newer, older string
 	// archive takes over from the older file. It is empty for a kind whose old records are dropped.
 	archive string
@@ -42,22 +42,13 @@ type files struct {
 func newFiles(cfg Config, kind Kind) *files {
 	path := func(suffix string) string { return cfg.FS.PathJoin(cfg.Dir, string(kind)+suffix) }
 	f := &files{
-		fs: cfg.FS, dir: cfg.Dir, node: cfg.Node, newer: path(".jsonl"), older: path(".old.jsonl"),
+		fs: cfg.FS, dir: cfg.Dir, node: cfg.Node, kind: kind, newer: path(".jsonl"), older: path(".old.jsonl"),
 		limit: cmp.Or(cfg.FileBytes, fileBytes), synced: kind != Query,
 	}
 	if kind.archived() {
 		f.archive = path(".archive.jsonl")
 	}
 	return f
-}
-
-// line returns r as a file has it.
-func (r Record) line() []byte {
-	var line bytes.Buffer
-	encoder := json.NewEncoder(&line)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(r) // Strings and integers always encode.
-	return line.Bytes()
 }
 
 func (f *files) add(records []Record) error {
@@ -121,7 +112,7 @@ func (f *files) archiveOlder() error {
 		return disk.SyncDir(f.fs, f.dir) // An earlier attempt may have replaced the archive and stopped before this.
 	}
 	var records []Record
-	decode(func(r Record) { records = append(records, r) }, archive, older)
+	f.decode(func(r Record) { records = append(records, r) }, archive, older)
 	lines := archiveHeader(older)
 	for _, r := range compact(records, int(f.limit), f.node, time.Now()) {
 		lines = append(lines, r.line()...)
@@ -162,17 +153,6 @@ func (f *files) read(visit func(Record)) error {
 	if err := cmp.Or(oldErr, newerErr); err != nil {
 		return err
 	}
-	decode(visit, archive, older, newer)
+	f.decode(visit, archive, older, newer)
 	return nil
-}
-
-// decode passes over the archive's header, and lines that were cut short or damaged.
-func decode(visit func(Record), files ...[]byte) {
-	for _, file := range files {
-		for line := range bytes.Lines(file) {
-			if r := (Record{}); len(line) > 1 && json.Unmarshal(line, &r) == nil && r.Kind != "" {
-				visit(r)
-			}
-		}
-	}
 }

@@ -19,8 +19,6 @@ const (
 	// maxUnwritten bounds each kind's records that wait for the disk. Further ones are counted,
 	// and commits are refused.
 	maxUnwritten = 16 << 10
-	// maxUncopied bounds the records that wait to be sent to other nodes. Further ones get no copy.
-	maxUncopied = 4096
 	// writeEvery spaces the writes that nobody waits for, so a flood costs few syncs.
 	writeEvery = 50 * time.Millisecond
 )
@@ -42,12 +40,13 @@ type Log struct {
 	// wake tells Run of new records, and urgent that somebody waits for them to be written.
 	wake   chan struct{}
 	urgent chan struct{}
-	// uncopied has the node's own records that other nodes should keep too.
-	uncopied chan Record
+	// copyable tells Uncopied of new records.
+	copyable chan struct{}
 	kinds    map[Kind]*ofKind
 
-	mu     sync.Mutex // guards latest and each kind's memory, and is never held across a disk wait
-	latest int64
+	mu       sync.Mutex // guards these and each kind's memory, and is never held across a disk wait
+	latest   int64
+	uncopied uncopied
 }
 
 type ofKind struct {
@@ -73,7 +72,7 @@ var errSlowDisk = errors.New("its disk is stalled or too slow")
 
 // New returns a log that has yet to touch the disk.
 func New(cfg Config) *Log {
-	l := &Log{cfg: cfg, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), uncopied: make(chan Record, maxUncopied), kinds: map[Kind]*ofKind{}}
+	l := &Log{cfg: cfg, wake: make(chan struct{}, 1), urgent: make(chan struct{}, 1), copyable: make(chan struct{}, 1), kinds: map[Kind]*ofKind{}}
 	for _, kind := range Kinds {
 		l.kinds[kind] = &ofKind{files: newFiles(cfg, kind), thinning: newThinning(kind)}
 	}
@@ -168,15 +167,6 @@ func (l *Log) queueOwn(records ...Record) {
 	}
 }
 
-func (l *Log) offerCopy(r Record) {
-	if r.Kind.Copied() {
-		select {
-		case l.uncopied <- r:
-		default:
-		}
-	}
-}
-
 // queue needs the lock.
 func (l *Log) queue(r Record) {
 	if k := l.kinds[r.Kind]; len(k.unwritten) < maxUnwritten {
@@ -191,18 +181,6 @@ func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:
-	}
-}
-
-// Uncopied yields the node's own records that other nodes should be given.
-func (l *Log) Uncopied() <-chan Record { return l.uncopied }
-
-// KeepCopy adds a record of another node's.
-func (l *Log) KeepCopy(r Record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if r.Kind.Copied() {
-		l.queue(r.clipped())
 	}
 }
 

@@ -81,7 +81,7 @@ func (r Record) clipped() Record {
 }
 
 func (r Record) matches(req *api.AuditRequest) bool {
-	return r.UnixNano > req.GetAfterUnixNano() && (req.GetWho() == "" || req.Who == r.Who || req.Who == r.Key) &&
+	return r.UnixNano > req.GetAfterUnixNano() && (req.GetWho() == "" || req.Who == r.Who || req.Who == r.Key || r.Action == damaged) &&
 		(len(req.GetKinds()) == 0 || slices.Contains(req.Kinds, string(r.Kind)))
 }
 

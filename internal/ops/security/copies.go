@@ -21,33 +21,40 @@ const (
 
 // CopyRecords gives other nodes the records that must outlast this node's disk, until ctx ends.
 func (s *Service) CopyRecords(ctx context.Context) {
-	uncopied := s.cfg.Local.Log.Uncopied()
-	for {
-		page := &api.AuditPage{}
-		for len(page.Records) == 0 || len(page.Records) < maxCopied && len(uncopied) > 0 {
-			select {
-			case record := <-uncopied:
-				page.Records = append(page.Records, record.Proto())
-			case <-ctx.Done():
-				return
-			}
+	silentAt := map[ranges.NodeID]time.Time{}
+	for pause := time.Duration(0); system.Pause(ctx, pause); {
+		records, err := s.cfg.Local.Log.Uncopied(ctx)
+		if pause = 0; err != nil {
+			pause = time.Second
 		}
-		for !s.cfg.Version.Allows(version.AuditCopies) || !s.copyPage(ctx, page) {
-			if !system.Pause(ctx, time.Second) {
-				return
+		for page := range slices.Chunk(records, maxCopied) {
+			takers := map[ranges.NodeID]bool{}
+			for !s.cfg.Version.Allows(version.AuditCopies) || !s.copyPage(ctx, page, takers, silentAt) {
+				if !system.Pause(ctx, time.Second) {
+					return
+				}
 			}
 		}
 	}
 }
 
-// copyPage reports whether enough nodes have taken the records. A second copy on one node does no harm.
-func (s *Service) copyPage(ctx context.Context, page *api.AuditPage) bool {
-	made := 0
+// copyPage adds to takers the nodes that take the records, and reports whether they are enough. Nodes that
+// have failed in the last minute come last, or each page of a burst would wait for them.
+func (s *Service) copyPage(ctx context.Context, page []*api.AuditRecord, takers map[ranges.NodeID]bool, silentAt map[ranges.NodeID]time.Time) bool {
+	var sound, silent []ranges.NodeID
 	for _, node := range neighbours(s.members(), s.cfg.Node) {
-		if _, err := keepCopies.ask(ctx, s, node.ID, page); err == nil {
-			made++
+		switch {
+		case takers[node.ID]:
+		case time.Since(silentAt[node.ID]) < time.Minute:
+			silent = append(silent, node.ID)
+		default:
+			sound = append(sound, node.ID)
 		}
-		if made == copies {
+	}
+	for _, node := range slices.Concat(sound, silent) {
+		if _, err := keepCopies.ask(ctx, s, node, &api.AuditPage{Records: page}); err != nil {
+			silentAt[node] = time.Now()
+		} else if takers[node] = true; len(takers) == copies {
 			return true
 		}
 	}

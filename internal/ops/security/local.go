@@ -55,7 +55,9 @@ func (l *Local) ShareRevoked(_ context.Context, news *api.RevokedKeys) (*api.Sha
 // KeepCopies adds another node's records to the log.
 func (l *Local) KeepCopies(_ context.Context, page *api.AuditPage) (*api.KeepCopiesResponse, error) {
 	for _, record := range page.Records {
-		l.Log.KeepCopy(audit.FromProto(record))
+		if err := l.Log.KeepCopy(audit.FromProto(record)); err != nil {
+			return nil, status.Error(codes.ResourceExhausted, err.Error())
+		}
 	}
 	return &api.KeepCopiesResponse{}, nil
 }
