@@ -9,6 +9,7 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 | A revision from 10 s ago was "compacted" with 45 s of history, or just after a restore | The search tried six fixed ages, and gave up at the first that was too old | Nodes say where their history goes on after a gap, and the search starts again from there |
 | After a node's restart, npm's `etcd3` lost all its watches but the first, silently | It resumes a watch across groups by revision, which is refused. Its queue of watches to create moves on only after a success | A caller on grpc-js gets a second answer, which says "created" |
 | While one range was down, a reconnected client's watches of healthy ranges did not resume | A watch was answered only after its first mark, and clients create watches one at a time | One that names its revision is answered at once. A new one is refused after 15 s |
+| A watch that asked for fragments got one message of 5 MB | The option was ignored | A change's events are split at 2 MiB. Its fragments are sent together, since Go's client drops one that another watch's response follows |
 
 ## Wrong turns
 
@@ -18,4 +19,4 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 - For `etcd3`, an answer that suits every client was wanted. "Created" and then "compacted" would make Go's users list and watch again for ever. "Created" with the ID -1 and then "cancelled" suits Go, but fulfils `etcd3`'s promise, so a program with no listener for errors would lose a refusal that it gets today. So the node goes by the user agent.
 - A new watch of a quiet key still dies at its first reconnection, since Go's client resumes at the revision of its creation and not the next. Serving that without history was dropped, because the write at that revision may have deleted a watched key. A report of progress after each creation was dropped too, because programs would see it as an empty first response.
 
-**Tests.** `TestOneFailingWatchCancelsNoOther`, `TestAListAcrossRangesHasARevisionThatSkipsNoEvent`, `TestAWatchFindsAnyRevisionThatIsKept`, `TestAWatchOfARangeThatIsDownHoldsNoOtherUp` and `TestOnlyEtcd3GetsASecondAnswerToARefusedWatch`.
+**Tests.** `TestOneFailingWatchCancelsNoOther`, `TestAListAcrossRangesHasARevisionThatSkipsNoEvent`, `TestAWatchFindsAnyRevisionThatIsKept`, `TestALargeChangeComesInFragmentsOnlyIfAsked`, `TestAWatchOfARangeThatIsDownHoldsNoOtherUp` and `TestOnlyEtcd3GetsASecondAnswerToARefusedWatch`.

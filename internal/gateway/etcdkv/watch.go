@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -154,15 +155,31 @@ func (w *watch) deliver(ctx context.Context, resp *api.FeedResponse) error {
 		case len(change.DeletedSpans) > 0:
 			return compactedError{change.Revision + 1, "a delete of over 256 keys does not list them"}
 		default:
-			if events := w.eventsOf(change); len(events) > 0 {
-				w.send(&pb.WatchResponse{Header: w.header(change.Revision), WatchId: w.id, Events: events})
-			}
+			w.sendEvents(change.Revision, w.eventsOf(change))
 		}
 	}
 	if resp.Mark != nil && w.oneGroup {
 		w.reportProgress(ctx, resp.Mark)
 	}
 	return nil
+}
+
+// fragmentBytes keeps a fragment well under gRPC's usual limit of 4 MiB.
+const fragmentBytes = 2 << 20
+
+func (w *watch) sendEvents(revision int64, events []*mvccpb.Event) {
+	var fragments []*pb.WatchResponse
+	for len(events) > 0 {
+		count := 1
+		for size := proto.Size(events[0]); count < len(events); count++ {
+			if size += proto.Size(events[count]); w.request.Fragment && size > fragmentBytes {
+				break
+			}
+		}
+		fragments = append(fragments, &pb.WatchResponse{Header: w.header(revision), WatchId: w.id, Events: events[:count], Fragment: count < len(events)})
+		events = events[count:]
+	}
+	w.send(fragments...)
 }
 
 func (w *watch) eventsOf(change *api.Change) (events []*mvccpb.Event) {

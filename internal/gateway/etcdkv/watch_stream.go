@@ -139,11 +139,15 @@ func (s *watchStream) enlist(w *watch) error {
 	return nil
 }
 
-func (s *watchStream) send(resp *pb.WatchResponse) {
+// send lets no other watch's response come between its own, since etcd's Go client joins only adjacent fragments.
+func (s *watchStream) send(responses ...*pb.WatchResponse) {
 	s.sending.Lock()
 	defer s.sending.Unlock()
-	if err := s.stream.Send(resp); err != nil {
-		s.fail(err)
+	for _, resp := range responses {
+		if err := s.stream.Send(resp); err != nil {
+			s.fail(err)
+			return
+		}
 	}
 }
 

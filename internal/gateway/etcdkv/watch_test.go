@@ -2,11 +2,13 @@ package etcdkv
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -161,4 +163,16 @@ func TestAWatchOfARangeThatIsDownHoldsNoOtherUp(t *testing.T) {
 			t.Errorf("beside a new watch, the stream gave %v", got)
 		}
 	})
+}
+
+func TestALargeChangeComesInFragmentsOnlyIfAsked(t *testing.T) {
+	events := slices.Repeat([]*mvccpb.Event{{Kv: &mvccpb.KeyValue{Value: make([]byte, 1<<20)}}}, 5)
+	for asked, want := range map[bool][]bool{false: {false}, true: {true, true, true, true, false}} {
+		call := new(watchCall)
+		w := &watch{watchStream: &watchStream{watches: watches{service: new(service)}, stream: call}, request: &pb.WatchCreateRequest{Fragment: asked}}
+		w.sendEvents(lastRevision, events)
+		if !slices.EqualFunc(call.responses, want, func(r *pb.WatchResponse, more bool) bool { return r.Fragment == more && len(r.Events) == 5/len(want) }) {
+			t.Errorf("with fragment %t, the events came in %d responses", asked, len(call.responses))
+		}
+	}
 }
