@@ -64,7 +64,11 @@ func grantsOf(cert *x509.Certificate) (grants []auth.Grant, _ error) {
 			bytes.Contains(cert.RawTBSCertificate, asURIName(uri.String()+"#")) {
 			return nil, fmt.Errorf("%q is not a right: the form is %s:RIGHT:PREFIX, with one of %v and the prefix percent-encoded", uri, rightScheme, auth.AllRights)
 		}
-		grants = append(grants, auth.Grant{Right: auth.Right(right), Prefix: prefix})
+		grant, err := auth.ParseGrant(auth.Right(right), prefix)
+		if err != nil {
+			grant = auth.Grant{Right: auth.Right(right), Prefix: prefix} // It covers no account, but the certificate's other rights hold.
+		}
+		grants = append(grants, grant)
 	}
 	return grants, nil
 }
