@@ -32,6 +32,23 @@ groups:
         annotations:
           summary: "At least {{ $value }} {{ $labels.class }} ranges have no lease. Run: leasekeeper status"
 
+      # No node reports a range whose five disks were replaced. Moving leases and failed scrapes also
+      # spoil the sum, so with no other evidence it must stay wrong for much longer.
+      - alert: LeasekeeperKeysNotServed
+        expr: |
+          group by (class) (leasekeeper_lease_coverage)
+          unless count_over_time((sum by (class) (leasekeeper_lease_coverage) == 1)[1m:1s])
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "For ten minutes, no node that is scraped has served some {{ $labels.class }} keys. Run: leasekeeper status"
+
+      - alert: LeasekeeperKeysLost
+        expr: sum(leasekeeper_ranges_with_lost_keys) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} ranges have lost keys, whose requests fail. Run: leasekeeper lost list"
+
       # Several replicas report each range, so the largest count is a lower bound.
       - alert: LeasekeeperRangesAwaitProof
         expr: max(leasekeeper_ranges_awaiting_proof) > 0

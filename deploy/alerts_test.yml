@@ -126,6 +126,26 @@ tests:
           - exp_labels: {severity: page, class: user}
             exp_annotations: {summary: "At least 1 user ranges have no lease. Run: leasekeeper status"}
 
+  - name: keys with no copy page although every node is up, and so do keys that are marked as lost
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_lease_coverage{instance="a", class="user"}', values: '1 500x12 1x2'}
+      - {series: 'leasekeeper_ranges_with_lost_keys{instance="a"}', values: '0x13 2x2'}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: LeasekeeperKeysNotServed, exp_alerts: []}
+      - eval_time: 13m
+        alertname: LeasekeeperKeysNotServed
+        exp_alerts:
+          - exp_labels: {severity: page, class: user}
+            exp_annotations: {summary: "For ten minutes, no node that is scraped has served some user keys. Run: leasekeeper status"}
+      - {eval_time: 13m, alertname: LeasekeeperKeysLost, exp_alerts: []}
+      - {eval_time: 15m, alertname: LeasekeeperKeysNotServed, exp_alerts: []}
+      - eval_time: 15m
+        alertname: LeasekeeperKeysLost
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations: {summary: "2 ranges have lost keys, whose requests fail. Run: leasekeeper lost list"}
+
   - name: one slow recovery among many is reported, however le is spelled
     interval: 1m
     input_series:

@@ -16,4 +16,8 @@ func encodeLost(spans []keys.Span) (encoded []*api.LostSpan) {
 func (c *census) noteLost(resp *api.StatusResponse) {
 	all := keys.NewSet(c.lost...).Spans()
 	resp.Lost, resp.LostCount = encodeLost(all[:min(len(all), maxMissingSpans)]), uint64(len(all))
+	if len(all) > 0 {
+		// A caller that judges the cluster by its findings alone must not call it healthy.
+		resp.Findings = append(resp.Findings, &api.RangeGroup{Reason: "requests for lost keys fail: see 'leasekeeper lost list'"})
+	}
 }

@@ -11,12 +11,19 @@ import (
 
 var coverageDesc = describe("lease_coverage", "A checksum of the keys that this node serves. The nodes' add up to 1 when every key is served.", "class")
 
+var lostDesc = describe("ranges_with_lost_keys", "Ranges that this node would serve, in which some keys are marked as lost.")
+
 // collectCoverage lets Prometheus see what no node can: a replica that knows of no lease cannot
 // tell whether its range has none, or has a holder on the far side of a broken link.
 func collectCoverage(out chan<- prometheus.Metric, held []stats.Held) {
 	for space, sum := range coverage(held) {
 		out <- prometheus.MustNewConstMetric(coverageDesc, prometheus.GaugeValue, float64(sum), classes[space])
 	}
+	lost := 0.0
+	for _, h := range held {
+		lost += truth(h.LostKeys)
+	}
+	out <- prometheus.MustNewConstMetric(lostDesc, prometheus.GaugeValue, lost)
 }
 
 // coverage adds up each lease's end less its start. Where one range ends the next starts, so

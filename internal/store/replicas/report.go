@@ -105,7 +105,7 @@ func (s *Set) preferred(desc *ranges.Descriptor) bool {
 func (s *Set) Leases() (held []stats.Held) {
 	for _, e := range s.Published() {
 		if g := e.Replica.Shared.Grant.Load(); g != nil && g.Valid(s.Loop.Clock.Now()) {
-			held = append(held, stats.Held{Desc: g.Desc, Sequence: g.Sequence, Preferred: s.preferred(g.Desc)})
+			held = append(held, stats.Held{Desc: g.Desc, Sequence: g.Sequence, Preferred: s.preferred(g.Desc), LostKeys: len(g.Lost.Spans()) > 0})
 		}
 	}
 	return held

@@ -78,6 +78,8 @@ type Held struct {
 	Sequence lease.Sequence
 	// Preferred is as in Report.
 	Preferred bool
+	// LostKeys means that some of the keys are marked as lost.
+	LostKeys bool
 }
 
 // LeaseCounts sums up leases. Preferred counts user ranges.
