@@ -61,34 +61,62 @@ func (b bucket) Folder(name string) Store {
 	return b
 }
 
-func (b bucket) List(ctx context.Context) (entries []Entry, err error) {
-	prefix := strings.TrimPrefix(b.prefix+"/", "/")
-	for token, more := "", true; more; {
-		var page minio.ListBucketV2Result
-		err := b.retry(ctx, "list", "", func(a *attempt) (err error) {
-			// This is the library's only call that can repeat a single page, and it takes no context.
-			after := token
-			page, err = within(a.ctx, a.limit, func() (minio.ListBucketV2Result, error) {
-				return b.client.ListObjectsV2(b.name, prefix, "", after, "/", namesPerPage)
-			})
-			return err
-		})
+func (b bucket) List(ctx context.Context) (entries []Entry, _ error) {
+	for token, more := "", true; more; more = token != "" {
+		page, next, err := b.page(ctx, "", token)
 		if err != nil {
 			return nil, err
 		}
-		for _, object := range page.Contents {
-			// Consoles show an empty folder by storing an object with its name.
-			if name := strings.TrimPrefix(object.Key, prefix); name != "" {
-				entries = append(entries, Entry{Name: name, Modified: object.LastModified})
-			}
-		}
-		for _, folder := range page.CommonPrefixes {
-			entries = append(entries, Entry{Name: path.Base(folder.Prefix), Folder: true})
-		}
-		token, more = page.NextContinuationToken, page.IsTruncated
+		entries, token = append(entries, page...), next
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, nil
+}
+
+func (b bucket) NamesAfter(ctx context.Context, name string) (names []string, more bool, _ error) {
+	for token := ""; ; {
+		page, next, err := b.page(ctx, name, token)
+		for _, e := range page {
+			if !e.Folder && e.Name > name {
+				names = append(names, e.Name)
+			}
+		}
+		if token = next; len(names) > 0 || token == "" {
+			return names, token != "", err
+		}
+	}
+}
+
+// page returns one page of the entries after a name, and the token of the next page if there is one.
+func (b bucket) page(ctx context.Context, after, token string) (entries []Entry, next string, _ error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	if after != "" {
+		after = prefix + after
+	}
+	var page minio.ListBucketV2Result
+	err := b.retry(ctx, "list", "", func(a *attempt) (err error) {
+		// This is the library's only call that can repeat a single page, and it takes no context.
+		page, err = within(a.ctx, a.limit, func() (minio.ListBucketV2Result, error) {
+			return b.client.ListObjectsV2(b.name, prefix, after, token, "/", namesPerPage)
+		})
+		return err
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	for _, object := range page.Contents {
+		// Consoles show an empty folder by storing an object with its name.
+		if name := strings.TrimPrefix(object.Key, prefix); name != "" {
+			entries = append(entries, Entry{Name: name, Modified: object.LastModified})
+		}
+	}
+	for _, folder := range page.CommonPrefixes {
+		entries = append(entries, Entry{Name: path.Base(folder.Prefix), Folder: true})
+	}
+	if page.IsTruncated {
+		next = page.NextContinuationToken // The library has checked that there is one.
+	}
+	return entries, next, nil
 }
 
 func (b bucket) Remove(ctx context.Context, name string) error {
@@ -110,9 +138,14 @@ type attempt struct {
 	kept bool
 }
 
+// attemptKey finds an attempt in its context.
+type attemptKey struct{}
+
 func newAttempt(ctx context.Context, limit time.Duration) *attempt {
 	ctx, cancel := context.WithCancelCause(ctx)
-	return &attempt{ctx: ctx, cancel: cancel, limit: limit, silence: time.AfterFunc(limit, func() { cancel(hungFor(limit)) })}
+	a := &attempt{cancel: cancel, limit: limit, silence: time.AfterFunc(limit, func() { cancel(hungFor(limit)) })}
+	a.ctx = context.WithValue(ctx, attemptKey{}, a)
+	return a
 }
 
 func (a *attempt) noteProgress() { a.silence.Reset(a.limit) }

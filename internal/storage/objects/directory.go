@@ -130,6 +130,23 @@ func (d directory) List(ctx context.Context) ([]Entry, error) {
 	return entries, nil
 }
 
+func (d directory) NamesAfter(ctx context.Context, name string) (_ []string, more bool, _ error) {
+	var names []string
+	err := d.do(ctx, "list", "", func() error {
+		found, err := os.ReadDir(d.path)
+		for _, e := range found {
+			if !e.IsDir() && e.Name() > name {
+				names = append(names, e.Name())
+			}
+		}
+		return unlessMissing(err)
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return names, false, nil
+}
+
 func (d directory) Remove(ctx context.Context, name string) error {
 	return d.do(ctx, "remove", name, func() error { return unlessMissing(os.Remove(d.Path(name))) })
 }

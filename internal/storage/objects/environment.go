@@ -31,7 +31,7 @@ func newClient(timeout time.Duration) (*minio.Core, error) {
 		return nil, err
 	}
 	return minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: creds, Secure: secure, Transport: transport, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+		Creds: creds, Secure: secure, Transport: checkedTransport{transport}, Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
 		// The library retries a number of times, and does not notice a silent server. So bucket.retry does both.
 		MaxRetries: 1,
 	})

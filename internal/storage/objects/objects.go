@@ -28,6 +28,9 @@ type Store interface {
 	// List returns the objects and folders that are directly in this folder, in order of their
 	// names. A folder that does not exist is empty.
 	List(ctx context.Context) ([]Entry, error)
+	// NamesAfter returns the names of the first objects that follow name, in order: as many as
+	// one request gives. If there may be more, it says so, and returns at least one.
+	NamesAfter(ctx context.Context, name string) (names []string, more bool, err error)
 	// Remove deletes an object, unless it is gone already. A name that ends in a slash is an empty folder.
 	Remove(ctx context.Context, name string) error
 	// Folder returns the store of a folder in this one, which need not exist.

@@ -118,7 +118,7 @@ func (u *upload) Commit() error {
 	err := u.bucket.retry(u.ctx, "write", u.name, u.finish)
 	u.unsent = nil
 	// If an answer was lost, the repeat finds that the name is taken, or that the upload has ended.
-	if status := statusOf(err); status == http.StatusPreconditionFailed || status == http.StatusNotFound {
+	if status := statusOf(err); status == http.StatusPreconditionFailed || status == http.StatusNotFound || isEndedUpload(err) {
 		switch ours, failure := u.isStored(u.ctx, u.bucket); {
 		case ours:
 			err = nil
