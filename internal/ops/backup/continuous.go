@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -101,26 +100,6 @@ func (c *Continuous) base(ctx context.Context, number int) (base, error) {
 		err = fmt.Errorf("%s is from another backup", c.events().Path(name))
 	}
 	return b, err
-}
-
-// segments returns the numbers of a shard's segments, in order.
-func (c *Continuous) segments(ctx context.Context, shard int) (numbers []int64, err error) {
-	names, err := listNames(ctx, c.log(shard))
-	for _, name := range names {
-		if number, err := strconv.ParseInt(name, 10, 64); err == nil && name == backuplog.Name(number) {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers, err
-}
-
-// lastHeader returns that of a shard's last segment, or an empty one if it has none.
-func (c *Continuous) lastHeader(ctx context.Context, shard int) (*backuplog.Header, error) {
-	numbers, err := c.segments(ctx, shard)
-	if len(numbers) == 0 {
-		return new(backuplog.Header), err
-	}
-	return c.header(ctx, shard, lastOf(numbers))
 }
 
 // catalog is a listing of the events. Each of its lists is in order.

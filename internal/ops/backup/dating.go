@@ -24,6 +24,11 @@ type reading struct {
 	unixMilli int64
 }
 
+// countTo returns when the clocks read t, if they ran as this machine's does.
+func (r reading) countTo(t clock.Timestamp) (unixMilli int64) {
+	return r.unixMilli + t.UnixMilli() - r.timestamp.UnixMilli()
+}
+
 // readings are in the order in which they were taken.
 type readings []reading
 
@@ -31,22 +36,33 @@ type readings []reading
 // Where readings disagree it takes the latest, so that a restore to that time has nothing that came after it.
 func (all *readings) date(t clock.Timestamp, now time.Time) (unixMilli int64) {
 	// Counting from different readings gives different times only if the clocks leapt, stood still or fell back between them.
-	counted := func(from reading) int64 { return from.unixMilli + t.UnixMilli() - from.timestamp.UnixMilli() }
 	i := slices.IndexFunc(*all, func(r reading) bool { return r.timestamp >= t })
 	switch {
 	case len(*all) == 0:
 		return now.UnixMilli()
 	case i < 0:
-		return min(counted(lastOf(*all)), now.UnixMilli())
+		return min(lastOf(*all).countTo(t), now.UnixMilli())
 	}
 	passedBy := (*all)[i].unixMilli
 	*all = (*all)[max(i-1, 0):]
-	unixMilli = min(counted((*all)[0]), passedBy)
+	unixMilli = min((*all)[0].countTo(t), passedBy)
 	// When every node restarts, clocks that were ahead fall back to their last logged times, and may pass t again.
 	for _, later := range (*all)[1:] {
-		unixMilli = max(unixMilli, min(counted(later), later.unixMilli))
+		unixMilli = max(unixMilli, min(later.countTo(t), later.unixMilli))
 	}
 	return unixMilli
+}
+
+// earliest returns a time before which the clocks had not passed t, if there are readings on both sides of it.
+func (all *readings) earliest(t clock.Timestamp) (unixMilli int64, known bool) {
+	i := slices.IndexFunc(*all, func(r reading) bool { return r.timestamp >= t })
+	if i < 1 {
+		return 0, false
+	}
+	before, after := (*all)[i-1], (*all)[i]
+	// A logical clock runs at half speed at the least.
+	slowest := after.unixMilli - 2*(after.timestamp.UnixMilli()-t.UnixMilli())
+	return max(before.unixMilli, slowest, min(before.countTo(t), after.countTo(t))), true
 }
 
 // readClocks takes the median of the nodes that answer, since one that is cut off may have any time.

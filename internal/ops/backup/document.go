@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"tallybrook.example/leasekeeper/internal/storage/objects"
@@ -16,6 +17,9 @@ const (
 	format         = 2
 	documentHeader = "leasekeeper backup %d %x\n"
 )
+
+// These follow the name of a file.
+var errMissing, errDamaged = errors.New("is missing"), errors.New("is damaged")
 
 func putDocument[T any](ctx context.Context, store objects.Store, name string, value T) error {
 	body, err := json.Marshal(value)
@@ -41,7 +45,7 @@ func decodeDocument[T any](content []byte, name string, into *T) (version int, e
 		return 0, fmt.Errorf("it has format %d, and this version reads formats 1 to %d: run the version that wrote it", version, format)
 	}
 	if want := sha256.Sum256(body); !bytes.Equal(sum, want[:]) {
-		return 0, fmt.Errorf("%s is damaged", name)
+		return 0, fmt.Errorf("%s %w", name, errDamaged)
 	}
 	if err := json.Unmarshal(body, into); err != nil {
 		return 0, fmt.Errorf("%s: %w", name, err)

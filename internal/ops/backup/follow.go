@@ -39,8 +39,10 @@ type follower struct {
 	*Continuous
 	opts    FollowOptions
 	cluster *cluster
-	// lastMark is that of the shard's last segment, or is empty until one is known.
-	lastMark atomic.Pointer[backuplog.Mark]
+	// saved is the header of the shard's last segment, or is empty until one is known.
+	saved atomic.Pointer[backuplog.Header]
+	// spoiled is the number of a base that has lost a file, or some of the log after it.
+	spoiled atomic.Int64
 	// stopping makes every mark end a segment.
 	stopping atomic.Bool
 }
@@ -53,7 +55,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 		return Stopped{}, err
 	}
 	f := &follower{opts: opts, cluster: newCluster(opts.Options)}
-	f.lastMark.Store(new(backuplog.Mark))
+	f.saved.Store(new(backuplog.Header))
 	defer f.cluster.conns.Close()
 	about, err := f.cluster.describe(ctx, &api.DescribeRequest{AllowCached: true})
 	if err != nil {
@@ -79,6 +81,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 	}
 	if opts.Shard.Index == 0 {
 		repeat("taking a base", (&baseTaker{follower: f, waiting: rate.Sometimes{Interval: 10 * time.Second}}).tend)
+		repeat("looking for lost files", (&inventory{follower: f}).take)
 		repeat("reporting the backup's age", (&ageReporter{follower: f}).report)
 		repeat("saving the revoked certificates", (&revokedSaver{follower: f}).save)
 	} else {
@@ -122,5 +125,5 @@ func openOrCreate(ctx context.Context, store objects.Store, wanted identity) (*C
 	case c.Shards != wanted.Shards:
 		return nil, fmt.Errorf("%s is kept by %d shards: give --shard I/%d, or choose a new or empty directory", store.Path(""), c.Shards, c.Shards)
 	}
-	return c, nil
+	return c.guarded(), nil
 }

@@ -33,15 +33,9 @@ func (a *ageReporter) report(ctx context.Context) error {
 		return err
 	}
 	least := slices.MinFunc(a.last, func(a, b *backuplog.Header) int { return cmp.Compare(a.Time, b.Time) })
-	if least.UnixMilli == a.reported {
-		return nil
-	}
 	// This comes second, so that it has the gap before any segment that was read.
-	events, err := a.readCatalog(ctx)
-	if err == nil {
-		err = a.refreshBase(ctx, &a.base, events)
-	}
-	if err != nil || a.base.Number == 0 || least.Time < a.base.Time || !events.unbrokenSince(a.base) {
+	events, err := a.refreshBase(ctx, &a.base)
+	if err != nil || least.UnixMilli == a.reported || least.Time < a.base.Time || !a.leadsToPresent(a.base, events) {
 		return err
 	}
 	if _, err := call(ctx, a.cluster, a.cluster.anywhere, api.BackupClient.NoteBackup, &api.NoteBackupRequest{UnixMilli: least.UnixMilli}); err != nil {
@@ -51,9 +45,9 @@ func (a *ageReporter) report(ctx context.Context) error {
 	return nil
 }
 
-// advance lists a shard's log only once. After that it asks for the next segment by name.
+// advance asks for the next segment by name. It searches only at first, and if a lost segment has left it behind a base.
 func (a *ageReporter) advance(ctx context.Context, shard int) error {
-	if a.last[shard] == nil {
+	if a.last[shard] == nil || a.base.Number != 0 && a.last[shard].Number < a.base.Anchors[shard] {
 		h, err := a.lastHeader(ctx, shard)
 		if err == nil {
 			a.last[shard] = h

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"sync"
 	"time"
@@ -12,22 +11,28 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
-	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
 // Each base holds writes for a moment, and reads all the data. So after one that fails the next waits, for longer each time.
 const firstBasePause, longestBasePause = time.Second, 5 * time.Minute
 
-// refreshBase makes b the latest finished base. Its number stays zero if there is none.
-func (f *follower) refreshBase(ctx context.Context, b *base, events catalog) error {
-	if number := lastOf(events.finished); number > b.Number {
-		latest, err := f.base(ctx, number)
-		if err != nil {
-			return err
-		}
-		*b = latest
+// refreshBase reads the events, and makes b the latest finished base. It is zero if there is none, or its record is damaged.
+func (c *Continuous) refreshBase(ctx context.Context, b *base) (catalog, error) {
+	events, err := c.readCatalog(ctx)
+	number := lastOf(events.finished)
+	if err != nil || number == b.Number {
+		return events, err
 	}
-	return nil
+	if *b = (base{}); number == 0 {
+		return events, nil
+	}
+	latest, err := c.base(ctx, number)
+	if err == nil {
+		*b = latest
+	} else if !isLoss(err) {
+		return events, err
+	}
+	return events, nil
 }
 
 // takeShare copies this shard's part of the numbered base.
@@ -53,21 +58,20 @@ type baseTaker struct {
 }
 
 func (t *baseTaker) tend(ctx context.Context) error {
-	events, err := t.readCatalog(ctx)
-	if err == nil {
-		err = t.refreshBase(ctx, &t.latest, events)
-	}
+	events, err := t.refreshBase(ctx, &t.latest)
 	if err != nil {
 		return err
 	}
-	switch due := t.latest.Number == 0 || !events.unbrokenSince(t.latest) || time.Since(t.latest.Began) >= t.opts.BaseEvery; {
+	switch due := !t.leadsToPresent(t.latest, events) || time.Since(t.latest.Began) >= t.opts.BaseEvery; {
 	case t.pruned != t.latest.Number:
 		// A failure waits for the next base. The credentials may have no right to delete.
 		t.pruned = t.latest.Number
-		if err := t.prune(ctx, events, time.Now()); err != nil && ctx.Err() == nil {
+		if err := t.prune(ctx, events, t.cluster.earliestPresent(ctx)); err != nil && ctx.Err() == nil {
 			t.opts.Logger.Warn("cannot delete what the backup no longer needs", "error", err)
 		}
-	case due && time.Now().After(t.notBefore):
+	case !due:
+		t.dueAt = nil
+	case time.Now().After(t.notBefore):
 		if err := t.take(ctx, lastOf(events.began)+1); err == nil {
 			t.pause = 0
 		} else if ctx.Err() == nil {
@@ -79,39 +83,38 @@ func (t *baseTaker) tend(ctx context.Context) error {
 	return nil
 }
 
-// lastSegments returns the number of each shard's last segment, or zero.
-func (c *Continuous) lastSegments(ctx context.Context) ([]int64, error) {
-	last := make([]int64, c.Shards)
-	for shard := range last {
-		numbers, err := c.segments(ctx, shard)
-		if err != nil {
-			return nil, err
-		}
-		last[shard] = lastOf(numbers)
-	}
-	return last, nil
-}
-
 // anchors returns nil until every shard has saved a segment since the base fell due. A shard that has
 // been away may find that its log cannot go on, and the hours spent on the base would then be wasted.
-func (t *baseTaker) anchors(ctx context.Context) (_ []int64, err error) {
+func (t *baseTaker) anchors(ctx context.Context) ([]int64, error) {
+	last, err := t.lastSegments(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if t.dueAt == nil {
-		if t.dueAt, err = t.lastSegments(ctx); err != nil {
-			return nil, err
-		}
+		t.dueAt = last
 	}
 	for shard, number := range t.dueAt {
-		if _, err := t.header(ctx, shard, number+1); errors.Is(err, fs.ErrNotExist) {
+		if last[shard] == number || last[shard] == 0 {
 			t.waiting.Do(func() {
 				t.opts.Logger.Info("a base is due, and waits for a shard to save some of its log", "shard", Shard{shard, t.Shards})
 			})
 			return nil, nil
-		} else if err != nil {
-			return nil, err
 		}
 	}
 	t.dueAt = nil
-	return t.lastSegments(ctx)
+	return last, nil
+}
+
+// anchorMarks returns the marks of b's anchors.
+func (c *Continuous) anchorMarks(ctx context.Context, b base) (marks []backuplog.Mark, _ error) {
+	for shard, anchor := range b.Anchors {
+		h, err := c.header(ctx, shard, anchor)
+		if err != nil {
+			return nil, err
+		}
+		marks = append(marks, h.Mark)
+	}
+	return marks, nil
 }
 
 // take does nothing if it is too soon.
@@ -124,12 +127,20 @@ func (t *baseTaker) take(ctx context.Context, number int) (err error) {
 	if events, err := t.readCatalog(ctx); err != nil || !events.unbrokenSince(b) {
 		return err
 	}
+	marks, err := t.anchorMarks(ctx, b)
+	if err != nil {
+		return err
+	}
 	if err := t.events().Put(ctx, fmt.Sprintf(beganFormat, number), nil); err != nil {
 		return err
 	}
 	m, err := t.takeShare(ctx, number)
 	if err != nil {
 		return err
+	}
+	// A shard that starts again after the loss of its last segments gives their numbers to later changes.
+	if now, err := t.anchorMarks(ctx, b); err != nil || !slices.Equal(now, marks) {
+		return errors.Join(errors.New("the log from which the base was to go on cannot be found"), err)
 	}
 	b.Began, b.Finished = m.Began, time.Now().UTC()
 	for _, p := range m.Pieces {
@@ -141,63 +152,6 @@ func (t *baseTaker) take(ctx context.Context, number int) (err error) {
 	count, stored := m.Size()
 	t.opts.Logger.Info("finished a base", "base", number, "keys", count, "bytes", stored)
 	return nil
-}
-
-// prune deletes what is left of bases that never finished, and all that comes before the newest base that is older than Keep.
-func (f *follower) prune(ctx context.Context, events catalog, now time.Time) error {
-	var oldest base
-	for _, number := range events.finished {
-		b, err := f.base(ctx, number)
-		if err != nil {
-			return err
-		}
-		if f.opts.Keep == 0 || now.Sub(b.Finished) < f.opts.Keep {
-			break
-		}
-		oldest = b
-	}
-	for _, number := range events.began {
-		if number < oldest.Number || number < lastOf(events.finished) && !slices.Contains(events.finished, number) {
-			if err := f.removeBase(ctx, number); err != nil {
-				return err
-			}
-		}
-	}
-	for shard, anchor := range oldest.Anchors {
-		if err := removeEach(ctx, f.log(shard), func(name string) bool { return name < backuplog.Name(anchor) }); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// removeBase goes in an order that leaves the backup sound, and the rest to be found again, if it is interrupted.
-func (c *Continuous) removeBase(ctx context.Context, number int) error {
-	if err := c.events().Remove(ctx, fmt.Sprintf(finishedFormat, number)); err != nil {
-		return err
-	}
-	for _, folder := range []string{baseName(number) + "/" + teamFolder, baseName(number)} {
-		if err := removeEach(ctx, c.store.Folder(folder), func(string) bool { return true }); err != nil {
-			return err
-		}
-		if err := c.store.Remove(ctx, folder+"/"); err != nil {
-			return err
-		}
-	}
-	return c.events().Remove(ctx, fmt.Sprintf(beganFormat, number))
-}
-
-func removeEach(ctx context.Context, folder objects.Store, unwanted func(name string) bool) error {
-	names, err := listNames(ctx, folder)
-	if err != nil {
-		return err
-	}
-	return spread(ctx, leastParallel, len(names), new(Progress), func(ctx context.Context, _, i int) error {
-		if !unwanted(names[i]) {
-			return nil
-		}
-		return folder.Remove(ctx, names[i])
-	})
 }
 
 // baseHelper is the part of the other shards. It joins in each base that shard 0 begins.

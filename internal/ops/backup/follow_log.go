@@ -35,11 +35,11 @@ func (f *follower) saveLog(ctx context.Context) error {
 	// deadCursor is one from which the feed cannot go on.
 	deadCursor := ""
 	for ctx.Err() == nil {
-		last, err := f.lastHeader(ctx, f.opts.Shard.Index)
+		last, err := f.resumeFrom(ctx)
 		if err == nil {
-			f.lastMark.Store(new(last.Mark))
+			f.saved.Store(new(*last))
 			w := &logWriter{follower: f, last: *last}
-			if last.Cursor == deadCursor {
+			if last.Cursor == deadCursor || last.Cursor == "" {
 				w.last.Cursor = ""
 			} else {
 				w.readings = readings{{last.Time, last.UnixMilli}}
@@ -52,7 +52,7 @@ func (f *follower) saveLog(ctx context.Context) error {
 		case is(client.ErrCompacted), is(client.ErrRewritten), is(errLostKeysChanged), is(errClockSetBack):
 			f.opts.Logger.Error("the log has a gap, and later times cannot be restored until there is a new base", "reason", err)
 			deadCursor = last.Cursor
-		case is(errRivalFollower), is(backuplog.ErrDamaged), is(client.ErrOtherCluster), is(client.ErrInvalid), is(client.ErrDenied):
+		case is(errRivalFollower), is(errBackupReplaced), is(backuplog.ErrDamaged), is(client.ErrOtherCluster), is(client.ErrInvalid), is(client.ErrDenied):
 			return err
 		default:
 			f.opts.Logger.Warn("cannot save the log, and will try again", "error", err)
@@ -62,12 +62,40 @@ func (f *follower) saveLog(ctx context.Context) error {
 	return nil
 }
 
+// resumeFrom returns the header that the shard's next segment follows. If the location has lost its last segments,
+// their numbers are not used again: a base stands for all that is numbered below its anchor.
+func (f *follower) resumeFrom(ctx context.Context) (*backuplog.Header, error) {
+	var latest base
+	events, err := f.refreshBase(ctx, &latest)
+	if err != nil {
+		return nil, err
+	}
+	shard := f.opts.Shard.Index
+	last, err := f.lastHeader(ctx, shard)
+	if err = cmp.Or(f.checkIdentity(ctx), err); err != nil {
+		return nil, err
+	}
+	if known := *f.saved.Load(); known.Number > last.Number {
+		last = &known
+	}
+	used := lastOf(events.restarts[shard]) - 1
+	if latest.Number != 0 {
+		used = max(used, latest.Anchors[shard])
+	}
+	if used > last.Number {
+		return &backuplog.Header{Place: f.place(shard, used)}, nil
+	}
+	return last, nil
+}
+
 // logWriter saves one call of the feed.
 type logWriter struct {
 	*follower
 	// last is the header of the last segment saved. With no cursor, the feed starts at the present.
 	last     backuplog.Header
 	readings readings
+	// wrote is set once it has saved a segment.
+	wrote bool
 }
 
 // pending is what the feed has delivered since the last segment.
@@ -138,7 +166,7 @@ func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pe
 func (w *logWriter) save(ctx context.Context, p pending) error {
 	shard := w.opts.Shard.Index
 	h := backuplog.Header{Place: w.place(shard, w.last.Number+1), Mark: p.mark, Previous: w.last.Cursor}
-	h.UnixMilli = w.date(ctx, h.Time)
+	h.UnixMilli, h.Doubt = w.date(ctx, h.Time)
 	if h.Previous != "" {
 		if w.last.UnixMilli-time.Now().UnixMilli() > longestStepBack.Milliseconds() {
 			return errClockSetBack
@@ -155,21 +183,29 @@ func (w *logWriter) save(ctx context.Context, p pending) error {
 	if err == nil {
 		err = w.log(shard).Put(ctx, backuplog.Name(h.Number), segment)
 	}
-	if errors.Is(err, fs.ErrExist) {
+	// The first name may go to an upload that was given up and arrived after all. The log can go on from that.
+	if errors.Is(err, fs.ErrExist) && w.wrote {
 		return errRivalFollower
 	} else if err == nil {
-		w.last = h
-		w.lastMark.Store(&h.Mark)
+		w.last, w.wrote = h, true
+		w.saved.Store(&h)
 	}
 	return err
 }
 
-// date returns the time of a mark. It reads the nodes' clocks about once for each segmentEvery.
-func (w *logWriter) date(ctx context.Context, t clock.Timestamp) (unixMilli int64) {
+// date returns the time of a mark, and its doubt. It reads the nodes' clocks about once for each segmentEvery.
+func (w *logWriter) date(ctx context.Context, t clock.Timestamp) (unixMilli, doubt int64) {
+	if w.last.Cursor != "" && t == w.last.Time {
+		return w.last.UnixMilli, w.last.Doubt
+	}
 	if last := lastOf(w.readings); last.timestamp < t || time.Since(time.UnixMilli(last.unixMilli)) > segmentEvery/2 {
 		if next, answered := w.cluster.readClocks(ctx); answered {
 			w.readings = append(w.readings, next)
 		}
 	}
-	return w.readings.date(t, time.Now())
+	earliest, known := w.readings.earliest(t)
+	if unixMilli = w.readings.date(t, time.Now()); known {
+		doubt = max(unixMilli-earliest, 0)
+	}
+	return unixMilli, doubt
 }

@@ -12,7 +12,7 @@ import (
 // revokedSaver keeps the backup's list of revoked certificates up to date, since the feed has only users' keys.
 type revokedSaver struct {
 	*follower
-	saved []Revoked
+	listed []Revoked
 }
 
 func (r *revokedSaver) save(ctx context.Context) error {
@@ -22,8 +22,8 @@ func (r *revokedSaver) save(ctx context.Context) error {
 	}
 	// The command may outlive every node that it was told of.
 	r.cluster.learnAddrs(about.Members)
-	revoked := joinRevoked(r.saved, revokedFromProto(about.Revoked))
-	if len(revoked) == len(r.saved) {
+	revoked := joinRevoked(r.listed, revokedFromProto(about.Revoked))
+	if len(revoked) == len(r.listed) {
 		return nil
 	}
 	events, err := r.readCatalog(ctx)
@@ -31,7 +31,7 @@ func (r *revokedSaver) save(ctx context.Context) error {
 		err = putDocument(ctx, r.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)+1), revoked)
 	}
 	if err == nil {
-		r.saved = revoked
+		r.listed = revoked
 	}
 	return err
 }

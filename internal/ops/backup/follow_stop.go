@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +73,7 @@ func (f *follower) awaitAcknowledged(ctx context.Context) error {
 		if goal == nil {
 			goal = &stopGoal{timestamp: clock.Timestamp(event.Mark.Time)}
 		}
-		if goal.reachedBy(*f.lastMark.Load()) {
+		if goal.reachedBy(f.saved.Load().Mark) {
 			return nil
 		}
 	}
@@ -85,16 +86,16 @@ func (f *follower) savedThrough(ctx context.Context) (time.Time, error) {
 	ctx, cancel := context.WithTimeout(ctx, f.opts.Timeout)
 	defer cancel()
 	var latest base
-	events, err := f.readCatalog(ctx)
-	if err == nil {
-		err = f.refreshBase(ctx, &latest, events)
-	}
-	if err != nil {
+	events, err := f.refreshBase(ctx, &latest)
+	if err = cmp.Or(err, f.checkIdentity(ctx)); err != nil {
 		return time.Time{}, err
 	}
-	saved := f.lastMark.Load()
-	if latest.Number == 0 || saved.Time < latest.Time || !events.unbrokenSince(latest) {
+	saved, shard := f.saved.Load(), f.opts.Shard.Index
+	if saved.Time < latest.Time || !f.leadsToPresent(latest, events) {
 		return time.Time{}, errNoBaseYet
+	}
+	if err := cmp.Or(f.checkBaseExists(ctx, latest), f.checkSegmentsExist(ctx, shard, latest.Anchors[shard], saved.Number)); err != nil {
+		return time.Time{}, err
 	}
 	return time.UnixMilli(saved.UnixMilli).UTC(), nil
 }

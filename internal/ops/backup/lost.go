@@ -12,7 +12,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 // Lost returns the keys of which the backup knows nothing: those whose ranges were down, and
@@ -114,10 +116,21 @@ func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, p
 			needed = append(needed, i)
 		}
 	}
+	committed, unknown := unfinished.Committed(slices.Concat(v.parts...)), v.Lost()
 	stored := make([]int64, len(needed))
 	err := spread(ctx, opts.Parallel, len(needed), progress, func(ctx context.Context, _, i int) (err error) {
 		p := v.share[needed[i]]
-		stored[i], err = r.refill(ctx, p, v.seals[needed[i]], wanted.Within(p.span()).Spans())
+		own := wanted.Within(p.span())
+		parts := slices.DeleteFunc(slices.Clone(committed), func(r *txn.Record) bool { return own.Within(keys.GroupSpan(r.Group)) == nil })
+		for _, r := range parts {
+			if unknown.Within(keys.GroupSpan(r.Group)) != nil {
+				return fmt.Errorf("the backup has a transaction to finish in key group %q, and lacks some of that group's keys: use another backup for it", r.Group)
+			}
+		}
+		copied := unfinished.Copy{Revision: p.Revision, Instant: v.Instant, Read: func(visit unfinished.Visitor) error {
+			return v.read(ctx, needed[i], v.seals[needed[i]].match, r.meter, visit)
+		}}
+		stored[i], err = r.refill(ctx, own.Spans(), func(visit unfinished.Visitor) error { return copied.Apply(parts, visit) })
 		return err
 	})
 	var total int64
@@ -135,9 +148,9 @@ func (m *Manifest) Knows(set *keys.Set) *keys.Set {
 	return set
 }
 
-// refill sends the piece's keys in the given spans, which are in order. Each batch ends the loss only
+// refill sends a piece's keys in the given spans, which are in order. Each batch ends the loss only
 // as far as its own keys go, so whatever an interruption leaves out is still lost.
-func (r restorer) refill(ctx context.Context, p Piece, checked seal, spans []keys.Span) (stored int64, err error) {
+func (r restorer) refill(ctx context.Context, spans []keys.Span, read func(unfinished.Visitor) error) (stored int64, err error) {
 	// rest is what has yet to be sent of the present span, and next has its first keys.
 	rest, later := spans[0], spans[1:]
 	var next loadBatch
@@ -154,14 +167,13 @@ func (r restorer) refill(ctx context.Context, p Piece, checked seal, spans []key
 		}
 		return err
 	}
-	err = p.read(ctx, r.store, checked.match, r.meter, func(kv *api.KeyValue) error {
+	err = read(func(kv *api.KeyValue) error {
 		for !finished && !(keys.Span{End: rest.End}).Contains(kv.Key) {
 			if err := finishSpan(); err != nil {
 				return err
 			}
 		}
-		// A part of a transaction has no key. The other parts were resolved long ago, so it is left out.
-		if finished || len(kv.Key) == 0 || !rest.Contains(kv.Key) {
+		if finished || !rest.Contains(kv.Key) {
 			return nil
 		}
 		if !next.fits(kv, len(rest.Start)+max(len(rest.End), batch.MaxKeyBytes)) {

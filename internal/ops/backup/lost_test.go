@@ -31,8 +31,17 @@ func withoutRange(t *testing.T, dir, key string) string {
 	m.Pieces = slices.Delete(m.Pieces, i, i+1)
 	body, partial := must(json.Marshal(m))(t), filepath.Join(t.TempDir(), "partial")
 	check(t, os.CopyFS(partial, os.DirFS(dir)))
-	check(t, os.WriteFile(filepath.Join(partial, "manifest"), fmt.Appendf(nil, "leasekeeper backup 2 %x\n%s", sha256.Sum256(body), body), 0o600))
+	writeDocument(t, partial, "manifest", body)
 	return partial
+}
+
+func writeDocument(t *testing.T, dir, name string, body []byte) {
+	writeFile(t, dir, name, fmt.Appendf(nil, "leasekeeper backup 2 %x\n%s", sha256.Sum256(body), body))
+}
+
+func writeFile(t *testing.T, dir, name string, content []byte) {
+	path := filepath.Join(dir, name)
+	check(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)))
 }
 
 // lost runs one of the commands under "lost", as expect does.

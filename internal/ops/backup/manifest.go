@@ -187,6 +187,10 @@ func (m *Manifest) save(ctx context.Context, store objects.Store) error {
 	// An interruption would leave it unknown whether the backup was made.
 	ctx = context.WithoutCancel(ctx)
 	err := putDocument(ctx, store, manifestName, m)
+	if err == nil {
+		// The location may have been emptied or unmounted since the first file was written.
+		err = m.checkFilesExist(ctx, store)
+	}
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		err = errors.Join(err, store.Remove(ctx, manifestName))
 	}

@@ -25,7 +25,7 @@ func (c *Continuous) Check(ctx context.Context, opts Options, progress *Progress
 	if err != nil {
 		return nil, unusable(ctx, err)
 	}
-	return joinWindows(s.reaches), nil
+	return s.windows(), nil
 }
 
 func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress) error {
@@ -53,7 +53,7 @@ func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress)
 			return err
 		}
 	}
-	if len(joinWindows(s.reaches)) == 0 {
+	if len(s.windows()) == 0 {
 		return errNoWindow
 	}
 	return nil
@@ -71,7 +71,7 @@ func (c *Continuous) VerifyAt(ctx context.Context, at time.Time, opts Options, p
 }
 
 func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progress *Progress) (*Verified, error) {
-	r, moment, err := choose(s.reaches, at)
+	r, moment, err := s.chooseExact(ctx, at)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +160,8 @@ func (s *survey) eachSegment(ctx context.Context, v *Verified, anchors, ends []i
 	}
 	type link struct {
 		backuplog.Place
-		previous, cursor string
+		backuplog.Mark
+		previous string
 	}
 	var links []link
 	for shard, anchor := range anchors {
@@ -175,12 +176,14 @@ func (s *survey) eachSegment(ctx context.Context, v *Verified, anchors, ends []i
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
-		links[i].previous, links[i].cursor = h.Previous, h.Cursor
+		links[i].previous, links[i].Mark = h.Previous, h.Mark
 		return read(ctx, h, span)
 	})
 	for i := 1; i < len(links) && err == nil; i++ {
-		if l := links[i]; l.Shard == links[i-1].Shard && l.previous != links[i-1].cursor {
+		if l := links[i]; l.Shard == links[i-1].Shard && l.previous != links[i-1].Cursor {
 			err = fmt.Errorf("the log has a gap before %s", s.log(l.Shard).Path(backuplog.Name(l.Number)))
+		} else if w, vague := vagueBetween(links[i-1].Mark, l.Mark); vague && l.Shard == 0 {
+			s.vague = append(s.vague, w)
 		}
 	}
 	return err

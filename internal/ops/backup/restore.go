@@ -14,8 +14,8 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/rules/txn"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
@@ -98,7 +98,7 @@ func (r restorer) fill(ctx context.Context, v *Verified) error {
 }
 
 // finish opens the cluster to clients, or returns the shards that have yet to load their shares.
-func (r restorer) finish(ctx context.Context, v *Verified) (unfinished []uint32, err error) {
+func (r restorer) finish(ctx context.Context, v *Verified) (awaited []uint32, err error) {
 	// The gaps are marked after a shard's own keys have been loaded, and before the cluster can open.
 	if err := r.markLost(ctx, v); err != nil {
 		return nil, err
@@ -169,9 +169,9 @@ func (r restorer) loadParts(ctx context.Context, records [][]byte, nodes func(in
 	loading.SetLimit(smallPerPlace)
 	for _, data := range records {
 		loading.Go(func() error {
-			record, err := txn.DecodeRecord(data)
+			record, err := unfinished.Decode(data)
 			if err == nil {
-				_, err = call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Part: &api.PartRecord{Group: record.Group, Record: data}})
+				_, err = call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Part: &api.PartRecord{Group: record.Group, Record: record.Encode()}})
 			}
 			return err
 		})

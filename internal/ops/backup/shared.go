@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
@@ -19,6 +20,8 @@ import (
 
 // errShareKept is a failure after a shard has reported. Shard 0 may yet name its files in a manifest, so they must stay.
 var errShareKept = errors.New("this shard's files were kept, since shard 0 may still finish the backup")
+
+var errOtherRun = errors.New("has copied for an earlier run of shard 0, or runs an earlier release: start all the shards again, with the same program")
 
 // plan tells the other shards what to copy, and from where.
 type plan struct {
@@ -37,6 +40,8 @@ type planSource struct {
 
 // report lists what one shard has made durable.
 type report struct {
+	// Backup is that of the plan which the shard followed, and so names the instant.
+	Backup    string  `json:"backup"`
 	Pieces    []Piece `json:"ranges"`
 	IDsBefore int64   `json:"ids_before"`
 }
@@ -56,11 +61,11 @@ func (c *coordinator) takeShared(ctx context.Context, files *fileSet) (m *Manife
 		}
 		return m, m.save(ctx, files.store)
 	}
-	backup, copied, err := c.copyShare(t.ctx, t, files)
+	copied, err := c.copyShare(t.ctx, t, files)
 	if err != nil {
 		return nil, cmp.Or(context.Cause(t.ctx), err)
 	}
-	return handOver(ctx, t, backup, copied)
+	return handOver(ctx, t, copied)
 }
 
 // leadTeam returns the manifest once every shard has copied its share.
@@ -101,6 +106,9 @@ func (c *coordinator) leadTeam(ctx context.Context, t *team, files *fileSet) (*M
 		if err != nil {
 			return nil, err
 		}
+		if r.Backup != m.ID {
+			return nil, fmt.Errorf("shard %v %w", Shard{index, t.shard.Count}, errOtherRun)
+		}
 		m.Pieces, m.IDsBefore = append(m.Pieces, r.Pieces...), max(m.IDsBefore, r.IDsBefore)
 	}
 	slices.SortFunc(m.Pieces, func(a, b Piece) int { return bytes.Compare(a.Start, b.Start) })
@@ -132,25 +140,25 @@ func (in *instant) keepOnly(ids []ranges.ID) error {
 	return nil
 }
 
-// copyShare does the work of a shard other than the first, and returns the backup's ID.
-func (c *coordinator) copyShare(ctx context.Context, t *team, files *fileSet) (backup string, r report, err error) {
+// copyShare does the work of a shard other than the first.
+func (c *coordinator) copyShare(ctx context.Context, t *team, files *fileSet) (r report, err error) {
 	if _, err := c.describe(ctx, &api.DescribeRequest{AllowCached: true}); err != nil {
-		return "", r, err
+		return r, err
 	}
 	c.progress.Waiting.Store(new("shard 0 has not chosen one"))
 	p, err := awaitDocument[plan](t, planName)
 	c.progress.Waiting.Store(nil)
 	if err != nil {
-		return "", r, err
+		return r, err
 	}
 	if p.Cluster != c.id || len(p.Ranges) != t.shard.Count {
-		return "", r, fmt.Errorf("shard 0 is one of %d that copy cluster %s, and this is shard %v of cluster %s", len(p.Ranges), p.Cluster, t.shard, c.id)
+		return r, fmt.Errorf("shard 0 is one of %d that copy cluster %s, and this is shard %v of cluster %s", len(p.Ranges), p.Cluster, t.shard, c.id)
 	}
 	in := &instant{cluster: c.cluster, epoch: p.Epoch, named: cut.Named{}, found: map[ranges.ID]*mark{}}
 	for _, s := range p.Sources {
 		conn, err := c.conns.Conn(s.Addr)
 		if err != nil {
-			return "", r, err
+			return r, err
 		}
 		in.named[s.Process] = true
 		in.sources = append(in.sources, &source{BackupClient: api.NewBackupClient(conn), addr: s.Addr, process: s.Process})
@@ -164,24 +172,31 @@ func (c *coordinator) copyShare(ctx context.Context, t *team, files *fileSet) (b
 	}
 	if err == nil {
 		r.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress))
-		r.IDsBefore = in.idsBefore
+		r.Backup, r.IDsBefore = p.Backup, in.idsBefore
 	}
-	return p.Backup, r, err
+	return r, err
 }
 
 // handOver posts a shard's report, and waits to learn whether shard 0 finishes the backup.
-func handOver(ctx context.Context, t *team, backup string, r report) (*Manifest, error) {
-	if err := putDocument(ctx, t.folder, reportName(t.shard.Index), r); err != nil {
-		return nil, errors.Join(err, errShareKept)
+func handOver(ctx context.Context, t *team, r report) (*Manifest, error) {
+	why := putDocument(ctx, t.folder, reportName(t.shard.Index), r)
+	if why == nil {
+		<-t.ctx.Done()
+		why = context.Cause(t.ctx)
 	}
-	<-t.ctx.Done()
-	m, err := loadManifest(ctx, t.store)
-	switch why := context.Cause(t.ctx); {
-	case err == nil && m.ID == backup:
+	if ctx.Err() != nil {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), t.opts.Timeout)
+		defer cancel()
+	}
+	// Shard 0 removes its plan after it has saved any manifest, so they are read in that order.
+	p, err := getDocument[plan](ctx, t.folder, planName)
+	ended := errors.Is(why, errLeft) || errors.Is(err, fs.ErrNotExist) || err == nil && p.Backup != r.Backup
+	switch m, err := loadManifest(ctx, t.store); {
+	case err == nil && m.ID == r.Backup:
 		return m, nil
-	case errors.Is(why, errLeft) && errors.Is(err, errNoManifest):
+	case ended && errors.Is(err, errNoManifest):
 		return nil, why
-	default:
-		return nil, errors.Join(why, errShareKept)
 	}
+	return nil, errors.Join(why, errShareKept)
 }

@@ -3,10 +3,12 @@ package backup_test
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -46,6 +48,16 @@ func TestMachinesShareABackupAndItsRestore(t *testing.T) {
 		t.Errorf("the backup has %v, and not a manifest and a file from each shard", left)
 	}
 	old.expect(2, "from 0 to N-1", "backup", "--shard=3/3", t.TempDir())
+
+	// Shard 0 is run again, and finds the report that shard 1 made for the last run.
+	first, again := must(backup.Verify(t.Context(), dir, checking, new(backup.Progress)))(t), t.TempDir()
+	writeFile(t, again, "shards/member-1-of-2", nil)
+	reported := must(json.Marshal(slices.Concat(first.Pieces[1:2], first.Pieces[3:])))(t)
+	writeDocument(t, again, "shards/report-1", fmt.Appendf(nil, `{"backup": %q, "ranges": %s}`, first.ID, reported))
+	old.expect(1, "for an earlier run", "backup", "--shard=0/2", again)
+	if left := must(os.ReadDir(again))(t); len(left) > 0 {
+		t.Errorf("after a shard that had reported, shard 0 left %v", left)
+	}
 
 	for _, stopped := range []int{0, 1} {
 		dir := t.TempDir()

@@ -172,20 +172,29 @@ func (t *team) leave(ctx context.Context, outcome error) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), t.opts.Timeout)
 	defer cancel()
-	for _, other := range t.others {
-		// Once shard 0 has failed there will be no manifest, so it can clear up after any shard that was killed.
-		if t.shard.Index == 0 && outcome != nil && other.joined && time.Since(other.heardAt) > deadAfter {
-			_ = removeEach(ctx, t.store, func(name string) bool { return t.claimed && other.wrote(name) })
-			t.removeMember(ctx, other.Shard)
-		}
+	if t.shard.Index == 0 && outcome != nil {
+		t.clearUpAfterOthers(ctx)
 	}
 	t.removeMember(ctx, t.shard)
 	_ = t.store.Remove(ctx, teamFolder+"/")
 }
 
+// clearUpAfterOthers is for a shard 0 that has failed, so that there will be no manifest. It removes the files of shards
+// that were killed or have reported. One that reports later finds the plan gone, and removes its own.
+func (t *team) clearUpAfterOthers(ctx context.Context) {
+	_ = t.folder.Remove(ctx, planName)
+	names, _ := listNames(ctx, t.folder)
+	for _, other := range t.others {
+		if other.joined && (time.Since(other.heardAt) > deadAfter || slices.Contains(names, reportName(other.Index))) {
+			_ = removeEach(ctx, t.store, func(e objects.Entry) bool { return t.claimed && other.wrote(e.Name) })
+			t.removeMember(ctx, other.Shard)
+		}
+	}
+}
+
 func (t *team) removeMember(ctx context.Context, s Shard) {
-	_ = removeEach(ctx, t.folder, func(name string) bool {
-		return strings.HasPrefix(name, heartbeatPrefix(s.Index)) || name == reportName(s.Index) || name == planName && s.Index == 0
+	_ = removeEach(ctx, t.folder, func(e objects.Entry) bool {
+		return strings.HasPrefix(e.Name, heartbeatPrefix(s.Index)) || e.Name == reportName(s.Index) || e.Name == planName && s.Index == 0
 	})
 	_ = t.folder.Remove(ctx, memberName(s))
 }

@@ -15,6 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
@@ -27,6 +29,8 @@ type Verified struct {
 	// share has the shard's pieces, and seals has one for each of those.
 	share []Piece
 	seals []seal
+	// parts has the records of transactions in each of those pieces.
+	parts [][]*txn.Record
 	// changes is nil, or has what a continuous backup's log does to each of those pieces.
 	changes *backuplog.Overlay
 	// counted is how many keys the share restores, and logBytes is the size of the log that changes came from.
@@ -102,18 +106,23 @@ func openShare(ctx context.Context, store objects.Store, shard Shard) (*Verified
 	}
 	layout := m.Layout()
 	if err = cmp.Or(layout.Check(), admin.CheckInit(layout.Proto())); err == nil && shard.count() > 1 {
+		// A shard must not create a cluster that another shard plainly cannot fill.
 		err = m.checkFilesExist(ctx, store)
 	}
 	share := shard.share(m.Pieces)
-	return &Verified{Manifest: m, store: store, shard: shard, share: share, seals: make([]seal, len(share))}, err
+	return &Verified{Manifest: m, store: store, shard: shard, share: share, seals: make([]seal, len(share)), parts: make([][]*txn.Record, len(share))}, err
 }
 
-// checkFilesExist keeps a shard from creating a cluster that another shard plainly cannot fill.
+// checkFilesExist returns errMissing unless one listing has the manifest and all its data files.
 func (m *Manifest) checkFilesExist(ctx context.Context, store objects.Store) error {
-	names, err := listNames(ctx, store)
+	needed := []string{manifestName}
 	for _, p := range m.Pieces {
-		if _, found := slices.BinarySearch(names, dataName(p.File)); err == nil && !found {
-			return fmt.Errorf("%s is missing", store.Path(dataName(p.File)))
+		needed = append(needed, dataName(p.File))
+	}
+	names, err := listNames(ctx, store)
+	for _, name := range needed {
+		if _, found := slices.BinarySearch(names, name); err == nil && !found {
+			return fmt.Errorf("%s %w", store.Path(name), errMissing)
 		}
 	}
 	return err
@@ -128,8 +137,11 @@ func (v *Verified) checkPieces(ctx context.Context, opts Options, progress *Prog
 		return v.read(ctx, i, v.seals[i].record, unpaced, func(kv *api.KeyValue) error {
 			if len(kv.Key) > 0 {
 				count++
+				return nil
 			}
-			return nil
+			record, err := unfinished.Decode(kv.Value)
+			v.parts[i] = append(v.parts[i], record)
+			return err
 		})
 	})
 }

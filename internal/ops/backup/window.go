@@ -46,6 +46,8 @@ type survey struct {
 	headers map[backuplog.Place]*backuplog.Header
 	// reaches is in the order of the bases.
 	reaches []reach
+	// vague has the times between the segments that have been read for which no close cut is known.
+	vague []Window
 }
 
 func (c *Continuous) survey(ctx context.Context) (_ *survey, err error) {
@@ -148,7 +150,7 @@ func (s *survey) unbrokenUntil(shard int, anchor int64) (int64, error) {
 	i, _ := slices.BinarySearch(listed, anchor)
 	for number := anchor; number <= end; number, i = number+1, i+1 {
 		if i == len(listed) || listed[i] != number {
-			return number - 1, fmt.Errorf("%s is missing", s.log(shard).Path(backuplog.Name(number)))
+			return number - 1, s.missingSegment(shard, number)
 		}
 	}
 	return end, nil
@@ -172,12 +174,18 @@ func (s *survey) firstSegment(ctx context.Context, r *reach, shard int, reached 
 // cutAt returns the timestamp of a time. It goes by two marks of shard 0, which never change,
 // so every shard of a restore, and every repeat of one, finds the same cut.
 func (s *survey) cutAt(ctx context.Context, r *reach, unixMilli int64) (clock.Timestamp, error) {
+	before, after, err := s.marksAround(ctx, r, unixMilli)
+	return cutBetween(before, after, unixMilli), err
+}
+
+// marksAround returns shard 0's first mark in r that is not before a time, and the one before that, or else the same.
+func (s *survey) marksAround(ctx context.Context, r *reach, unixMilli int64) (before, after backuplog.Mark, _ error) {
 	number, after, err := s.firstSegment(ctx, r, 0, func(m backuplog.Mark) bool { return m.UnixMilli >= unixMilli })
 	if err != nil || number == r.base.Anchors[0] {
-		return after.Time, err
+		return after, after, err
 	}
-	before, err := s.mark(ctx, 0, number-1)
-	return cutBetween(before, after, unixMilli), err
+	before, err = s.mark(ctx, 0, number-1)
+	return before, after, err
 }
 
 // cutBetween returns the timestamp of a time between two marks. Timestamps are Unix microseconds, but can lead the
@@ -199,6 +207,15 @@ func joinWindows(reaches []reach) (joined []Window) {
 		}
 	}
 	return joined
+}
+
+// windows returns the times that can be restored.
+func (s *survey) windows() []Window {
+	windows := joinWindows(s.reaches)
+	for _, hole := range s.vague {
+		windows = without(windows, hole)
+	}
+	return windows
 }
 
 var errNoWindow = errors.New("no time can be restored yet: its first base is unfinished, or the log has not passed it")

@@ -71,7 +71,9 @@ func newSketch(t *testing.T) sketch {
 	for number := 1; number <= 4; number++ {
 		s.check(s.events().Put(t.Context(), fmt.Sprintf(beganFormat, number), nil))
 		s.check(s.store.Folder(baseName(number)).Put(t.Context(), dataName(0), nil))
+		s.check((&Manifest{Instant: time.Unix(1, 0), Pieces: []Piece{{}}}).save(t.Context(), s.store.Folder(baseName(number))))
 	}
+	s.check(putDocument(t.Context(), s.store, identityName, s.identity))
 	return s
 }
 
@@ -136,9 +138,9 @@ func TestACutIsNeverLateAcrossALeap(t *testing.T) {
 
 func TestPruningKeepsEveryTimeThatIsWanted(t *testing.T) {
 	for keep, want := range map[time.Duration]string{
-		0:                "second 15, [base-000001 base-000003 base-000004 events log-0 log-1], 9 segments",
-		26 * time.Second: "second 15, [base-000001 base-000003 base-000004 events log-0 log-1], 9 segments",
-		25 * time.Second: "second 65, [base-000003 base-000004 events log-0 log-1], 4 segments",
+		0:                "second 15, [base-000001 base-000003 base-000004 continuous events log-0 log-1], 9 segments",
+		26 * time.Second: "second 15, [base-000001 base-000003 base-000004 continuous events log-0 log-1], 9 segments",
+		25 * time.Second: "second 65, [base-000003 base-000004 continuous events log-0 log-1], 4 segments",
 	} {
 		s := newSketch(t)
 		events, err := s.readCatalog(t.Context())

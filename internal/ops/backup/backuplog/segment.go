@@ -57,6 +57,8 @@ type Mark struct {
 	Time   clock.Timestamp `json:"timestamp"`
 	// UnixMilli is when that was, by the clock of the machine that saved it. It falls only after a gap in the log.
 	UnixMilli int64 `json:"unix_milli"`
+	// Doubt is how many milliseconds before UnixMilli it may really have been.
+	Doubt int64 `json:"doubt,omitempty"`
 }
 
 // Place says where a segment belongs, so that it is not taken for another.

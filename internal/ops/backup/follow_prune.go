@@ -1,0 +1,99 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
+)
+
+// prune deletes what is left of bases that never finished, and all that only times before Keep need.
+func (f *follower) prune(ctx context.Context, events catalog, now time.Time) error {
+	oldest, err := f.oldestNeeded(ctx, now)
+	if err != nil {
+		return err
+	}
+	for _, number := range events.began {
+		if number < oldest.Number || number < lastOf(events.finished) && !slices.Contains(events.finished, number) {
+			if err := f.removeBase(ctx, number); err != nil {
+				return err
+			}
+		}
+	}
+	for shard, anchor := range oldest.Anchors {
+		err := removeEach(ctx, f.log(shard), func(e objects.Entry) bool {
+			if e.Unfinished() {
+				return e.Modified.Before(oldest.Began)
+			}
+			return e.Name < backuplog.Name(anchor)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// oldestNeeded returns the newest base that a restore could have used Keep ago, and still can. It is zero if there is none.
+// To be finished is not enough, since the log may never pass the base.
+func (f *follower) oldestNeeded(ctx context.Context, now time.Time) (base, error) {
+	if f.opts.Keep == 0 {
+		return base{}, nil
+	}
+	s, err := f.survey(ctx)
+	if err != nil {
+		return base{}, err
+	}
+	since := now.Add(-f.opts.Keep)
+	for _, r := range slices.Backward(s.reaches) {
+		if r.To.IsZero() || r.From.After(since) || r.base.Finished.After(since) {
+			continue
+		}
+		if err := f.checkBaseExists(ctx, r.base); !isLoss(err) {
+			return r.base, err
+		}
+	}
+	return base{}, nil
+}
+
+// earliestPresent goes by this machine's clock or the nodes', so that one which is ahead makes nothing look old.
+// It is zero if no node answers.
+func (c *cluster) earliestPresent(ctx context.Context) time.Time {
+	r, answered := c.readClocks(ctx)
+	if !answered {
+		return time.Time{}
+	}
+	return time.UnixMilli(min(r.unixMilli, r.timestamp.UnixMilli()))
+}
+
+// removeBase goes in an order that leaves the backup sound, and the rest to be found again, if it is interrupted.
+func (c *Continuous) removeBase(ctx context.Context, number int) error {
+	if err := c.events().Remove(ctx, fmt.Sprintf(finishedFormat, number)); err != nil {
+		return err
+	}
+	for _, folder := range []string{baseName(number) + "/" + teamFolder, baseName(number)} {
+		if err := removeEach(ctx, c.store.Folder(folder), func(objects.Entry) bool { return true }); err != nil {
+			return err
+		}
+		if err := c.store.Remove(ctx, folder+"/"); err != nil {
+			return err
+		}
+	}
+	return c.events().Remove(ctx, fmt.Sprintf(beganFormat, number))
+}
+
+func removeEach(ctx context.Context, folder objects.Store, unwanted func(objects.Entry) bool) error {
+	entries, err := folder.List(ctx)
+	if err != nil {
+		return err
+	}
+	return spread(ctx, leastParallel, len(entries), new(Progress), func(ctx context.Context, _, i int) error {
+		if !unwanted(entries[i]) {
+			return nil
+		}
+		return folder.Remove(ctx, entries[i].Name)
+	})
+}

@@ -1,0 +1,54 @@
+// Package unfinished decides the transactions that were under way at a backup's instant.
+//
+// A new cluster is given their parts, and finishes them itself. A running cluster cannot, because its
+// other ranges have long forgotten them. So Committed and Apply do that beforehand, with the same
+// txn.Poll and batch.Evaluator that a cluster would use, on the same records.
+package unfinished
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
+)
+
+// Decode returns a backup's record of a part, as it counts outside the cluster that was backed up.
+//
+// A restored cluster has had no recovery. It would take a vote from any other epoch for one that
+// a recovery had cast doubt on, and abort a transaction that the old cluster had acknowledged.
+func Decode(data []byte) (*txn.Record, error) {
+	r, err := txn.DecodeRecord(data)
+	if err == nil {
+		r.Epoch, r.ExpectedEpochs = 0, nil
+	}
+	return r, err
+}
+
+// Committed takes all the records of a backup, and returns the open parts whose transactions commit, oldest first.
+func Committed(records []*txn.Record) (open []*txn.Record) {
+	type name struct {
+		id     txn.ID
+		digest uint64
+		group  string
+	}
+	standings := map[name]api.Standing{}
+	for _, r := range records {
+		standings[name{r.ID, r.Digest, string(r.Group)}] = r.Standing
+	}
+	for _, r := range records {
+		poll := txn.NewPoll(len(r.Groups))
+		for i, group := range r.Groups {
+			standing, voted := standings[name{r.ID, r.Digest, string(group)}]
+			if !voted {
+				standing = txn.Refused
+			}
+			// No part of a backup can move any more, which is what a fence ensures.
+			poll.Hear(i, api.Verb_VERB_FENCE, &api.Vote{Standing: standing})
+		}
+		if verdict := poll.Verdict(); r.Open() && (verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT) {
+			open = append(open, r)
+		}
+	}
+	slices.SortFunc(open, func(a, b *txn.Record) int { return a.Compare(b.Age) })
+	return open
+}
