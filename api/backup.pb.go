@@ -24,7 +24,10 @@ const (
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the placement range does not answer, the node's last copy will do.
-	AllowCached   bool `protobuf:"varint,1,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
+	AllowCached bool `protobuf:"varint,1,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
+	// The latest cluster version that the caller knows. Releases before 0.4 leave it out, and
+	// a cluster at version 4 refuses them allow_cached, with which each of their backups begins.
+	CallerVersion uint32 `protobuf:"varint,2,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,6 +69,13 @@ func (x *DescribeRequest) GetAllowCached() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetCallerVersion() uint32 {
+	if x != nil {
+		return x.CallerVersion
+	}
+	return 0
+}
+
 type DescribeResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -75,7 +85,7 @@ type DescribeResponse struct {
 	RestoredFrom string `protobuf:"bytes,3,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// That restore has not finished, and clients are refused.
 	Restoring bool `protobuf:"varint,4,opt,name=restoring,proto3" json:"restoring,omitempty"`
-	// The placement range did not answer, so this is the node's last copy.
+	// The placement range did not answer, so this is the node's last copy of the placement and of the revoked keys.
 	Cached bool `protobuf:"varint,5,opt,name=cached,proto3" json:"cached,omitempty"`
 	// The address of every node that may be running.
 	Members map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
@@ -1528,9 +1538,10 @@ var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"4\n" +
+	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"[\n" +
 	"\x0fDescribeRequest\x12!\n" +
-	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\x82\x03\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\x12%\n" +
+	"\x0ecaller_version\x18\x02 \x01(\rR\rcallerVersion\"\x82\x03\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +

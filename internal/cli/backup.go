@@ -86,6 +86,8 @@ the same URL and each with its own --shard. The result is one backup.
 		})
 		if _, down := errors.AsType[*backup.DownError](err); down && !*partial {
 			return fmt.Errorf("no backup was made: %w\nBring their nodes back, or add --partial to save the other ranges", err)
+		} else if errors.Is(err, backup.ErrRevocationsUnknown) {
+			return fmt.Errorf("no backup was made: %w\nBring its nodes back, or add --partial to save the revocations that the other nodes know", err)
 		} else if err != nil {
 			return fmt.Errorf("no backup was made: %w", err)
 		}
@@ -121,7 +123,7 @@ func printCaveats(cmd *cobra.Command, m *backup.Manifest) {
 		fmt.Fprintf(w, "This backup lacks these keys, which the cluster had lost. A restore keeps them unavailable:\n  %s\n", join(lost, "\n  ", spanRow.String))
 	}
 	if m.PlacementCached {
-		fmt.Fprintln(w, "The placement range was down, so this backup has one node's last copy of the placement policies.")
+		fmt.Fprintln(w, "The placement range was down, so this backup has one node's last copy of the placement policies, and may lack the latest revocations of certificates.")
 	}
 }
 

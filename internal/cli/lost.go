@@ -1,11 +1,9 @@
 package cli
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -210,9 +208,10 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		}
 		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
 		if result.Restored {
-			if i := slices.IndexFunc(known.Spans(), cutsAGroup); i >= 0 && !*mixed {
-				return fmt.Errorf("nothing was changed. %v has only part of a key group, whose other keys may be from a later moment than the backup's: "+
-					"add --mixed-moments to restore it all the same, and then reconcile that group", known.Spans()[i])
+			if !*mixed {
+				if err := refuseMixed(cmd, source, known, opts); err != nil {
+					return fmt.Errorf("nothing was changed. %w", err)
+				}
 			}
 			result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) { return source.Refill(cmd.Context(), known, opts, p) })
 			if err != nil {
@@ -224,9 +223,13 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 	return cmd
 }
 
-// cutsAGroup reports whether the span has some keys of a key group and not all.
-func cutsAGroup(s keys.Span) bool {
-	return !bytes.Equal(keys.Group(s.Start), s.Start) || !bytes.Equal(keys.Group(s.End), s.End)
+func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, opts backup.Options) error {
+	span, err := source.Mixed(cmd.Context(), wanted, opts)
+	if span == nil {
+		return err
+	}
+	return fmt.Errorf("%v has only part of a key group, whose other keys may be from a later moment than the backup's: "+
+		"add --mixed-moments to restore it all the same, and then reconcile that group", *span)
 }
 
 func (r refillResult) print(w io.Writer, m *backup.Manifest) {

@@ -71,6 +71,12 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	ctx, old, dir, other := t.Context(), startNodes(t, "east", ""), t.TempDir(), t.TempDir()
 	old.create(layout)
 	old.expect(0, "", "backup", other)
+	// This is how the commands of 0.2 and 0.3 begin a backup.
+	oldConn := must(rpc.Dial(old.addrs[0], nil))(t)
+	defer oldConn.Close()
+	if _, err := api.NewBackupClient(oldConn).Describe(ctx, &api.DescribeRequest{AllowCached: true}); !strings.Contains(fmt.Sprint(err), "older than the cluster") {
+		t.Errorf("an earlier release's backup got %v", err)
+	}
 	oldKV := old.dial()
 	fill(t, oldKV)
 	want := everything(t, oldKV)

@@ -151,13 +151,6 @@ func call[Req, Resp any](ctx context.Context, c *cluster, round func(int) ([]str
 	return resp, err
 }
 
-// describe binds c to the cluster that answers.
-func (c *cluster) describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
-	resp, err := call(ctx, c, c.anywhere, api.BackupClient.Describe, req)
-	c.id = resp.GetClusterId()
-	return resp, err
-}
-
 // place is what the directory says of a range, which may since have split or moved.
 type place struct {
 	span keys.Span

@@ -70,24 +70,17 @@ func (c *cluster) readClocks(ctx context.Context) (_ reading, answered bool) {
 	ctx, cancel := context.WithTimeout(rpc.ForCluster(ctx, c.id), readingWait)
 	defer cancel()
 	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-		leads  []int64
+		mu    sync.Mutex
+		leads []int64
 	)
-	for _, addr := range slices.Compact(slices.Sorted(slices.Values(c.known()))) {
-		asking.Go(func() {
-			conn, err := c.conns.Conn(addr)
-			if err != nil {
-				return
-			}
-			if resp, err := api.NewBackupClient(conn).Identify(ctx, &api.IdentifyRequest{}); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				leads = append(leads, resp.Timestamp-time.Now().UnixMicro())
-			}
-		})
-	}
-	if asking.Wait(); len(leads) == 0 {
+	c.atEveryNode(func(node api.BackupClient) {
+		if resp, err := node.Identify(ctx, &api.IdentifyRequest{}); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			leads = append(leads, resp.Timestamp-time.Now().UnixMicro())
+		}
+	})
+	if len(leads) == 0 {
 		return reading{}, false
 	}
 	slices.Sort(leads)

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -14,7 +13,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
@@ -57,7 +55,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 	f := &follower{opts: opts, cluster: newCluster(opts.Options)}
 	f.saved.Store(new(backuplog.Header))
 	defer f.cluster.conns.Close()
-	about, err := f.cluster.describe(ctx, &api.DescribeRequest{AllowCached: true})
+	about, err := f.cluster.describe(ctx, anyDescription())
 	if err != nil {
 		return Stopped{}, err
 	} else if about.Restoring {
@@ -70,9 +68,13 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 	opts.Logger.Info("following", "cluster", f.Cluster, "backup", store.Path(""), "shard", opts.Shard)
 
 	var duties sync.WaitGroup
-	defer duties.Wait()
 	ctx, stop := context.WithCancel(ctx)
+	// What hung storage still holds up when this ends is left behind.
+	lingering, giveUp := outlast(ctx, opts.StopWait+closingWait)
+	defer giveUp()
+	defer func() { _ = await(lingering, func() error { duties.Wait(); return nil }) }()
 	defer stop()
+	revoked := &revokedSaver{follower: f}
 	repeat := func(what string, work func(context.Context) error) {
 		// The work does not take Repeat's own context, whose time limit is too short for a base.
 		duties.Go(func() {
@@ -83,27 +85,11 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 		repeat("taking a base", (&baseTaker{follower: f, waiting: rate.Sometimes{Interval: 10 * time.Second}}).tend)
 		repeat("looking for lost files", (&inventory{follower: f}).take)
 		repeat("reporting the backup's age", (&ageReporter{follower: f}).report)
-		repeat("saving the revoked certificates", (&revokedSaver{follower: f}).save)
+		repeat("saving the revoked certificates", revoked.save)
 	} else {
 		repeat("looking for a base to share in", (&baseHelper{follower: f, running: &duties}).tend)
 	}
-	return f.saveUntilStopped(ctx)
-}
-
-// saveUntilStopped lets saveLog outlive ctx for long enough to save the last writes.
-func (f *follower) saveUntilStopped(ctx context.Context) (Stopped, error) {
-	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopSaving()
-	unsaved := make(chan error, 1)
-	defer context.AfterFunc(ctx, func() {
-		unsaved <- f.awaitAcknowledged(saving)
-		stopSaving()
-	})()
-	if err := f.saveLog(saving); err != nil {
-		return Stopped{}, err
-	}
-	through, err := f.savedThrough(context.WithoutCancel(ctx))
-	return Stopped{Through: through, Unsaved: cmp.Or(<-unsaved, err)}, nil
+	return f.saveUntilStopped(ctx, lingering, revoked)
 }
 
 // openOrCreate lets whichever shard comes first name the backup.

@@ -26,10 +26,16 @@ func (c *Continuous) checkIdentity(ctx context.Context) error {
 	return err
 }
 
-// guarded returns the same backup, whose location is changed only while it has the backup's identity.
-// Otherwise the bare mount point of a volume would take writes as well as the volume does.
+// guarded returns the same backup, whose location is not changed while it is seen to lack the backup's identity.
+// Otherwise the bare mount point of a volume would take writes as well as the volume does. A mere failure
+// to read the identity must not stop the log.
 func (c *Continuous) guarded() *Continuous {
-	return &Continuous{c.identity, guardedStore{c.store, c.checkIdentity}}
+	return &Continuous{c.identity, guardedStore{c.store, func(ctx context.Context) error {
+		if err := c.checkIdentity(ctx); errors.Is(err, errBackupGone) || errors.Is(err, errBackupReplaced) {
+			return err
+		}
+		return nil
+	}}}
 }
 
 // guardedStore makes a check before each change.

@@ -109,9 +109,8 @@ type pending struct {
 func (w *logWriter) follow(ctx context.Context) error {
 	reading, stopReading := context.WithCancel(ctx)
 	defer stopReading()
-	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
+	saving, stopSaving := outlast(ctx, w.opts.Timeout)
 	defer stopSaving()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(w.opts.Timeout, stopSaving) })()
 
 	full, from := make(chan pending), w.last.Mark
 	var readErr, saveErr error

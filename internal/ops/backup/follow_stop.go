@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
@@ -17,6 +19,8 @@ const (
 	stoppingLag = time.Second
 	// cutMargin covers the few milliseconds by which a restore's last cut can fall short of a shard's last mark.
 	cutMargin = 100 * time.Millisecond
+	// closingWait is the most that a stop takes beyond StopWait, to finish an upload and to see what the backup has.
+	closingWait = 5 * time.Second
 )
 
 var errNoBaseYet = errors.New("the latest writes cannot be restored until a base is finished and the log has passed it")
@@ -47,6 +51,27 @@ func (g *stopGoal) reachedBy(saved backuplog.Mark) bool {
 		g.passed = &saved
 	}
 	return saved.UnixMilli > g.passed.UnixMilli && (saved.Time-g.timestamp).UnixMilli() >= cutMargin.Milliseconds()
+}
+
+// saveUntilStopped lets saveLog outlive ctx for long enough to save the last writes. It returns by the end of lingering.
+func (f *follower) saveUntilStopped(ctx, lingering context.Context, revoked *revokedSaver) (Stopped, error) {
+	saving, stopSaving := context.WithCancel(lingering)
+	defer stopSaving()
+	unsaved := make(chan error, 1)
+	defer context.AfterFunc(ctx, func() {
+		var last errgroup.Group
+		if f.opts.Shard.Index == 0 && f.opts.StopWait > 0 {
+			last.Go(func() error { return revoked.saveLast(lingering) })
+		}
+		err := f.awaitAcknowledged(saving)
+		stopSaving()
+		unsaved <- cmp.Or(err, await(lingering, last.Wait))
+	})()
+	if err := await(lingering, func() error { return f.saveLog(saving) }); err != nil && lingering.Err() == nil {
+		return Stopped{}, err
+	}
+	through, err := f.savedThrough(lingering)
+	return Stopped{Through: through, Unsaved: cmp.Or(<-unsaved, err)}, nil
 }
 
 // awaitAcknowledged waits, for at most StopWait, until saveLog has saved every write that has been acknowledged.
@@ -83,8 +108,6 @@ func (f *follower) awaitAcknowledged(ctx context.Context) error {
 // savedThrough returns the time of the shard's last saved mark, if the log leads to it from a base.
 // It does not survey the backup, since listing a long log would hold up the stop.
 func (f *follower) savedThrough(ctx context.Context) (time.Time, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.opts.Timeout)
-	defer cancel()
 	var latest base
 	events, err := f.refreshBase(ctx, &latest)
 	if err = cmp.Or(err, f.checkIdentity(ctx)); err != nil {

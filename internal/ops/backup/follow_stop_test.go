@@ -1,10 +1,14 @@
 package backup
 
 import (
+	"context"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
 func TestAStopWaitsUntilTheLastCutHasItsGoal(t *testing.T) {
@@ -25,4 +29,30 @@ func TestAStopWaitsUntilTheLastCutHasItsGoal(t *testing.T) {
 			}
 		}
 	}
+}
+
+// hungStore answers no listing.
+type hungStore struct{ objects.Store }
+
+func (s hungStore) Folder(string) objects.Store { return s }
+
+func (hungStore) List(ctx context.Context) ([]objects.Entry, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAStopDoesNotWaitForHungStorage(t *testing.T) {
+	f := newSketch(t).follower()
+	f.store = hungStore{f.store}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, stop := context.WithTimeout(t.Context(), time.Second)
+		defer stop()
+		lingering, giveUp := outlast(ctx, closingWait)
+		defer giveUp()
+		began := time.Now()
+		stopped, err := f.saveUntilStopped(ctx, lingering, nil)
+		if took := time.Since(began) - time.Second; err != nil || stopped.Unsaved == nil || took > closingWait {
+			t.Errorf("after %v it gave %+v: %v", took, stopped, err)
+		}
+	})
 }

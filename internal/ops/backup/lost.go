@@ -12,9 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 // Lost returns the keys of which the backup knows nothing: those whose ranges were down, and
@@ -95,49 +93,10 @@ func (r restorer) markLost(ctx context.Context, v *Verified) error {
 func Release(ctx context.Context, spans []keys.Span, opts Options, progress *Progress) error {
 	c := newCluster(opts)
 	defer c.conns.Close()
-	if _, err := c.describe(ctx, &api.DescribeRequest{AllowCached: true}); err != nil {
+	if _, err := c.describe(ctx, anyDescription()); err != nil {
 		return err
 	}
 	return c.changeEach(ctx, spans, false, progress)
-}
-
-// Refill gives a running cluster the backup's copy of those keys in wanted that it has lost, and returns how
-// many it stored. It changes no other key, and is safe to repeat. Keys that the backup has lost too stay lost.
-func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, progress *Progress) (int64, error) {
-	r := restorer{newCluster(opts), v.store, newMeter(opts.BytesPerSecond, progress)}
-	defer r.conns.Close()
-	if _, err := r.describe(ctx, &api.DescribeRequest{AllowCached: true}); err != nil {
-		return 0, err
-	}
-	wanted = v.Knows(wanted)
-	var needed []int
-	for i, p := range v.share {
-		if len(wanted.Overlapping(p.span())) > 0 {
-			needed = append(needed, i)
-		}
-	}
-	committed, unknown := unfinished.Committed(slices.Concat(v.parts...)), v.Lost()
-	stored := make([]int64, len(needed))
-	err := spread(ctx, opts.Parallel, len(needed), progress, func(ctx context.Context, _, i int) (err error) {
-		p := v.share[needed[i]]
-		own := wanted.Within(p.span())
-		parts := slices.DeleteFunc(slices.Clone(committed), func(r *txn.Record) bool { return own.Within(keys.GroupSpan(r.Group)) == nil })
-		for _, r := range parts {
-			if unknown.Within(keys.GroupSpan(r.Group)) != nil {
-				return fmt.Errorf("the backup has a transaction to finish in key group %q, and lacks some of that group's keys: use another backup for it", r.Group)
-			}
-		}
-		copied := unfinished.Copy{Revision: p.Revision, Instant: v.Instant, Read: func(visit unfinished.Visitor) error {
-			return v.read(ctx, needed[i], v.seals[needed[i]].match, r.meter, visit)
-		}}
-		stored[i], err = r.refill(ctx, own.Spans(), func(visit unfinished.Visitor) error { return copied.Apply(parts, visit) })
-		return err
-	})
-	var total int64
-	for _, n := range stored {
-		total += n
-	}
-	return total, err
 }
 
 // Knows returns those of the given keys that the backup has, or shows to have been absent.
@@ -146,47 +105,4 @@ func (m *Manifest) Knows(set *keys.Set) *keys.Set {
 		set = set.Without(span)
 	}
 	return set
-}
-
-// refill sends a piece's keys in the given spans, which are in order. Each batch ends the loss only
-// as far as its own keys go, so whatever an interruption leaves out is still lost.
-func (r restorer) refill(ctx context.Context, spans []keys.Span, read func(unfinished.Visitor) error) (stored int64, err error) {
-	// rest is what has yet to be sent of the present span, and next has its first keys.
-	rest, later := spans[0], spans[1:]
-	var next loadBatch
-	finished := false
-	send := func(span keys.Span) error {
-		n, err := r.changeLoss(ctx, span, false, next.take())
-		stored += n
-		return err
-	}
-	finishSpan := func() error {
-		err := send(rest)
-		if finished = len(later) == 0; !finished {
-			rest, later = later[0], later[1:]
-		}
-		return err
-	}
-	err = read(func(kv *api.KeyValue) error {
-		for !finished && !(keys.Span{End: rest.End}).Contains(kv.Key) {
-			if err := finishSpan(); err != nil {
-				return err
-			}
-		}
-		if finished || !rest.Contains(kv.Key) {
-			return nil
-		}
-		if !next.fits(kv, len(rest.Start)+max(len(rest.End), batch.MaxKeyBytes)) {
-			if err := send(keys.Span{Start: rest.Start, End: kv.Key}); err != nil {
-				return err
-			}
-			rest.Start = slices.Clone(kv.Key)
-		}
-		next.add(kv)
-		return nil
-	})
-	for err == nil && !finished {
-		err = finishSpan()
-	}
-	return stored, err
 }

@@ -17,6 +17,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -136,6 +137,13 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		c.lost(1, "add --mixed-moments", "restore", whole, "--prefix", "east/{00000001}/", "--confirm")
 		c.lost(0, "Nothing was changed", "restore", whole)
 		c.expectLostOnEveryAPI(t, shops[0])
+
+		// This is what an interruption leaves of a group that takes several imports.
+		head := keys.NewSet(keys.Span{Start: []byte("east/"), End: []byte("east/{00000001~big}/4")})
+		must(must(backup.Verify(ctx, whole, checking, new(backup.Progress)))(t).Refill(ctx, head, c.options(), new(backup.Progress)))(t)
+		c.expect(0, "", "put", "east/{00000001~big}/0-later", "1")
+		c.lost(1, "add --mixed-moments", "restore", whole, "--confirm")
+		c.expect(0, "", "delete", "east/{00000001~big}/0-later")
 
 		c.lost(0, "Restored", "restore", whole, "--confirm")
 		c.lost(0, "No such keys are lost", "restore", whole, "--confirm")

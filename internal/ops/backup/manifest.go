@@ -61,7 +61,7 @@ type Manifest struct {
 	Policies  []placement.Policy `json:"policies"`
 	Nearness  placement.Nearness `json:"round_trips"`
 	// PlacementCached means that the placement range was down, so Policies and Nearness
-	// are one node's last copy.
+	// are one node's last copy, and Revoked has only what the nodes that answered knew.
 	PlacementCached bool `json:"placement_cached,omitempty"`
 	// Pieces and Missing are each in key order, and together cover every key once.
 	Pieces  []Piece `json:"ranges"`
@@ -84,8 +84,8 @@ func revokedFromProto(keys []*api.RevokedKey) (revoked []Revoked) {
 	return revoked
 }
 
-func (m *Manifest) revokedKeys() (keys []*api.RevokedKey) {
-	for _, k := range m.Revoked {
+func revokedToProto(revoked []Revoked) (keys []*api.RevokedKey) {
+	for _, k := range revoked {
 		keys = append(keys, &api.RevokedKey{Key: k.Key, Name: k.Name, UnixMilli: k.UnixMilli})
 	}
 	return keys
@@ -214,6 +214,10 @@ func loadManifest(ctx context.Context, store objects.Store) (*Manifest, error) {
 			m.Pieces[i].Size = m.Pieces[i].Bytes
 		}
 		m.IDsBefore = m.finishedBy(ctx, store).Add(batch.IDLifetime).UnixNano()
+	}
+	if len(m.Missing) > 0 {
+		// The gaps may be filled from another backup, and nobody could be asked how their request IDs were dated.
+		m.IDsBefore = max(m.IDsBefore, m.Instant.Add(batch.IDLifetime).UnixNano())
 	}
 	if (version == 1) != m.Instant.IsZero() {
 		return nil, errors.New("its manifest is damaged")

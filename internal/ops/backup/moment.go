@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"sort"
 	"time"
 
@@ -22,41 +23,66 @@ func (c *Continuous) Check(ctx context.Context, opts Options, progress *Progress
 	if err == nil {
 		err = s.checkAll(ctx, opts, progress)
 	}
-	if err != nil {
+	if errors.Is(err, errPruned) {
+		return c.Check(ctx, opts, progress)
+	} else if err != nil {
 		return nil, unusable(ctx, err)
 	}
 	return s.windows(), nil
 }
 
+// errPruned means that a follower has deleted what a survey found, since later bases have taken its place.
+var errPruned = errors.New("the base has been deleted meanwhile")
+
+// unlessPruned returns errPruned in place of a failure to read a base that is no longer part of the backup.
+// A base's event is deleted before any of its files or its log.
+func (s *survey) unlessPruned(ctx context.Context, b base, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	if now, err := s.readCatalog(ctx); err == nil && len(now.finished) > 0 && now.finished[0] > b.Number {
+		return errPruned
+	}
+	return failure
+}
+
 func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress) error {
+	nothing := errNoWindow
 	for i, r := range s.reaches {
-		if r.damage != nil {
-			return r.damage
-		}
-		v, err := s.openBase(ctx, r.base, opts.Shard)
-		if err == nil {
-			err = v.checkPieces(ctx, opts, progress)
-		}
-		if err != nil {
-			return err
-		}
-		if i+1 < len(s.reaches) {
-			// The rest of the log is read with the next base.
-			for shard, anchor := range s.reaches[i+1].base.Anchors {
-				r.ends[shard] = min(r.ends[shard], anchor)
-			}
-		}
-		err = s.eachSegment(ctx, v, r.base.Anchors, r.ends, opts, progress, func(ctx context.Context, h *backuplog.Header, span keys.Span) error {
-			return h.Read(ctx, s.log(h.Shard), span, func(backuplog.Record) error { return nil })
-		})
-		if err != nil {
+		if err := s.unlessPruned(ctx, r.base, s.checkReach(ctx, i, opts, progress)); errors.Is(err, errPruned) {
+			clear(s.reaches[:i+1])
+			nothing = err
+		} else if err != nil {
 			return err
 		}
 	}
 	if len(s.windows()) == 0 {
-		return errNoWindow
+		return nothing
 	}
 	return nil
+}
+
+func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *Progress) error {
+	r := s.reaches[i]
+	if r.damage != nil {
+		return r.damage
+	}
+	v, err := s.openBase(ctx, r.base, opts.Shard)
+	if err == nil {
+		err = v.checkPieces(ctx, opts, progress)
+	}
+	if err != nil {
+		return err
+	}
+	if i+1 < len(s.reaches) {
+		// The rest of the log is read with the next base.
+		for shard, anchor := range s.reaches[i+1].base.Anchors {
+			r.ends[shard] = min(r.ends[shard], anchor)
+		}
+	}
+	return s.eachSegment(ctx, v, r.base.Anchors, r.ends, opts, progress, func(ctx context.Context, h *backuplog.Header, span keys.Span) error {
+		return h.Read(ctx, s.log(h.Shard), span, func(backuplog.Record) error { return nil })
+	})
 }
 
 // VerifyAt is Verify for the last cut at or before a time, which becomes the result's Instant. It
@@ -67,14 +93,36 @@ func (c *Continuous) VerifyAt(ctx context.Context, at time.Time, opts Options, p
 		return nil, unusable(ctx, err)
 	}
 	v, err := s.verifyAt(ctx, at, opts, progress)
+	if errors.Is(err, errPruned) {
+		return c.VerifyAt(ctx, at, opts, progress)
+	}
 	return v, unusable(ctx, err)
 }
 
+// verifyAt turns from a base that is damaged to another that reaches the same moment.
 func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progress *Progress) (*Verified, error) {
 	r, moment, err := s.chooseExact(ctx, at)
 	if err != nil {
 		return nil, err
 	}
+	for first := error(nil); ; {
+		v, err := s.verifyFrom(ctx, r, moment, opts, progress)
+		err = s.unlessPruned(ctx, r.base, err)
+		// Every shard of a restore, and every repeat, must choose the same base. Neither a failure that may
+		// pass, nor damage that only one shard reads, would lead them all to it.
+		_, unread := errors.AsType[*fs.PathError](err)
+		if err == nil || ctx.Err() != nil || errors.Is(err, errPruned) || unread && !errors.Is(err, fs.ErrNotExist) || opts.Shard.count() > 1 {
+			return v, err
+		}
+		first, r.Window = cmp.Or(first, err), Window{}
+		var reached time.Time
+		if r, reached, err = choose(s.reaches, moment); err != nil || !reached.Equal(moment) {
+			return nil, first
+		}
+	}
+}
+
+func (s *survey) verifyFrom(ctx context.Context, r *reach, moment time.Time, opts Options, progress *Progress) (*Verified, error) {
 	cut, err := s.cutAt(ctx, r, moment.UnixMilli())
 	if err != nil || cut < r.base.Time {
 		// Only a read that failed can have made the window start too soon.
@@ -109,7 +157,7 @@ func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progr
 	return v, nil
 }
 
-// openBase also gives it the latest revoked certificates. Going back in time must not let one in again.
+// openBase also gives it all the revoked certificates. Going back in time must not let one in again.
 func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, error) {
 	folder := s.store.Folder(baseName(b.Number))
 	v, err := openShare(ctx, folder, shard)
@@ -118,12 +166,16 @@ func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, 
 		return nil, err
 	case v.Cluster != s.Cluster || !v.Began.Equal(b.Began):
 		return nil, fmt.Errorf("%s is from another backup", folder.Path(""))
-	case len(s.catalog.revoked) > 0:
-		var latest []Revoked
-		latest, err = getDocument[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, lastOf(s.catalog.revoked)))
-		v.Revoked = joinRevoked(v.Revoked, latest)
 	}
-	return v, err
+	// A follower that started again through a node that was cut off may have saved a shorter list last.
+	for _, number := range s.catalog.revoked {
+		listed, err := getDocument[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, number))
+		if err != nil {
+			return nil, err
+		}
+		v.Revoked = joinRevoked(v.Revoked, listed)
+	}
+	return v, nil
 }
 
 // gather adds a segment's records to v, if they come after the copy of their range and not after the cut.

@@ -6,17 +6,16 @@ import (
 	"fmt"
 	"slices"
 	"sort"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
 const (
@@ -41,7 +40,7 @@ type Outcome struct {
 // With shards it loads v's share, and opens the cluster only if the others have finished.
 // It goes on from wherever an earlier call stopped, and changes no other cluster.
 func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress) (Outcome, error) {
-	r := restorer{newCluster(opts), v.store, newMeter(opts.BytesPerSecond, progress)}
+	r := restorer{newCluster(opts), newMeter(opts.BytesPerSecond, progress)}
 	defer r.conns.Close()
 	about, err := r.describe(ctx, &api.DescribeRequest{})
 	switch {
@@ -69,7 +68,6 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 
 type restorer struct {
 	*cluster
-	store objects.Store
 	meter meter
 }
 
@@ -104,7 +102,7 @@ func (r restorer) finish(ctx context.Context, v *Verified) (awaited []uint32, er
 		return nil, err
 	}
 	if v.shard.count() > 1 {
-		req := &api.FinishShardRequest{Index: uint32(v.shard.Index), Count: uint32(v.shard.Count), Revoked: v.revokedKeys()}
+		req := &api.FinishShardRequest{Index: uint32(v.shard.Index), Count: uint32(v.shard.Count), Revoked: revokedToProto(v.Revoked)}
 		resp, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishShard, req)
 		if err != nil {
 			return nil, fmt.Errorf("recording that shard %v has finished, which nodes of 0.2 cannot do: %w", v.shard, err)
@@ -113,7 +111,7 @@ func (r restorer) finish(ctx context.Context, v *Verified) (awaited []uint32, er
 			return resp.Unfinished, nil
 		}
 	}
-	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true, Revoked: v.revokedKeys()}); err != nil {
+	if _, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishRestore, &api.FinishRestoreRequest{GapsMarked: true, Revoked: revokedToProto(v.Revoked)}); err != nil {
 		return nil, fmt.Errorf("opening the cluster to clients: %w", err)
 	}
 	r.announce(ctx)
@@ -133,7 +131,7 @@ func (r restorer) load(ctx context.Context, v *Verified, i int, nodes func(int) 
 	}
 	var next loadBatch
 	send := func() error {
-		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: next.take()})
+		_, err := call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Kvs: next.take(keys.Span{})})
 		return err
 	}
 	var parts [][]byte
@@ -198,10 +196,13 @@ func (b *loadBatch) add(kv *api.KeyValue) {
 	b.size += kv.SizeVT()
 }
 
-// take empties the batch. Its result lasts until the next add.
-func (b *loadBatch) take() []*api.KeyValue {
-	kvs := b.kvs
-	b.kvs, b.size = kvs[:0], 0
+// take removes the batch's first keys, as far as they are in span.
+func (b *loadBatch) take(span keys.Span) (kvs []*api.KeyValue) {
+	count := 0
+	for ; count < len(b.kvs) && span.Contains(b.kvs[count].Key); count++ {
+		b.size -= b.kvs[count].SizeVT()
+	}
+	kvs, b.kvs = b.kvs[:count], slices.Clone(b.kvs[count:])
 	return kvs
 }
 
@@ -209,13 +210,5 @@ func (b *loadBatch) take() []*api.KeyValue {
 func (r restorer) announce(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(rpc.ForCluster(ctx, r.id), time.Second)
 	defer cancel()
-	var telling sync.WaitGroup
-	for _, addr := range r.known() {
-		telling.Go(func() {
-			if conn, err := r.conns.Conn(addr); err == nil {
-				_, _ = api.NewBackupClient(conn).Describe(ctx, &api.DescribeRequest{})
-			}
-		})
-	}
-	telling.Wait()
+	r.atEveryNode(func(node api.BackupClient) { _, _ = node.Describe(ctx, &api.DescribeRequest{}) })
 }

@@ -39,7 +39,7 @@ type Node struct {
 	Logger *slog.Logger
 	// Revoked is the cluster's revoked certificates, which a backup keeps too.
 	Revoked interface {
-		Known() []*api.RevokedKey
+		Current(context.Context) (keys []*api.RevokedKey, fresh bool)
 		Restore(context.Context, []*api.RevokedKey) error
 	}
 }
@@ -75,6 +75,11 @@ func (s *Service) rules(ctx context.Context) (placement.Rules, error) {
 // Describe returns what a backup keeps besides keys, and how the cluster began.
 func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
 	if req.AllowCached {
+		// The commands of 0.2 and 0.3 send the very same requests, so neither can be refused alone.
+		if req.CallerVersion == 0 && s.node.Version.Active() >= version.V4 {
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"this command is older than the cluster, and could leave out revoked certificates or unfinished transactions: use the program of release %s", version.Release)
+		}
 		limit := freshRulesWait
 		if deadline, ok := ctx.Deadline(); ok {
 			limit = min(limit, time.Until(deadline)/2)
@@ -87,10 +92,11 @@ func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.
 	if err != nil && (!req.AllowCached || rules.Version == 0) {
 		return nil, err
 	}
+	revoked, fresh := s.node.Revoked.Current(ctx)
 	return &api.DescribeResponse{
 		ClusterId: s.node.Cluster, Placement: bootstrap.Layout{Policies: rules.Table.Policies(), Nearness: rules.Nearness}.Proto(),
-		RestoredFrom: rules.Restore.Backup, Restoring: rules.Restore.Unfinished, Cached: err != nil, Members: s.members(),
-		Revoked: s.node.Revoked.Known(),
+		RestoredFrom: rules.Restore.Backup, Restoring: rules.Restore.Unfinished, Cached: err != nil || !fresh, Members: s.members(),
+		Revoked: revoked,
 	}, nil
 }
 

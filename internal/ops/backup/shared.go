@@ -142,7 +142,7 @@ func (in *instant) keepOnly(ids []ranges.ID) error {
 
 // copyShare does the work of a shard other than the first.
 func (c *coordinator) copyShare(ctx context.Context, t *team, files *fileSet) (r report, err error) {
-	if _, err := c.describe(ctx, &api.DescribeRequest{AllowCached: true}); err != nil {
+	if _, err := c.describe(ctx, anyDescription()); err != nil {
 		return r, err
 	}
 	c.progress.Waiting.Store(new("shard 0 has not chosen one"))
@@ -184,11 +184,8 @@ func handOver(ctx context.Context, t *team, r report) (*Manifest, error) {
 		<-t.ctx.Done()
 		why = context.Cause(t.ctx)
 	}
-	if ctx.Err() != nil {
-		var cancel func()
-		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), t.opts.Timeout)
-		defer cancel()
-	}
+	ctx, cancel := outlast(ctx, t.opts.Timeout)
+	defer cancel()
 	// Shard 0 removes its plan after it has saved any manifest, so they are read in that order.
 	p, err := getDocument[plan](ctx, t.folder, planName)
 	ended := errors.Is(why, errLeft) || errors.Is(err, fs.ErrNotExist) || err == nil && p.Backup != r.Backup

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
@@ -79,7 +78,7 @@ func (c *coordinator) takeAlone(ctx context.Context, files *fileSet) (*Manifest,
 // newManifest returns all that a backup keeps besides its ranges.
 func (c *coordinator) newManifest(ctx context.Context) (*Manifest, error) {
 	began := time.Now().UTC()
-	about, err := c.describe(ctx, &api.DescribeRequest{AllowCached: true})
+	about, err := c.describeForBackup(ctx)
 	switch {
 	case err != nil:
 		return nil, err

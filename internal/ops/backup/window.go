@@ -52,6 +52,11 @@ type survey struct {
 
 func (c *Continuous) survey(ctx context.Context) (_ *survey, err error) {
 	s := &survey{Continuous: c, listed: make([][]int64, c.Shards), headers: map[backuplog.Place]*backuplog.Header{}}
+	// A base that finishes later than this may start from a segment that the listing lacks.
+	earlier, err := c.readCatalog(ctx)
+	if err != nil {
+		return nil, err
+	}
 	err = spread(ctx, leastParallel, c.Shards, new(Progress), func(ctx context.Context, _, shard int) (err error) {
 		s.listed[shard], err = c.segments(ctx, shard)
 		return err
@@ -63,9 +68,15 @@ func (c *Continuous) survey(ctx context.Context) (_ *survey, err error) {
 	if s.catalog, err = c.readCatalog(ctx); err != nil {
 		return nil, err
 	}
+	if len(s.catalog.finished) > 0 && s.catalog.finished[0] > lastOf(earlier.finished) {
+		return c.survey(ctx)
+	}
 	for _, number := range s.catalog.finished {
+		if number > lastOf(earlier.finished) {
+			break
+		}
 		if b, err := c.base(ctx, number); err != nil {
-			s.reaches = append(s.reaches, reach{damage: err})
+			s.reaches = append(s.reaches, reach{base: base{Number: number}, damage: err})
 		} else {
 			s.reaches = append(s.reaches, s.reachOf(ctx, b))
 		}

@@ -35,7 +35,7 @@ func TestWhenAMarkWas(t *testing.T) {
 	}
 }
 
-// sketch is a continuous backup of two shards with no data. Segment N of shard 0 has a mark at second 10 N, and shard 1 is 3 s behind.
+// sketch is a continuous backup of two shards with one key. Segment N of shard 0 has a mark at second 10 N, and shard 1 is 3 s behind.
 type sketch struct {
 	*Continuous
 	t *testing.T
@@ -67,11 +67,12 @@ func newSketch(t *testing.T) sketch {
 		b := base{Number: 2*i + 1, Anchors: []int64{second / 10, second / 10}, Time: clock.Timestamp(second * 1e6), Finished: time.Unix(second+10, 0)}
 		s.check(putDocument(t.Context(), s.events(), fmt.Sprintf(finishedFormat, b.Number), b))
 	}
+	copied := pinValue(t, "100")
 	// Base 2 never finished, and base 4 is being taken.
 	for number := 1; number <= 4; number++ {
 		s.check(s.events().Put(t.Context(), fmt.Sprintf(beganFormat, number), nil))
-		s.check(s.store.Folder(baseName(number)).Put(t.Context(), dataName(0), nil))
-		s.check((&Manifest{Instant: time.Unix(1, 0), Pieces: []Piece{{}}}).save(t.Context(), s.store.Folder(baseName(number))))
+		s.check(s.store.Folder(baseName(number)).Put(t.Context(), dataName(0), copied.exported))
+		s.check((&Manifest{ID: "base", Instant: time.Unix(1, 0), Pieces: []Piece{copied.piece}}).save(t.Context(), s.store.Folder(baseName(number))))
 	}
 	s.check(putDocument(t.Context(), s.store, identityName, s.identity))
 	return s

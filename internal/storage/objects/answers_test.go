@@ -34,8 +34,8 @@ func makeEveryCall(t *testing.T, s objects.Store, large []byte) {
 	}
 }
 
-func TestABucketThatMisbehavesOnceAtEachCallInTurn(t *testing.T) {
-	server, large := s3test.Start(t), make([]byte, 8<<20+5)
+func misbehaveOnceAtEachCallInTurn(t *testing.T, server *s3test.Server) {
+	large := make([]byte, 8<<20+5)
 	must(rand.Read(large))(t)
 	for name, fault := range map[string]s3test.Fault{
 		"an error with status 200": s3test.Refuse(http.StatusOK, "InternalError"),

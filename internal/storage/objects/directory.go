@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -99,15 +100,17 @@ func (d directory) Create(ctx context.Context, name string) (Writer, error) {
 	return w, nil
 }
 
-func (d directory) Open(_ context.Context, name string, offset, length int64) (io.ReadCloser, error) {
-	f, err := os.Open(d.Path(name))
+func (d directory) Open(ctx context.Context, name string, offset, length int64) (io.ReadCloser, error) {
+	r := &fileReader{ctx: ctx, dir: d, name: name}
+	err := d.do(ctx, "open", name, func() (err error) {
+		r.file, err = os.Open(d.Path(name))
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	return struct {
-		io.Reader
-		io.Closer
-	}{io.NewSectionReader(f, offset, length), f}, nil
+	r.section = io.NewSectionReader(r.file, offset, length)
+	return r, nil
 }
 
 func (d directory) List(ctx context.Context) ([]Entry, error) {
@@ -157,6 +160,37 @@ func unlessMissing(err error) error {
 	}
 	return err
 }
+
+type fileReader struct {
+	ctx     context.Context
+	dir     directory
+	name    string
+	file    *os.File
+	section io.Reader
+	// failure is for good, since a read that was given up goes on using section and buf.
+	failure error
+	buf     []byte
+}
+
+func (r *fileReader) Read(p []byte) (int, error) {
+	if r.failure != nil || len(p) == 0 {
+		return 0, r.failure
+	}
+	r.failure = r.dir.do(r.ctx, "read", r.name, func() error {
+		r.buf = slices.Grow(r.buf[:0], len(p))
+		n, err := r.section.Read(r.buf[:len(p)])
+		if r.buf = r.buf[:n]; errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	})
+	if r.failure != nil || len(r.buf) == 0 {
+		return 0, cmp.Or(r.failure, io.EOF)
+	}
+	return copy(p, r.buf), nil
+}
+
+func (r *fileReader) Close() error { return r.dir.do(r.ctx, "close", r.name, r.file.Close) }
 
 type fileWriter struct {
 	ctx  context.Context

@@ -3,8 +3,12 @@ package objects
 import (
 	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -60,4 +64,43 @@ func TestAnUploadsPartsHoldTheLargestObject(t *testing.T) {
 	if last := partBytes(maxParts - 1); total < maxObjectBytes || last > maxPartBytes {
 		t.Errorf("they hold %d bytes, and the last has %d", total, last)
 	}
+}
+
+// A named pipe that nobody writes stands for a dead network mount.
+func TestAReadDoesNotWaitForAHungDisk(t *testing.T) {
+	d := directory{t.TempDir(), Limits{MaxWait: 50 * time.Millisecond}}
+	if err := syscall.Mkfifo(d.Path("hung"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Get(t.Context(), d, "hung"); !errors.Is(err, ErrHung) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// slowCompletion sends white space for a minute before its answer, as S3 may.
+type slowCompletion struct{}
+
+func (slowCompletion) RoundTrip(*http.Request) (*http.Response, error) {
+	body, w := io.Pipe()
+	go func() {
+		for range 60 {
+			time.Sleep(time.Second)
+			_, _ = io.WriteString(w, " ")
+		}
+		_, _ = io.WriteString(w, "<CompleteMultipartUploadResult><ETag>1</ETag></CompleteMultipartUploadResult>")
+		_ = w.Close()
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
+}
+
+func TestWhiteSpaceIsNotSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAttempt(t.Context(), 2*time.Second)
+		defer a.end()
+		resp, err := checkedTransport{slowCompletion{}}.RoundTrip(httptest.NewRequestWithContext(a.ctx, http.MethodPost, "/large?uploadId=1", nil))
+		if err != nil || a.ctx.Err() != nil {
+			t.Fatalf("got %v, and the attempt has %v", err, a.ctx.Err())
+		}
+		_ = resp.Body.Close()
+	})
 }

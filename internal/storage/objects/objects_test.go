@@ -138,6 +138,7 @@ func TestABucket(t *testing.T) {
 			t.Errorf("%d uploads were open before the abort, and %d after", before, after)
 		}
 	})
+	t.Run("misbehaving once", func(t *testing.T) { misbehaveOnceAtEachCallInTurn(t, server) })
 	hasty := objects.Limits{Timeout: 150 * time.Millisecond, MaxWait: time.Minute}
 	run("busy", s3test.EveryOther(s3test.Refuse(http.StatusServiceUnavailable, "SlowDown")), patient, keepsItsPromises)
 	run("losing answers", s3test.EveryOther(s3test.LoseAnswer), patient, keepsItsPromises)

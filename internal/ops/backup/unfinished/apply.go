@@ -30,9 +30,10 @@ func (c Copy) Apply(parts []*txn.Record, visit Visitor) error {
 	// held has the keys that have been read of the first part's group.
 	var held group
 	finishGroup := func() error {
+		revision := c.Revision
 		for name := parts[0].Group; len(parts) > 0 && bytes.Equal(parts[0].Group, name); parts = parts[1:] {
-			c.Revision++
-			if err := held.commit(parts[0], c.Revision, c.Instant); err != nil {
+			revision++
+			if err := held.commit(parts[0], revision, c.Instant); err != nil {
 				return err
 			}
 		}
