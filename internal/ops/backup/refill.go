@@ -18,10 +18,10 @@ import (
 // many it stored. It changes no other key, and is safe to repeat. Keys that the backup has lost too stay lost.
 func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, progress *Progress) (int64, error) {
 	r, err := v.newRefiller(ctx, opts, newMeter(opts.BytesPerSecond, progress))
-	defer r.conns.Close()
 	if err != nil {
 		return 0, err
 	}
+	defer r.conns.Close()
 	wanted = v.Knows(wanted)
 	needed := v.piecesWith(wanted)
 	var total atomic.Int64
@@ -51,10 +51,13 @@ type refiller struct {
 	committed []*txn.Record
 }
 
-// newRefiller's caller closes the connections, even after an error.
+// newRefiller's caller closes the connections.
 func (v *Verified) newRefiller(ctx context.Context, opts Options, meter meter) (refiller, error) {
 	r := refiller{newCluster(opts), v, meter, unfinished.Committed(slices.Concat(v.parts...))}
 	_, err := r.describe(ctx, anyDescription())
+	if err != nil {
+		r.conns.Close()
+	}
 	return r, err
 }
 

@@ -23,10 +23,10 @@ var errAlsoLost = errors.New("some of the keys are lost")
 // A span may start inside a group whose earlier keys are just as in the backup, as an interrupted Refill leaves them.
 func (v *Verified) Mixed(ctx context.Context, wanted *keys.Set, opts Options) (*keys.Span, error) {
 	r, err := v.newRefiller(ctx, opts, newMeter(0, new(Progress)))
-	defer r.conns.Close()
 	if err != nil {
 		return nil, err
 	}
+	defer r.conns.Close()
 	for _, span := range wanted.Spans() {
 		head, whole := keys.Span{Start: keys.Group(span.Start), End: span.Start}, bytes.Equal(keys.Group(span.End), span.End)
 		if whole && !bytes.Equal(head.Start, head.End) {
