@@ -65,6 +65,8 @@ const (
 	Feeds
 	// SplitsAmongBracedIDs lets a range split between a ledger's archived IDs that are the same up to a '}'.
 	SplitsAmongBracedIDs
+	// SuppliedEntries lets replicas that have no leader fetch each other's entries.
+	SuppliedEntries
 )
 
 var features = [...]struct {
@@ -84,6 +86,7 @@ var features = [...]struct {
 	Transactions:          {"transactions", V3},
 	Feeds:                 {"feeds of changes", V3},
 	SplitsAmongBracedIDs:  {"splitting among archived IDs that have a brace", V3},
+	SuppliedEntries:       {"fetching entries without a leader", V4},
 }
 
 func (f Feature) String() string { return features[f].name }

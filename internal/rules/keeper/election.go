@@ -37,10 +37,11 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	// majority or lacks entries cannot win.
 	quorum := hearsQuorum(r, nodes, health.Silence)
 	unproved := !quorum && r.Desc.Majority(func(member ranges.Replica) bool { return hears(r, nodes(member.Node), health.Silence) })
+	leaderless := reason != Stuck
 	switch {
 	case r.Outdated:
 		_, first := rank(r, nodes)
-		return Decision{Reason: CatchingUp, Target: first, Next: onTick(now.Add(grace))}
+		return Decision{Reason: CatchingUp, Target: first, Fetch: leaderless, Next: onTick(now.Add(grace))}
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case nodes(r.Self.Node).Stalled:
@@ -52,11 +53,12 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		if reason = NoMajority; unproved {
 			reason = AwaitingProof
 		}
+		d := Decision{Reason: reason, Fetch: leaderless, Next: onTick(now.Add(grace))}
 		if r.Desc.System() {
 			// Its peers may be healthy only by the timeout extension, so that no event will come.
-			return wait(reason, onTick(now+1))
+			d.Next = onTick(now + 1)
 		}
-		return wait(reason, clock.Never)
+		return d
 	}
 	ahead, first := rank(r, nodes)
 	if ahead > 0 {

@@ -174,6 +174,9 @@ type Decision struct {
 	Target ranges.Replica
 	// Rank is how many replicas had their turn to Campaign before this one.
 	Rank int
+	// Fetch has a replica that has no leader, and cannot campaign, compare its log with those of the voters in reach. It may
+	// lack only entries, or news of their commit. Or the one voter that could campaign may have no replica to do so with.
+	Fetch bool
 	// Next is when to look again if nothing else happens.
 	Next clock.Mono
 }

@@ -90,8 +90,9 @@ type Command struct {
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.
 	Step       ranges.Step
 	Generation uint64
-	// Prove: the names.
-	Names []proof.Name
+	// Prove: the names, and whether the leader had the entry on its own disk before it sent it to anybody.
+	Names      []proof.Name
+	SavedFirst bool
 	// NewEpoch: the epoch, and whether the range is known to have another history in its present one.
 	Recovery ranges.RecoveryEpoch
 	Forked   bool

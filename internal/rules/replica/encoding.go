@@ -14,6 +14,9 @@ const (
 	stampedWrite Kind = 13
 )
 
+// savedProve is how a Prove is logged if it is SavedFirst.
+const savedProve Kind = 30
+
 // successionPrefix is no kind. It comes before a command that has a Succession, with that.
 const successionPrefix Kind = 20
 
@@ -30,6 +33,8 @@ func (c *Command) logged() Kind {
 		return stampedWrite
 	case c.Loss != nil:
 		return lossWrite
+	case c.SavedFirst:
+		return savedProve
 	}
 	return c.Kind
 }
@@ -74,7 +79,8 @@ func (c *Command) layout(logged Kind, x *codec) {
 	case NewEpoch:
 		integer(x, &c.Recovery)
 		x.flag(&c.Forked)
-	case Prove:
+	case Prove, savedProve:
+		c.Kind, c.SavedFirst = Prove, logged == savedProve
 		x.names(&c.Names)
 	default:
 		x.from.Fail()

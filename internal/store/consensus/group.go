@@ -82,6 +82,8 @@ type Group struct {
 	proposals []pb.Entry
 	// announce is the latest entry whose commit followers must hear of at once.
 	announce uint64
+	// unsaved has the indexes of the entries that may not be sent until they are synced here, in order.
+	unsaved []uint64
 	// skipped lists the followers for which an append has been dropped since they were last pinged.
 	skipped []ranges.ReplicaID
 	// transferring means that Raft would drop proposals.
@@ -413,6 +415,9 @@ func (g *Group) announces(commit, before uint64) bool {
 func (g *Group) send(m *pb.Message, priority Priority) {
 	if m.To == uint64(g.gone) {
 		g.answerForGone(m)
+		return
+	}
+	if g.awaitsSave(m, priority) {
 		return
 	}
 	out := &g.host.outgoing

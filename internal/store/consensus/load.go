@@ -45,15 +45,19 @@ func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
 	}
 	for _, f := range g.Followers(nil) {
 		if f.Replica == follower && g.onDisk(f) {
-			l := &Load{group: g, follower: follower, term: g.standing.Term}
-			l.read = g.storage.log.StartLoad(f.next, g.storage.applied+1, maxMessageBytes)
-			if l.read.Last() == g.storage.applied {
-				l.unapplied = g.storage.unapplied(maxMessageBytes - l.Bytes())
-			}
-			return l
+			return g.loadFrom(f.next, follower)
 		}
 	}
 	return nil
+}
+
+func (g *Group) loadFrom(index uint64, follower ranges.ReplicaID) *Load {
+	l := &Load{group: g, follower: follower, term: g.standing.Term}
+	l.read = g.storage.log.StartLoad(index, g.storage.applied+1, maxMessageBytes)
+	if l.read.Last() == g.storage.applied {
+		l.unapplied = g.storage.unapplied(maxMessageBytes - l.Bytes())
+	}
+	return l
 }
 
 // Bytes returns how much data the load reads.

@@ -46,11 +46,14 @@ const (
 	OutOfBand
 	// Relay passes a leader's entries from one follower to another.
 	Relay
+	// Fetch asks for what the sender's log lacks, while it has no leader. Supply is the answer.
+	Fetch
+	Supply
 )
 
 func (k Kind) hasSubject() bool { return k == Vote || k == Question || k == Answer }
 
-func (k Kind) hasEntries() bool { return k == Append || k == Relay }
+func (k Kind) hasEntries() bool { return k == Append || k == Relay || k == Supply }
 
 // raftTypes lists all that a peer may make a group do. The library would also
 // take its own local messages from anyone.
@@ -107,6 +110,8 @@ type Message struct {
 	index, logTerm, commit, hint uint64
 	entries                      []pb.Entry
 	outOfBand                    []byte
+	// end is where the log of a Supply's sender ends.
+	end replica.Position
 }
 
 // LeftTermsBelow returns a term below which the sender will never lead again, or
@@ -115,7 +120,7 @@ func (m *Message) LeftTermsBelow() uint64 {
 	switch m.Kind {
 	case Resign:
 		return m.Term + 1
-	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, OutOfBand:
+	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, OutOfBand, Fetch, Supply:
 		return 0 // A pre-vote or an answer names a term that the sender need not have reached.
 	default:
 		return m.Term
@@ -129,7 +134,9 @@ func (m *Message) SetOutOfBand(index uint64, data []byte) { m.index, m.outOfBand
 func (m *Message) OutOfBand() (index uint64, data []byte) { return m.index, m.outOfBand }
 
 // AwaitsAnswer reports whether m's sender should be told if its receiver is not there.
-func (m *Message) AwaitsAnswer() bool { return m.Kind == Append || m.Kind == Ping || m.Kind == PreVote }
+func (m *Message) AwaitsAnswer() bool {
+	return m.Kind == Append || m.Kind == Ping || m.Kind == PreVote || m.Kind == Fetch
+}
 
 // Backs reports whether m grants a vote or a pre-vote.
 func (m *Message) Backs() bool { return (m.Kind == PreVoteReply || m.Kind == VoteReply) && !m.reject }
@@ -186,6 +193,9 @@ func (m *Message) Encode(buf []byte) []byte {
 	if !m.Kind.hasEntries() {
 		return buf
 	}
+	if m.Kind == Supply {
+		buf = wire.Append(wire.Append(buf, m.end.Term), m.end.Index)
+	}
 	buf = wire.Append(buf, len(m.entries))
 	for i := range m.entries {
 		e := &m.entries[i]
@@ -239,6 +249,10 @@ func (m *Message) Decode(r *wire.Reader) error {
 	if m.Kind == OutOfBand {
 		m.outOfBand = r.Bytes()
 	}
+	if m.Kind == Supply {
+		wire.Read(r, &m.end.Term)
+		wire.Read(r, &m.end.Index)
+	}
 	if m.Kind.hasEntries() {
 		m.entries = make([]pb.Entry, r.Count())
 	}
@@ -254,7 +268,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		}
 	}
 	// Raft skips its term checks for term 0.
-	if m.Kind < Append || m.Kind > Relay || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > support.MaxLength {
+	if m.Kind < Append || m.Kind > Supply || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > support.MaxLength {
 		r.Fail()
 	}
 	return r.Err()

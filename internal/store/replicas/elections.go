@@ -107,6 +107,9 @@ func (r *Replica) campaign(rank int) {
 	} else {
 		r.Group.Campaign()
 	}
+	if k.Campaigns > 1 {
+		r.fetch()
+	}
 	if !r.State.Desc.System() {
 		s.elections.left--
 	}

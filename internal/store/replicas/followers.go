@@ -151,7 +151,7 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 		// A voter that skips a split, by a snapshot of the parent or by leaving it,
 		// never gets the right half. It cannot vote until it has one, so if most are
 		// like that there will never be a leader to send it.
-		if _, member := r.State.Desc.Replica(id); member && (r.Keeping.Campaigns > 1 || r.State.Desc.System()) {
+		if _, member := r.State.Desc.Replica(id); member && (r.Keeping.Campaigns > 1 || r.fetching.rounds > 1 || r.State.Desc.System()) {
 			r.Upkeep.WantSnapshot(id)
 			if r.State.Desc.System() {
 				// It is refused until the parent has caught up there, and only the

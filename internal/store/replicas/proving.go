@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -42,6 +43,11 @@ func (r *Replica) noteReply(from ranges.ReplicaID) {
 // lengthen the backoff, and the voter no longer counts as ignoring the candidate.
 func (r *Replica) VoterFilled(voter ranges.ReplicaID) {
 	r.noteReply(voter)
+	r.campaignAgain()
+}
+
+// campaignAgain follows the removal of what made the last campaign fail.
+func (r *Replica) campaignAgain() {
 	if r.Keeping.Campaigns > 1 {
 		r.Keeping.Campaigns--
 	}
@@ -193,8 +199,10 @@ func (r *Replica) missingNames() (names []proof.Name) {
 
 // proposeNames logs c, which renews the lease or does nothing, with the given names.
 func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
-	c.Kind, c.Names = replica.Prove, names
-	r.Propose(c, priority, Proposal{})
+	c.Kind, c.Names, c.SavedFirst = replica.Prove, names, r.Set.Loop.Version.Allows(version.SuppliedEntries)
+	if r.Propose(c, priority, Proposal{}); c.SavedFirst {
+		r.Group.SaveLastFirst()
+	}
 	// A follower counts the named replicas only once it knows of the commit, and may have to stand at any time.
 	r.Group.AnnounceLast()
 	r.proving.pending = append(r.proving.pending, names...)

@@ -70,6 +70,7 @@ type Replica struct {
 	Takeover  Takeover
 	proving   proving
 	holdup    holdup
+	fetching  fetching
 	Keeping   Keeping
 	Upkeep    Upkeep
 	gap       gap
@@ -99,6 +100,10 @@ func (r *Replica) Send(m *consensus.Message) bool {
 	m.RecoveryEpoch, m.Overrides = r.State.Desc.RecoveryEpoch(), replica.Position{}
 	if p := &r.proving; m.Kind == consensus.Append && (p.awaitsEpoch || r.State.Applied.Index < p.inheritedEpoch) {
 		m.Overrides = p.beforeOverride
+	} else if m.Kind == consensus.Supply {
+		if inherited, before := r.pendingOverride(); inherited != 0 {
+			m.Overrides = before
+		}
 	}
 	link := r.Set.Peers.Links.Find(r.Member(m.To).Node)
 	if link == nil || m.Kind == consensus.Append && r.pauses(link) {
@@ -160,6 +165,10 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	case r.holdsVote(m):
 	case m.Kind == consensus.Relay:
 		r.takeRelay(m)
+	case m.Kind == consensus.Fetch:
+		r.answerFetch(m)
+	case m.Kind == consensus.Supply:
+		r.takeSupply(m)
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
 	case m.Kind == consensus.TakeOver && (!r.HearsQuorum() || r.Damaged()):
@@ -220,7 +229,7 @@ func (r *Replica) LeaderChanged(was consensus.Standing) {
 	r.Shared.Leader.Store(uint32(r.Leader().Node))
 	switch standing := r.Group.Standing(); {
 	case standing.Leader != 0:
-		r.Keeping.Campaigns, r.Keeping.reclaiming = 0, false
+		r.Keeping.Campaigns, r.Keeping.reclaiming, r.fetching.rounds = 0, false, 0
 	case standing.Term > was.Term:
 		r.HoldBack() // An election is under way.
 	}

@@ -189,6 +189,9 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	case keeper.StepDown:
 		r.Resign()
 	}
+	if d.Fetch {
+		r.fetch()
+	}
 	r.watchGap()
 	if len(r.parked) > 0 {
 		r.unpark()

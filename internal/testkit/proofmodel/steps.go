@@ -18,6 +18,8 @@ type Bounds struct {
 	Move bool
 	// Confirms is how many machines may reboot on an intact disk, which an operator then confirms.
 	Confirms uint8
+	// Supplies is how often a process may take entries from another that does not lead.
+	Supplies uint8
 	// OnlyLosses searches on past mismatched logs, until a committed entry is replaced.
 	OnlyLosses bool
 }
@@ -68,6 +70,7 @@ func (m *Model) next(w *world, visit visitor) {
 			if w.running.has(j) && m.voter(i) != m.voter(j) && !w.refuses(i, j) && !w.refuses(j, i) {
 				m.vote(w, i, j, settled)
 				m.replicate(w, i, j, settled)
+				m.supply(w, i, j, settled)
 			}
 		}
 	}
@@ -163,6 +166,21 @@ func (m *Model) replicate(from *world, i, j int, visit visitor) {
 			}
 		}
 		visit(w, step{"A takes B's log up to entry N", j, i, n})
+	}
+}
+
+// supply gives process j any part of a more recent log, which it acknowledges to nobody.
+func (m *Model) supply(from *world, i, j int, visit visitor) {
+	source := &from.p[i].log
+	if from.supplies == m.Supplies || from.p[j].role == leader || !from.p[j].log.behind(*source) {
+		return
+	}
+	for n := source.shared(from.p[j].log) + 1; n <= source.length; n++ {
+		w := *from
+		w.supplies++
+		w.p[j].follow(source.lastTerm())
+		w.p[j].log = source.prefix(n)
+		visit(w, step{"A fetches B's log up to entry N", j, i, n})
 	}
 }
 

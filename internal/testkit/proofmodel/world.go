@@ -160,7 +160,7 @@ type world struct {
 	wins                 [maxTerm + 1]uint8
 	campaigns, entries   uint8
 	rollbacks, powerCuts uint8
-	confirms             uint8
+	confirms, supplies   uint8
 	lost                 bool
 }
 

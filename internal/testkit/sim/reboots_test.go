@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
@@ -67,5 +68,33 @@ func TestATrustedDiskThatGoesBackForksItsRanges(t *testing.T) {
 	v := attempt(func() { s.play(strings.Replace(string(text), "machines=5", "machines=5 trust-disks=yes", 1)) })
 	if v == nil || !strings.Contains(v.what, "did under lease") && !strings.Contains(v.what, "put: 8\nget: 7") {
 		t.Errorf("the run ended with %v", v)
+	}
+}
+
+// M is down, and the holder dies as it names W, which has rebooted. Once the name has committed, E, N and W are a proved majority.
+func TestANameThatHasCommittedCountsThoughItsHolderDiesAtOnce(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*scriptSeeds; seed++ {
+		s := &script{world: newWorld(seed), names: make(map[string]*machine)}
+		v := attempt(func() {
+			s.run("repeat 1: cluster machines=5; name H holder east/{00}; name N replica east/{00} north; name M replica east/{00} north; " +
+				"name W replica east/{00} west; kill M; advance 3s; reboot W; advance 2s; lift")
+			holder, id := s.one("H").process, s.operator.rangeOf(groupNamed("east/{00}")).ID
+			before := holder.store.Replicas.Get(id).State.Roll
+			if !s.await(scriptWait, 50*time.Microsecond, func() bool { return holder.store.Replicas.Get(id).Outlook().Final.Roll != before }) {
+				violated(id, "W is not named")
+			}
+			// The holder's appends get out, and its followers' answers get in, but its notice of the commit does not.
+			s.await(scriptWait, 50*time.Microsecond, func() bool { return s.one("N").process.store.Replicas.Get(id).Outlook().Final.Roll != before })
+			s.run("cut H -> others")
+			if !s.await(time.Second, time.Millisecond, func() bool { return holder.store.Replicas.Get(id).State.Roll != before }) {
+				violated(id, "the name does not commit")
+			}
+			s.run("repeat 1: kill H; put east/{00} 7")
+		})
+		if said := strings.Join(s.said, "\n"); v != nil || said != "put: 7" {
+			t.Errorf("seed %d: %v\n%s", seed, v, said)
+		}
+		s.close()
 	}
 }

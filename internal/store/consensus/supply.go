@@ -1,0 +1,139 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+)
+
+// In Raft only a leader sends entries, and only a replica with a recent log can become one. When links are
+// cut, the only replica that reaches a majority may have an older log than theirs, and nobody is ever elected.
+// So a replica that has no leader fetches entries from any voter whose log is more recent.
+//
+// That voter's log is a prefix of the log that the leader of its last term had. To Raft, a supply is therefore
+// an append from that leader which was slow to arrive, and whose acknowledgement is lost.
+
+// end returns the position of the log's last entry.
+func (g *Group) end() replica.Position { return g.position(g.storage.log.Last()) }
+
+func (g *Group) position(index uint64) replica.Position {
+	term, _ := g.storage.log.Term(index)
+	return replica.Position{Index: index, Term: term}
+}
+
+// moreRecent compares the ends of two logs as an election does.
+func moreRecent(a, b replica.Position) bool {
+	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
+}
+
+// Fetch asks a voter for the entries that this log lacks, and for how far they have committed.
+func (g *Group) Fetch(from ranges.ReplicaID) { g.fetchAfter(from, 0) }
+
+// fetchAfter is Fetch, where the two logs are known to agree through the given index.
+func (g *Group) fetchAfter(from ranges.ReplicaID, agreed uint64) {
+	end := g.end()
+	g.owner.Send(&Message{
+		Range: g.key.Range, Kind: Fetch, From: g.key.Replica, To: from, Term: g.standing.Term, Priority: Urgent,
+		index: end.Index, logTerm: end.Term, commit: max(agreed, g.storage.hard.Commit),
+	})
+}
+
+// AnswerFetch supplies what it can from memory. Otherwise it returns a load, which the caller runs on
+// another goroutine before it calls Supply, or it reports that only a snapshot would do.
+func (g *Group) AnswerFetch(m *Message) (_ *Load, needsSnapshot bool) {
+	theirs, agreed := replica.Position{Index: m.index, Term: m.logTerm}, min(m.commit, g.storage.log.Last())
+	if g.position(m.index) == theirs {
+		agreed = m.index
+	}
+	if moreRecent(theirs, g.end()) {
+		g.Fetch(m.From)
+	}
+	switch {
+	case !moreRecent(g.end(), theirs):
+		g.supply(m.From, g.storage.hard.Commit, nil)
+	case agreed < g.storage.log.Base().Index:
+		return nil, true
+	case agreed < g.storage.applied:
+		return g.loadFrom(agreed+1, m.From), false
+	default:
+		g.supplyAfter(m.From, agreed)
+	}
+	return nil, false
+}
+
+// Supply sends the entries of a load that AnswerFetch returned.
+func (l *Load) Supply() {
+	if g := l.group; g.node != nil && len(l.entries) > 0 && l.entries[0].Index > g.storage.log.Base().Index {
+		g.storage.loaded = l.entries
+		g.supplyAfter(l.follower, l.entries[0].Index-1)
+		g.storage.loaded = nil
+	}
+}
+
+func (g *Group) supplyAfter(to ranges.ReplicaID, index uint64) {
+	if entries, err := g.storage.Entries(index+1, g.storage.log.Last()+1, maxMessageBytes); err == nil {
+		g.supply(to, index, entries)
+	}
+}
+
+// supply waits for the disk, since the end of the log that it reports is as good as an acknowledgement.
+func (g *Group) supply(to ranges.ReplicaID, after uint64, entries []pb.Entry) {
+	m := &Message{
+		Range: g.key.Range, Kind: Supply, From: g.key.Replica, To: to, Term: g.standing.Term, Priority: Urgent,
+		index: after, logTerm: g.position(after).Term, entries: entries, commit: g.storage.hard.Commit, end: g.end(),
+	}
+	g.host.WhenSynced(func() {
+		if g.node != nil && g.end() == m.end {
+			g.owner.Send(m)
+		}
+	})
+}
+
+// AsAppend returns the append by which a later leader would bring the entries of m, a Supply, so
+// that the owner can check them as it does any others. It reports false if they are of no use.
+func (g *Group) AsAppend(m *Message) (Message, bool) {
+	as := *m
+	as.Kind, as.Term = Append, max(g.standing.Term, m.Term)+1
+	return as, g.gainsFrom(m)
+}
+
+// gainsFrom spares a candidate that a majority has backed already, since new entries would end its campaign.
+func (g *Group) gainsFrom(m *Message) bool {
+	return len(m.entries) > 0 && moreRecent(m.end, g.end()) && !g.Leading() && g.node.BasicStatus().RaftState != raft.StateCandidate
+}
+
+// TakeSupply takes what is new in m, and asks its sender for the rest. It reports whether that has
+// brought the log, or what is known to be committed, level with the sender's.
+func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
+	after, entries, committed := replica.Position{Index: m.index, Term: m.logTerm}, m.entries, g.storage.hard.Commit
+	for ; len(entries) > 0 && g.position(entries[0].Index).Term == entries[0].Term; entries = entries[1:] {
+		after = g.position(entries[0].Index)
+	}
+	if g.position(after.Index) != after {
+		return false
+	}
+	replaces := after.Index < g.storage.log.Last()
+	if !g.gainsFrom(m) || len(entries) == 0 || after.Index < committed {
+		// If the log ends just there, another voter has supplied the same, and has been asked for more.
+		if g.gainsFrom(m) && len(entries) == 0 && replaces {
+			g.fetchAfter(m.From, after.Index)
+		}
+		through := min(m.commit, after.Index)
+		return through > committed && g.CommitThrough(g.position(through))
+	}
+	term := max(g.standing.Term, m.end.Term)
+	if replaces && term > m.end.Term {
+		// A leader of the present term may have been told of the entries that go, and would have them committed.
+		term++
+	}
+	g.step(pb.Message{Type: pb.MsgApp, From: raft.None, Term: term, Index: after.Index, LogTerm: after.Term, Entries: entries, Commit: m.commit}, Urgent)
+	if g.process(); g.node == nil {
+		return false
+	}
+	if g.end() != m.end {
+		g.fetchAfter(m.From, g.end().Index)
+	}
+	return g.end() == m.end
+}
