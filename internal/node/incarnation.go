@@ -52,6 +52,9 @@ func (m *member) recordStart() error {
 		m.marker.Confirm()
 		m.store.Peers.Confirm()
 	}
+	if m.marker.Finalizing() {
+		m.store.Peers.Finalizing()
+	}
 	if err == nil && !m.marker.Kept() && !m.first {
 		m.log.Info("no reboot marker shows this disk to be current, so the node starts a new incarnation", "trust_disk", m.cfg.TrustDisk)
 	}

@@ -24,6 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/console"
 	"tallybrook.example/leasekeeper/internal/ops/scrub"
 	"tallybrook.example/leasekeeper/internal/ops/security"
+	"tallybrook.example/leasekeeper/internal/ops/upgrade"
 	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
@@ -37,9 +38,10 @@ const callGrace = 300 * time.Millisecond
 // member is a process with a node ID: the store, and all that is wired to it.
 type member struct {
 	*process
-	id     datadir.Identity
-	lobby  *lobby
-	marker *marker.Marker
+	id       datadir.Identity
+	lobby    *lobby
+	marker   *marker.Marker
+	upgrades *upgrade.Service
 
 	driver       driver.Driver
 	engine       *state.Engine
@@ -159,6 +161,7 @@ func (m *member) run(stop context.Context) error {
 	work.Go(func() { m.security.CopyRecords(ctx) })
 	servers, operators := m.newServers()
 	work.Go(func() { m.freeSetAside(ctx, operators) })
+	work.Go(func() { m.finishUpgrade(ctx) })
 	servers.Start()
 	m.lobby.leave()
 	m.web.Serving(m.shown(), console.New(ctx, m.id.Node, operators).WithTop(m.security.Top))

@@ -16,6 +16,9 @@ import (
 // versionEvery is how soon a node learns of an upgrade whose command died before telling it.
 const versionEvery = time.Second
 
+// resumeEvery is how long a node leaves an upgrade that has begun to be finalized to the command, or to its own last attempt.
+const resumeEvery = 10 * time.Second
+
 // advance takes the node to a later stage of an upgrade. The directory comes first, so
 // that no restart can close a gate that was open, or let an earlier program in.
 func (p *process) advance(to version.Stage) error {
@@ -46,6 +49,33 @@ func (m *member) followVersion(ctx context.Context) {
 	})
 }
 
+// takePart is advance, at the word of the node that is finalizing. Only that word shows that the upgrade is not final
+// yet. A floor that is found on the disk, or heard from a peer, may be from long ago.
+func (m *member) takePart(to version.Stage) error {
+	early := to.Floor == version.Latest && to.Active < version.Latest && m.version.Active() < version.Latest
+	err := m.advance(to)
+	if early && err == nil {
+		m.marker.NoteFinalizing()
+		m.store.Peers.Finalizing()
+	}
+	return err
+}
+
+// finishUpgrade completes a finalization that was cut short. There is no way back from one, so
+// waiting for an operator would only leave the cluster with an earlier release's guarantees.
+func (m *member) finishUpgrade(ctx context.Context) {
+	for begun := false; m.version.Active() < version.Latest; {
+		if begun {
+			if report, err := m.upgrades.Finalize(ctx, &api.FinalizeRequest{}); ctx.Err() == nil && m.version.Active() < version.Latest {
+				m.log.Error("finalizing the upgrade has begun, and cannot finish yet", "blockers", report.GetBlockers(), "error", err)
+			}
+		}
+		if begun = m.version.Stage().Floor == version.Latest; !system.Pause(ctx, resumeEvery) {
+			return
+		}
+	}
+}
+
 // commonVersion returns the latest version that all the nodes of a new cluster speak.
 func commonVersion(nodes []*peerpb.Candidate) version.Cluster {
 	common := version.Latest
@@ -56,13 +86,14 @@ func commonVersion(nodes []*peerpb.Candidate) version.Cluster {
 }
 
 func (m *member) serveUpgrades(s *transport.Servers, vitals api.AdminLocalServer) {
-	local := upgrade.Local{Gate: m.version, Raise: m.advance, Reports: m.store.Replicas.Reports}
+	local := upgrade.Local{Gate: m.version, Raise: m.takePart, Reports: m.store.Replicas.Reports}
 	api.RegisterUpgradeLocalServer(s.Nodes, local)
-	api.RegisterUpgradeServer(s.Clients, upgrade.NewService(m.tracker, func(id ranges.NodeID) (upgrade.Node, error) {
+	m.upgrades = upgrade.NewService(m.tracker, func(id ranges.NodeID) (upgrade.Node, error) {
 		if id == m.id.Node {
 			return upgrade.Self(local, vitals), nil
 		}
 		conn, err := m.transport.Conn(id)
 		return upgrade.Peer(conn), err
-	}))
+	})
+	api.RegisterUpgradeServer(s.Clients, m.upgrades)
 }

@@ -67,6 +67,8 @@ const (
 	SplitsAmongBracedIDs
 	// SuppliedEntries lets replicas that have no leader fetch each other's entries.
 	SuppliedEntries
+	// FinalizingClaims counts a voter that has no name only if its incarnation took part in finalizing.
+	FinalizingClaims
 )
 
 var features = [...]struct {
@@ -87,6 +89,7 @@ var features = [...]struct {
 	Feeds:                 {"feeds of changes", V3},
 	SplitsAmongBracedIDs:  {"splitting among archived IDs that have a brace", V3},
 	SuppliedEntries:       {"fetching entries without a leader", V4},
+	FinalizingClaims:      {"doubting voters that have no name", V4},
 }
 
 func (f Feature) String() string { return features[f].name }

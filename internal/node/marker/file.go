@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"unsafe"
 
@@ -97,12 +96,12 @@ func (f *file) write(r record) error {
 	return err
 }
 
-// setWord changes eight bytes with one instruction, for the same reason.
-func (f *file) setWord(word int, value uint64) {
+// changeWord changes eight bytes. For the same reason, change must do so with one instruction.
+func (f *file) changeWord(word int, change func(*uint64)) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.mapped != nil {
-		atomic.StoreUint64((*uint64)(unsafe.Pointer(&f.mapped[8*word])), value)
+		change((*uint64)(unsafe.Pointer(&f.mapped[8*word])))
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
@@ -25,9 +26,9 @@ var ErrBehind = errors.New("the log ends before the position in the reboot marke
 
 // record is the content of a marker file, in the machine's byte order.
 type record struct {
-	// Position and Confirmed come first, since they are changed in place as words.
-	Position  ranges.LogPosition
-	Confirmed uint64
+	// Position and Flags come first, since they are changed in place as words.
+	Position ranges.LogPosition
+	Flags    uint64
 
 	Format uint64
 	// Boot names the run of the kernel. It voids a marker that has outlived a reboot on a disk.
@@ -41,7 +42,9 @@ type record struct {
 const (
 	format = 1
 
-	positionWord, confirmedWord = 0, 1
+	positionWord, flagsWord = 0, 1
+	// Release 0.3 takes any flag for confirmedFlag, so no other may be set while it could still run.
+	confirmedFlag, finalizingFlag = 1, 2
 )
 
 // vouchesFor reports whether the record is about the directory in which last is the latest start.
@@ -106,7 +109,10 @@ func (m *Marker) Incarnation() proof.Incarnation { return m.start.Incarnation }
 func (m *Marker) Kept() bool { return m.kept }
 
 // Confirmed reports whether an earlier process of this incarnation called Confirm.
-func (m *Marker) Confirmed() bool { return m.start.Confirmed != 0 }
+func (m *Marker) Confirmed() bool { return m.start.Flags&confirmedFlag != 0 }
+
+// Finalizing reports whether an earlier process of this incarnation called NoteFinalizing.
+func (m *Marker) Finalizing() bool { return m.start.Flags&finalizingFlag != 0 }
 
 // Path returns the marker's file, or nothing if it has none.
 func (m *Marker) Path() string {
@@ -143,14 +149,19 @@ func (m *Marker) Begin(process ranges.ProcessID, found ranges.LogPosition, recor
 // Advance records that the log has been synced up to a position. It is one store to memory.
 func (m *Marker) Advance(synced ranges.LogPosition) {
 	if m.file != nil {
-		m.file.setWord(positionWord, uint64(synced))
+		m.file.changeWord(positionWord, func(word *uint64) { atomic.StoreUint64(word, uint64(synced)) })
 	}
 }
 
 // Confirm records an operator's word that the disk was current when the incarnation began.
-func (m *Marker) Confirm() {
+func (m *Marker) Confirm() { m.setFlag(confirmedFlag) }
+
+// NoteFinalizing records that the incarnation has taken part in finalizing an upgrade.
+func (m *Marker) NoteFinalizing() { m.setFlag(finalizingFlag) }
+
+func (m *Marker) setFlag(flag uint64) {
 	if m.file != nil {
-		m.file.setWord(confirmedWord, 1)
+		m.file.changeWord(flagsWord, func(word *uint64) { atomic.OrUint64(word, flag) })
 	}
 }
 

@@ -44,17 +44,38 @@ type Claim struct {
 	Confirmed bool
 	// Copy means that the node's directory is known to be a copy.
 	Copy bool
+	// Finalizing means that this incarnation took part in finalizing an upgrade, and so began before any node knew
+	// the upgrade to be final. Release 0.3 cannot read such a claim.
+	Finalizing bool
 }
+
+// These share the last byte of an encoded claim.
+const (
+	copyBit uint8 = 1 << iota
+	finalizingBit
+)
 
 // Append encodes c at the end of buf.
 func (c Claim) Append(buf []byte) []byte {
 	buf = wire.AppendBool(wire.Append(buf, c.Incarnation), c.Trusted)
-	return wire.AppendBool(wire.AppendBool(buf, c.Confirmed), c.Copy)
+	var bits uint8
+	if c.Copy {
+		bits |= copyBit
+	}
+	if c.Finalizing {
+		bits |= finalizingBit
+	}
+	return wire.Append(wire.AppendBool(buf, c.Confirmed), bits)
 }
 
 // ReadClaim is the inverse of Claim.Append.
 func ReadClaim(r *wire.Reader) (c Claim) {
 	wire.Read(r, &c.Incarnation)
-	c.Trusted, c.Confirmed, c.Copy = r.Bool(), r.Bool(), r.Bool()
+	c.Trusted, c.Confirmed = r.Bool(), r.Bool()
+	var bits uint8
+	if wire.Read(r, &bits); bits > copyBit|finalizingBit {
+		r.Fail()
+	}
+	c.Copy, c.Finalizing = bits&copyBit != 0, bits&finalizingBit != 0
 	return c
 }

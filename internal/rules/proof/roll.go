@@ -130,6 +130,16 @@ func (r Roll) TrustsAny(desc *ranges.Descriptor) bool {
 	return !r.Strict && slices.ContainsFunc(desc.Replicas, func(member ranges.Replica) bool { return member.Votes() && r.Of(member.ID) == 0 })
 }
 
+// OnceFinal returns the roll by which a node that knows its upgrade to be final weighs the given claim.
+//
+// A voter may have been down while a range from release 0.2 logged its first names. It goes on counting the
+// incarnations that took part in finalizing, so that an upgrade takes away no majority. Any later one may have
+// forgotten a write since. A node that makes no claim starts to as soon as it hears one.
+func (r Roll) OnceFinal(c Claim) Roll {
+	r.Strict = r.Strict || c.Incarnation != 0 && !c.Finalizing
+	return r
+}
+
 // Lacks reports whether the range has yet to log a name for a replica in the given
 // incarnation. pending has the names that are in the log and have not been applied.
 func (r Roll) Lacks(id ranges.ReplicaID, i Incarnation, pending []Name) bool {

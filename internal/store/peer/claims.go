@@ -54,3 +54,15 @@ func (s *Set) Confirm() {
 		s.Hooks.Replicas.PokeAll()
 	}, nil)
 }
+
+// Finalizing says that this incarnation has taken part in finalizing an upgrade, which has shut
+// earlier releases out. It may be called before Run.
+func (s *Set) Finalizing() {
+	s.loop.Post(func() {
+		s.Claims.Own.Finalizing, s.Claims.Sent = true, true
+		// Each peer should know before it learns that the upgrade is final, or it would doubt this node for a moment.
+		for _, l := range s.Links {
+			l.Out.Prompt = true
+		}
+	}, nil)
+}

@@ -80,7 +80,16 @@ func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
 		pending = r.loggedNames()
 	}
 	claim.Trusted = claim.Trusted || claim.Confirmed && r.overriding()
-	return r.State.Roll.Weigh(id, claim, pending)
+	return r.weighBy(id, claim, pending)
+}
+
+// weighBy is proof.Roll.Weigh, by the replica's roll.
+func (r *Replica) weighBy(id ranges.ReplicaID, claim proof.Claim, pending []proof.Name) proof.Weight {
+	roll := r.State.Roll
+	if !roll.Strict && r.Set.Loop.Version.Allows(version.FinalizingClaims) {
+		roll = roll.OnceFinal(claim)
+	}
+	return roll.Weigh(id, claim, pending)
 }
 
 // overriding includes the term before overrideTerm, in which the replica asks for pre-votes.
@@ -109,7 +118,7 @@ func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 	for _, member := range r.State.Desc.Replicas {
 		claim := r.Set.Peers.ClaimOf(member.Node)
 		claim.Trusted = claim.Trusted || claim.Confirmed && confirmsCount || r.Group.Gone(member.ID)
-		if w := r.State.Roll.Weigh(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
+		if w := r.weighBy(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
 			doubts = append(doubts, proof.Doubt{Replica: member.ID, Weight: w})
 		}
 	}
@@ -118,7 +127,7 @@ func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 
 // proved reports whether a member counts by itself, with no operator's word.
 func (r *Replica) proved(member ranges.Replica) bool {
-	return r.State.Roll.Weigh(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
+	return r.weighBy(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
 }
 
 // ProvedCurrent reports whether this replica is known to remember all that it has acknowledged.

@@ -93,6 +93,9 @@ func (m *machine) start() {
 	if m.marker.confirmed {
 		p.store.Peers.Confirm()
 	}
+	if m.marker.finalizing {
+		p.store.Peers.Finalizing()
+	}
 	p.startDriver()
 	p.turn()
 	p.sampleClock()

@@ -11,8 +11,8 @@ import (
 
 // marker is what a node keeps in its machine's memory. It outlasts a process, but not a reboot.
 type marker struct {
-	incarnation proof.Incarnation
-	confirmed   bool
+	incarnation           proof.Incarnation
+	confirmed, finalizing bool
 }
 
 // newMarker leaves the world's random numbers alone, so that a reboot changes no later draw.
@@ -108,7 +108,12 @@ func (w *world) upgrade(within time.Duration) {
 // finalize tells the node that the upgrade is final. A real upgrade has raised every member's floor by then.
 func (m *machine) finalize() {
 	for _, member := range m.machines {
-		member.gate.Advance(version.Stage{Floor: version.Latest})
+		if member.gate.Advance(version.Stage{Floor: version.Latest}) {
+			member.marker.finalizing = true
+			if p := member.process; p != nil {
+				p.do(p.store.Peers.Finalizing)
+			}
+		}
 	}
 	m.gate.Raise(version.Latest)
 }
