@@ -95,7 +95,7 @@ func openFiles(d directory, opts Options) (*files, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return f, f.create()
 	} else if err != nil {
-		return nil, err
+		return nil, asDamage(err)
 	}
 	named, err := decodeLabel(manifestMagic, data)
 	if err != nil {

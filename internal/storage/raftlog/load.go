@@ -117,7 +117,7 @@ func (r *reader) read(s slot, data []byte) error {
 		open.close()
 		file, err := r.fs.Open(r.segment(s.segment))
 		if err != nil {
-			return err
+			return asDamage(err)
 		}
 		*open = openSegment{s.segment, file}
 	}
@@ -154,7 +154,7 @@ func (r *reader) readAt(buf []byte, offset int64) (whole bool, err error) {
 	if errors.Is(err, io.EOF) {
 		err = nil
 	}
-	return n == len(buf), err
+	return n == len(buf), asDamage(err)
 }
 
 func (r *reader) close() {

@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -133,7 +132,7 @@ type replayer struct {
 func (r *replayer) segment(id segmentID) (found scanned, err error) {
 	l := r.log
 	l.segments = append(l.segments, segment{id: id})
-	data, err := disk.ReadFile(l.files.fs, l.files.segment(id))
+	data, holed, err := readSegment(l.files.fs, l.files.segment(id))
 	if errors.Is(err, os.ErrNotExist) {
 		return found, fmt.Errorf("%w: the file is missing", ErrCorrupt)
 	} else if err != nil {
@@ -146,6 +145,8 @@ func (r *replayer) segment(id segmentID) (found scanned, err error) {
 		return found, errSpare // Only its label is damaged, and it holds nothing.
 	case err != nil:
 		return found, err
+	case holed && labelled.version == 1:
+		return found, fmt.Errorf("%w: part of it cannot be read", ErrCorrupt) // In that version, zeros could pass for its end.
 	case labelled.segment != id:
 		return found, fmt.Errorf("%w: the file holds segment %d", ErrCorrupt, labelled.segment)
 	case after == notStarted:
