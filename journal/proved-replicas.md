@@ -103,12 +103,7 @@ most of them because two nodes serve under one lease. With the rule, it found th
   Elections now go by the quickest quorum. In one run each, those ranges served within 10 s with syncs of 0.7 s, 20 s with 1.2 s, and 30 s with 2 s. With 3 s or more the node is often taken for silent, so the wait is reported and can be ended.
 - That the first script of a rollback hid it from every witness. Frames that were still in flight gave it away twice, and the script tested nothing until the nodes were down for a second first.
 
-## What remains
+## What was left for later
 
-- If a holder dies between the commit of a name and the news of it, its followers do not count that replica.
-- After an upgrade, a voter that has not been sent a range's first names still counts as 0.2 did.
-  That can fork a range long after the upgrade. In the simulation, W fails at the moment of finalizing, and is not named. A minute later M and N fail, and W returns, is named and acknowledges a write. The other two then fail,
-  and W's disk goes back to before its return. M and N have no name for W, so they count it and elect a second holder. Making the roll strict at its first name would close this, but the first entry
-  often names only the holder, and the range would then need every voter. A later entry could make it strict, once the holder has named every voter that it hears. That would still leave M and N
-  trusting anybody if they had failed before any entry reached them. So `upgrade finalize` now succeeds only when no replica on any member lacks a voter's name, and the promise begins there.
-  Nothing alerts an operator who leaves that command unfinished. `upgrade status` shows it.
+Two gaps stayed open at first. [A holder could die before it told of a name's commit](bugs/name-commits-and-its-holder-dies.md), and [voters that missed a range's first names counted any disk](bugs/unfinished-finalize-forks.md).
+Making the roll strict at its first name would have closed the second, but the first entry often names only the holder, and the range would then need every voter.

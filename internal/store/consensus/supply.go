@@ -105,7 +105,7 @@ func (g *Group) gainsFrom(m *Message) bool {
 }
 
 // TakeSupply takes what is new in m, and asks its sender for the rest. It reports whether that has
-// brought the log, or what is known to be committed, level with the sender's.
+// brought the log level with the sender's.
 func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
 	after, entries, committed := replica.Position{Index: m.index, Term: m.logTerm}, m.entries, g.storage.hard.Commit
 	for ; len(entries) > 0 && g.position(entries[0].Index).Term == entries[0].Term; entries = entries[1:] {
@@ -120,8 +120,8 @@ func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
 		if g.gainsFrom(m) && len(entries) == 0 && replaces {
 			g.fetchAfter(m.From, after.Index)
 		}
-		through := min(m.commit, after.Index)
-		return through > committed && g.CommitThrough(g.position(through))
+		g.CommitThrough(g.position(min(m.commit, after.Index)))
+		return false
 	}
 	term := max(g.standing.Term, m.end.Term)
 	if replaces && term > m.end.Term {

@@ -107,7 +107,8 @@ func (r *Replica) campaign(rank int) {
 	} else {
 		r.Group.Campaign()
 	}
-	if k.Campaigns > 1 {
+	// A voter with a more recent log either wins by itself, or says that it cannot. This is for one that tries in vain.
+	if k.Campaigns > fruitlessCampaigns {
 		r.fetch()
 	}
 	if !r.State.Desc.System() {

@@ -66,8 +66,13 @@ func (r *Replica) answerFetch(m *consensus.Message) {
 	})
 }
 
+// awaitsElection reports whether one is under way. A longer log would make the replica refuse the candidate that it has backed.
+func (r *Replica) awaitsElection() bool {
+	return r.Keeping.heldBackAt != 0 && r.Set.Loop.Now.Mono.Sub(r.Keeping.heldBackAt) < keeper.ElectionTime
+}
+
 func (r *Replica) takeSupply(m *consensus.Message) {
-	if !r.leaderless(m) {
+	if !r.leaderless(m) || r.awaitsElection() {
 		return
 	}
 	if as, gains := r.Group.AsAppend(m); gains && r.Set.Lifecycle.Forked(r, &as) {

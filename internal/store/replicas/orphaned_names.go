@@ -52,9 +52,7 @@ func (r *Replica) commitNames(acks map[ranges.ReplicaID]ack) {
 		}
 		return true
 	})
-	if committed.Index > r.Group.Committed().Index && r.Group.CommitThrough(committed) {
-		r.campaignAgain()
-	}
+	r.Group.CommitThrough(committed)
 }
 
 // quorumHas reports whether a quorum has acknowledged an entry which its leader saved before it sent it.
