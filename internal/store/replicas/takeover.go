@@ -102,6 +102,11 @@ func (r *Replica) receiveTakeover(m *consensus.Message) {
 	case m.Kind == consensus.Answer:
 		q.Asker = r.Self
 		r.hearAnswer(q, m.From, r.Set.Loop.Now.Mono.Add(m.Wait))
+	case m.Kind == consensus.Doubt && r.LeaderState == nil && m.Term <= r.Group.Standing().Term:
+		// The sender is out of reach of whoever deposed this replica, and would back nobody until the lease had lapsed.
+		resigned := m.Notice(consensus.Resign)
+		resigned.Priority = consensus.Urgent
+		r.Send(&resigned)
 	case m.Kind == consensus.Doubt:
 		r.doubt()
 	case m.About != support.Subject{}:
