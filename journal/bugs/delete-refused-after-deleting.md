@@ -21,8 +21,14 @@ if all that is left lies past the last key that the first read saw, since those 
 The first attempt let all ranges draw on the budget together. Its test showed that appended keys then took the room of older ones, so the
 range with the last key seen now waits for those before it, and those after it wait too.
 
-A delete with `prev_kv` now works on at most 16 ranges at once, not 128. The time that this adds was not measured. Producers that write
-over 60 MiB into the middle of the span can still cost the caller the deleted values, with `DataLoss`.
+A delete with `prev_kv` now works on at most 16 ranges at once, not 128. The time that this adds was not measured.
+
+That fix left a hole, which its own test recorded. Producers that wrote 25 MB into the *middle* of the queue used up the budget, so 61 keys went
+and none came back. Now the budget sets aside room for every key that the first read saw. Once the rest is spent, those keys are deleted one by
+one, and the newer ones are left, as if they had been written after the call.
+
+Two ways remain to lose the values, both answered with `DataLoss`. A deadline can pass midway. No server can hand values to a caller that has gone, and
+etcd has the same window between its commit and its answer. And the keys that were seen can be overwritten with values too large for any one answer.
 
 ## Test
 

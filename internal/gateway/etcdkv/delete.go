@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -15,6 +16,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -102,20 +104,39 @@ func (d *deletion) revision() (revision int64) {
 	return revision
 }
 
+// seenIn returns the keys that piece had when the call began.
+func (d *deletion) seenIn(piece keys.Span) []*mvccpb.KeyValue {
+	from, _ := slices.BinarySearchFunc(d.seen, piece.Start, func(kv *mvccpb.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
+	rest := d.seen[from:]
+	return rest[:sort.Search(len(rest), func(i int) bool { return !piece.Contains(rest[i].Key) })]
+}
+
+// room returns how much the response can take of keys that have been written since the call began.
+func (d *deletion) room(pieces []keys.Span) int {
+	room := maxGatherBytes - d.size
+	for _, piece := range pieces {
+		for _, kv := range d.seenIn(piece) {
+			room -= len(kv.Key) + len(kv.Value) + batch.ListingBytes
+		}
+	}
+	return room
+}
+
 // atOnce returns how many of pieces may take a step together. Their keys must be sure to fit
 // the response: the last step may pass maxGatherBytes, and rpc.MaxMessage has room for that.
 func (d *deletion) atOnce(pieces []keys.Span) int {
-	switch {
-	case !d.previous:
+	if !d.previous {
 		return min(len(pieces), rangesAtOnce)
-	case d.size > maxGatherBytes:
+	}
+	room := d.room(pieces)
+	if room < 0 {
 		return 0
 	}
-	// Keys that are appended meanwhile must not take the room of those that were seen.
+	// Keys that are appended meanwhile come last, so that they do not force the others to go one by one.
 	if last := slices.IndexFunc(pieces, func(p keys.Span) bool { return p.Contains(d.lastSeen) }); last >= 0 {
 		pieces = pieces[:max(last, 1)]
 	}
-	return min(len(pieces), 1+(maxGatherBytes-d.size)/batch.MaxResultBytes)
+	return min(len(pieces), 1+room/batch.MaxResultBytes)
 }
 
 // finish goes on from where the first step stopped.
@@ -123,15 +144,33 @@ func (d *deletion) finish(ctx context.Context, rest []keys.Span) error {
 	pieces, err := d.cut(ctx, rest)
 	for err == nil && len(pieces) > 0 {
 		n := d.atOnce(pieces)
-		if n == 0 && bytes.Compare(pieces[0].Start, d.lastSeen) > 0 {
-			return nil // All that is left was written after the call began.
-		} else if n == 0 {
-			return errTooMuch
+		if n == 0 {
+			return d.finishSeen(ctx, pieces)
 		}
 		rest, err = d.step(ctx, pieces[:n])
 		pieces = slices.Replace(pieces, 0, n, rest...)
 	}
 	return err
+}
+
+// finishSeen deletes only the keys that were seen, since the response has no room for others. Those
+// were written after the call began, so they can count as written after it.
+func (d *deletion) finishSeen(ctx context.Context, pieces []keys.Span) error {
+	var singles []keys.Span
+	for _, piece := range pieces {
+		for _, kv := range d.seenIn(piece) {
+			singles = append(singles, keys.Span{Start: kv.Key, End: keys.Next(kv.Key)})
+		}
+	}
+	for some := range slices.Chunk(singles, rangesAtOnce) {
+		if _, err := d.step(ctx, some); err != nil {
+			return err
+		}
+		if d.size > rpc.MaxMessage {
+			return errTooMuch // They have been overwritten with larger values.
+		}
+	}
+	return nil
 }
 
 // step deletes from each piece at once, and returns what is left of them.
@@ -156,14 +195,10 @@ func (d *deletion) step(ctx context.Context, pieces []keys.Span) (rest []keys.Sp
 // once it has kept too much, which would lose the values of the steps before. So it is told what
 // was seen, and returns only what has been written since.
 func (d *deletion) deleteFrom(ctx context.Context, piece keys.Span) (answer, error) {
-	from, _ := slices.BinarySearchFunc(d.seen, piece.Start, func(kv *mvccpb.KeyValue, key []byte) int { return bytes.Compare(kv.Key, key) })
-	seen := d.seen[from:]
+	seen := d.seenIn(piece)
 	var known []uint64
 	var stop []byte
 	for _, kv := range seen {
-		if !piece.Contains(kv.Key) {
-			break
-		}
 		if len(known) == batch.MaxDeleteKeys {
 			stop, piece.End = kv.Key, kv.Key
 			break

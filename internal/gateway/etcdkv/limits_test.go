@@ -100,7 +100,7 @@ func TestDeleteRemovesNoMoreThanItCanReturn(t *testing.T) {
 		want  codes.Code
 	}{
 		"producers append": {"z%02d", codes.OK},
-		"producers insert": {"m10-%02d", codes.DataLoss},
+		"producers insert": {"m10-%02d", codes.OK},
 	} {
 		c, s := newFake(value, queue...)
 		c.edges = []string{"m30", "z05", "z10", "z15"}
@@ -127,7 +127,7 @@ func TestDeleteRemovesNoMoreThanItCanReturn(t *testing.T) {
 		for _, kv := range resp.PrevKvs {
 			returned = append(returned, string(kv.Key))
 		}
-		if len(returned) != gone || int(resp.Deleted) != gone || !slices.IsSorted(returned) || !slices.Equal(returned[:len(queue)], queue) {
+		if len(returned) != gone || int(resp.Deleted) != gone || !slices.IsSorted(returned) || slices.ContainsFunc(queue, func(key string) bool { return !slices.Contains(returned, key) }) {
 			t.Errorf("%s: %d keys are gone, and the answer counts %d and has %q", name, gone, resp.Deleted, returned)
 		}
 	}
