@@ -33,6 +33,12 @@ func ThroughBrace(key []byte) []byte {
 	return key
 }
 
+// IsArchivable reports whether key is named like an entry or an ID in a ledger's key group, which an archiver moves out of it.
+func IsArchivable(key []byte) bool {
+	name := key[len(ThroughBrace(key)):]
+	return bytes.HasPrefix(name, []byte("/e/")) || bytes.HasPrefix(name, []byte("/id/"))
+}
+
 // startsArchivedID reports whether prefix contains "/{NNNNNNNN~id/", where each N is a digit.
 func startsArchivedID(prefix []byte) bool {
 	const opening, digits, place = "/{", 8, "~id/"

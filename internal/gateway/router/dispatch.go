@@ -172,7 +172,8 @@ func (r *Router) send(c *call, dest *destination, hint *routes.Hint, by path, no
 		Forward: by != direct, Unrouted: by == unrouted, Background: c.req.Background, WantRevision: c.req.WantRevision,
 		Caller: c.req.Caller, Urgent: c.req.Urgent || batch.Resolves(c.req.Batch),
 	}
-	if c.shape.Writes {
+	// The holder must be able to tell that the sender of a relayed write keeps no timestamp.
+	if c.shape.Writes && (!c.relayed || c.req.After != 0) {
 		a.req.After = max(c.req.After, r.latest)
 	}
 	r.addEpoch(c, &a.req)
