@@ -26,6 +26,9 @@ A row is posted as it was written, or the file is refused by its line.
 - **Refusing a cell whose later line reads as a row.** With the data in the first column, the last line of every honest cell of two lines does.
 - **An apostrophe before every exported ID.** It is the simplest rule, but would break each program that reads statements.
 
+The wider escapes at first caused a bug, which an independent test of the fix found, by a model. Import undid them in every file, so the ID `'2027-001`, which 0.3 had posted with its apostrophe, was posted again without it.
+They are now undone only in a statement, and such an ID is refused in any other file. 0.3's `import` cannot be told of them, so the changelog says not to give it a new statement.
+
 A lone ID of 16 digits that was cut to 15 looks like any other, so nothing can refuse it. Months are known only in English. No real spreadsheet was run.
 
 The same change makes a file that cannot be read exit with 2, as the manual says, and reads zones after a space or a time with no seconds. Those had been refused as not starting with their year.

@@ -32,16 +32,33 @@ var ruinedID = regexp.MustCompile(`^(?:` + ruined + `)$`)
 
 // parseID refuses a cell that may not be the ID that its payment has elsewhere. The payment would
 // be posted twice, or pass for a repeat of another.
-func parseID(cell string) (string, error) {
+func (h header) parseID(cell string) (string, error) {
 	switch {
 	case hasOuterSpace(cell) || strings.Contains(cell, "\r"):
 		return "", fmt.Errorf("the ID %.40q has a space at one end or a carriage return, which may not belong to it: remove that, or to keep it write the cell as \"%.140s\"",
 			cell, strings.ReplaceAll(textCell(cell), `"`, `""`))
 	case ruinedID.MatchString(cell):
 		return "", fmt.Errorf("the ID %.40q is what a spreadsheet or a database leaves of a value that it has rounded or lost: "+
-			"format the column as text and fill it in again, or put an apostrophe before an ID that is really so", cell)
+			"format the column as text and fill it in again, or use 'ledger post' for an ID that is really so", cell)
+	case h.mayKeepApostrophe(cell):
+		return "", fmt.Errorf("the apostrophe may or may not belong to the ID %.40q: remove it, or use 'ledger post' for an ID that has one", cell)
 	}
 	return fromTextCell(cell), nil
+}
+
+func (h header) parseData(cell string) string {
+	if h.mayKeepApostrophe(cell) {
+		return cell
+	}
+	return fromTextCell(cell)
+}
+
+// alwaysEscaped matches the text before which an apostrophe is an escape in any file.
+var alwaysEscaped = regexp.MustCompile(`^'+(?:` + formula + `|(?:0\d+|\d{12,}|[\d.,]+[eE][+-]?\d+)$)`)
+
+// mayKeepApostrophe reports whether a cell looks like an escape that only statements have, in a file that is not one.
+func (h header) mayKeepApostrophe(cell string) bool {
+	return !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell) && !alwaysEscaped.MatchString(cell)
 }
 
 // timeLayouts all start with the year, since 01/02/2027 has two meanings. Those with seconds also take a fraction.

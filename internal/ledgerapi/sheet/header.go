@@ -17,6 +17,8 @@ var (
 	optionalColumns = []string{"time", "data", "currency"}
 )
 
+var currencyColumn = regexp.MustCompile(`^(?:currency\PL?code|ccy)$`)
+
 // signColumn matches banks' names for a column that gives the sign of amounts which have none.
 var signColumn = regexp.MustCompile(`^(?:(?:debit|credit|dr|cr|d|c|cdt|dbt)(?:\PL|or)*){2}(?:ind|indicator|flag)?$|^(?:sign|direction)$`)
 
@@ -42,7 +44,7 @@ func findHeader(lines []string) (header, error) {
 		for _, separator := range separators {
 			names, _ := newReader(strings.ToLower(line), separator, true).Read() // A title need not be CSV.
 			for j := range names {
-				names[j] = strings.TrimSpace(names[j])
+				names[j] = currencyColumn.ReplaceAllLiteralString(strings.TrimSpace(names[j]), "currency")
 			}
 			missing := slices.DeleteFunc(slices.Clone(requiredColumns), func(name string) bool { return slices.Contains(names, name) })
 			if len(missing) == 0 {

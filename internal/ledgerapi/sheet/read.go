@@ -100,11 +100,14 @@ func (h header) parse(cells []string) (row Row, err error) {
 	if row.Merchant, err = ledger.ParseMerchant(fromTextCell(cell("account"))); err != nil {
 		return row, err
 	}
-	if row.ID, err = parseID(written("id")); err != nil {
+	if row.ID, err = h.parseID(written("id")); err != nil {
 		return row, err
 	}
 	if row.Amount, err = ParseAmount(cell("amount")); err != nil {
 		return row, err
+	}
+	if kind := cell("type"); row.Amount > 0 && (strings.EqualFold(kind, "debit") || strings.EqualFold(kind, "dr")) {
+		return row, fmt.Errorf("its type is %s, but its amount is a credit: give each debit a negative amount, or remove the column type", kind)
 	}
 	if row.Time, err = parseTime(cell("time")); err != nil {
 		return row, err
@@ -114,6 +117,6 @@ func (h header) parse(cells []string) (row Row, err error) {
 			return row, err
 		}
 	}
-	row.Data, row.Currency = []byte(fromTextCell(written("data"))), fromTextCell(cell("currency"))
+	row.Data, row.Currency = []byte(h.parseData(written("data"))), fromTextCell(cell("currency"))
 	return row, row.Check(row.Merchant)
 }

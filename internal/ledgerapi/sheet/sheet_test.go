@@ -73,6 +73,10 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,\"open,1,\neast/1,b,1,":                          "line 5: extraneous or missing",
 		start + "east/1,caf\xe9,1,":                                      "line 5 is not in the UTF-8",
 		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,":                       "line 7:",
+		start + "east/1,'2027-001,1,":                                    "line 5: the apostrophe may or may not belong",
+		"account,date,time,id,amount,balance,kind\neast/1,,,a,1,1,sale":  `the kind "sale" is not`,
+		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":    "line 3: its type is DEBIT",
+		"account,id,amount,Currency Code,ccy\n":                          "two columns are named currency",
 		start + "east/1,#N/A,1,":                                         "line 5: the ID",
 		start + "east/1,#DIV/0!,1,":                                      "line 5: the ID",
 		start + "east/1,1.23457e+17,1,":                                  "line 5: the ID",
@@ -108,6 +112,7 @@ func TestStrayQuoteMarksSwallowNoRow(t *testing.T) {
 func TestDataIsPostedAsItWasWritten(t *testing.T) {
 	for file, want := range map[string]string{
 		"account,id,amount,data\r\neast/1,#1001,1,\" a\r\n\r\nb\rc\n\ufeffd\n\"\r\n": " a\r\n\r\nb\rc\n\ufeffd\n",
+		"account,id,amount,data\neast/1,a,1,'2027-01-05\n":                           "'2027-01-05",
 		"account,id,amount,data\neast/1,1e234567,1, a \n":                            " a ",
 		"account, id, amount, data\neast/1, a , 1, \" a \"\n":                        " a ",
 		"account, id, amount, data\neast/1, a , 1, a \n":                             "a",
