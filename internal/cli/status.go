@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
 )
 
@@ -145,7 +146,9 @@ func newClusterStatus(resp *api.StatusResponse) clusterStatus {
 	s.addRangeProblems(resp.GetSystem(), "system range", " --system")
 	s.addRangeProblems(resp.GetUser(), "user range", "")
 	for _, finding := range resp.GetFindings() {
-		s.problemf("%s", strings.TrimSpace(describeGroups([]*api.RangeGroup{finding})))
+		if finding.GetReason() != admin.LostKeysFinding {
+			s.problemf("%s", strings.TrimSpace(describeGroups([]*api.RangeGroup{finding})))
+		}
 	}
 	s.Healthy = len(s.Problems) == 0
 	return s

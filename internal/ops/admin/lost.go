@@ -5,6 +5,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
+// LostKeysFinding repeats a status's lost spans, so that a caller that goes by the findings alone does not call the cluster healthy.
+const LostKeysFinding = "some keys are lost: see 'leasekeeper lost list'"
+
 func encodeLost(spans []keys.Span) (encoded []*api.LostSpan) {
 	for _, s := range spans {
 		encoded = append(encoded, &api.LostSpan{Start: s.Start, End: s.End})
@@ -17,7 +20,6 @@ func (c *census) noteLost(resp *api.StatusResponse) {
 	all := keys.NewSet(c.lost...).Spans()
 	resp.Lost, resp.LostCount = encodeLost(all[:min(len(all), maxMissingSpans)]), uint64(len(all))
 	if len(all) > 0 {
-		// A caller that judges the cluster by its findings alone must not call it healthy.
-		resp.Findings = append(resp.Findings, &api.RangeGroup{Reason: "requests for lost keys fail: see 'leasekeeper lost list'"})
+		resp.Findings = append(resp.Findings, &api.RangeGroup{Reason: LostKeysFinding})
 	}
 }
