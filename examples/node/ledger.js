@@ -22,7 +22,7 @@ const refusals = new Set(['not-found', 'invalid', 'damaged', 'rewritten', 'keys-
 // A copy that got one of these has done nothing either.
 const passingErrors = new Set(['unavailable', 'overloaded', 'disk-full']);
 // No copy of these calls changes an account.
-const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetAccount', 'ListAccounts', 'Reconcile']);
+const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetAccount', 'ListAccounts', 'Reconcile', 'TrialBalance', 'TornTransfers']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // No node reads a longer request.
@@ -68,7 +68,8 @@ const message = (fields) => (name, value) => {
   return Object.fromEntries(Object.entries(fields).map(([key, check]) => [key, check(`${name}.${key}`, value[key])]));
 };
 
-const merchantFields = message({ region: text, number: uint32 });
+// A merchant from a response has numberIsZero too.
+const merchantFields = message({ region: text, number: uint32, numberIsZero: () => undefined });
 // An encoder may leave out a 0, and the service refuses a call with no number.
 const merchant = (name, value) => {
   const fields = merchantFields(name, value);
@@ -97,6 +98,8 @@ const requests = {
   GetAccount: message({ merchant }),
   ListAccounts: message({ prefix: optional(text), after: optional(bytes), limit: uint32 }),
   Reconcile: message({ merchant }),
+  TrialBalance: message({ prefix: optional(text) }),
+  TornTransfers: message({}),
 };
 
 class Ledger {
@@ -107,10 +110,14 @@ class Ledger {
   #open = new Set();
   #closed = false;
 
-  // List the nearest nodes first. hedgeMs should be above the time of a usual call.
-  constructor(addresses, { credentials = grpc.credentials.createInsecure(), hedgeMs = 250, timeoutMs = 15000 } = {}) {
+  // List the nearest nodes first. hedgeMs should be above the time of a usual call. Nodes refuse a pingMs under 5,000.
+  constructor(addresses, { credentials = grpc.credentials.createInsecure(), hedgeMs = 250, timeoutMs = 15000, pingMs = 10000 } = {}) {
     this.#options = { hedgeMs, timeoutMs };
-    this.#nodes = addresses.map((address) => new Service(address, credentials, { 'grpc.max_reconnect_backoff_ms': 1000 }));
+    this.#nodes = addresses.map((address) => new Service(address, credentials, {
+      'grpc.max_reconnect_backoff_ms': 1000,
+      // Only a ping finds a connection that a firewall has forgotten. It may wait behind a call's whole upload.
+      'grpc.keepalive_time_ms': pingMs, 'grpc.keepalive_timeout_ms': timeoutMs, 'grpc.keepalive_permit_without_calls': 1,
+    }));
     // Connecting now keeps the handshake out of a failover.
     this.#nodes.forEach((node) => node.getChannel().getConnectivityState(true));
   }
@@ -127,7 +134,7 @@ class Ledger {
   list(merchant, limit) { return this.call('List', { merchant, limit }); }
   async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }
 
-  // call makes any call of ledger.proto. Give a long one, such as PostAll, a longer hedgeMs.
+  // call makes any call of ledger.proto but Feed. Give a long one, such as PostAll, a longer hedgeMs.
   async call(method, given, options = {}) {
     const request = requests[method](method, given);
     const size = Service.service[method].requestSerialize(request).length;

@@ -1,6 +1,7 @@
 'use strict';
 
 const assert = require('node:assert/strict');
+const net = require('node:net');
 const path = require('node:path');
 const { test } = require('node:test');
 const { promisify } = require('node:util');
@@ -13,17 +14,17 @@ const { service } = grpc.loadPackageDefinition(protoLoader.loadSync(proto)).leas
 const shop = { region: 'east', number: 1 };
 const sale = { id: 'sale', amount: 100 };
 
-// connect returns a client of some servers, which give any post a receipt after answerMs. more gives each its other calls.
-async function connect(t, answerMs, more = () => ({}), servers = 5) {
+// connect returns a client of some servers, which give any post a receipt after answerMs. more gives each its other calls, and via a proxy's port.
+async function connect(t, answerMs, { more = () => ({}), servers = 5, via = (port) => port, options } = {}) {
   const addresses = [];
   for (let i = 0; i < servers; i++) {
     const server = new grpc.Server();
     server.addService(service, { Post: (_, reply) => setTimeout(reply, answerMs, null, {}).unref(), ...more(i) });
     const port = await promisify(server.bindAsync).call(server, '127.0.0.1:0', grpc.ServerCredentials.createInsecure());
-    addresses.push(`127.0.0.1:${port}`);
+    addresses.push(`127.0.0.1:${await via(port)}`);
     t.after(() => server.forceShutdown());
   }
-  const books = new Ledger(addresses);
+  const books = new Ledger(addresses, options);
   t.after(() => books.close());
   return books;
 }
@@ -68,7 +69,32 @@ for (const [method, request, slow, quick, want, slowMs = 600] of [
   ['GetAccount', { merchant: shop }, undefined, 'no-account', 'no-account', 60000],
 ]) {
   test(`${method} with ${quick} from one copy and ${slow ?? 'success'} from an earlier one`, async (t) => {
-    const books = await connect(t, 0, (node) => ({ [method]: node === 0 ? answering(slowMs, slow) : answering(0, quick) }), 2);
+    const books = await connect(t, 0, { servers: 2, more: (node) => ({ [method]: node === 0 ? answering(slowMs, slow) : answering(0, quick) }) });
     assert.equal(await books.call(method, request, { hedgeMs: 20 }).then(() => undefined, (error) => error.kind), want);
   });
 }
+
+test('a connection that has gone silent is replaced', async (t) => {
+  let era = 0;
+  const via = async (port) => {
+    const proxy = net.createServer((from) => {
+      const to = net.connect(port, '127.0.0.1'), own = era;
+      for (const [a, b] of [[from, to], [to, from]]) a.unref().on('error', () => {}).on('data', (data) => own === era && b.write(data));
+    }).unref();
+    await promisify(proxy.listen).call(proxy, 0, '127.0.0.1');
+    return proxy.address().port;
+  };
+  const books = await connect(t, 0, { servers: 1, via, options: { pingMs: 100, timeoutMs: 1000 } });
+  const post = () => books.call('Post', { merchant: shop, posting: sale }, { timeoutMs: 20000 });
+  await post();
+  era++;
+  await assert.doesNotReject(post());
+});
+
+test('a listed merchant can be passed on, and a trial balance asked for', async (t) => {
+  const more = () => ({ ListAccounts: (_, reply) => reply(null, { merchants: [shop] }), TrialBalance: answering(0), TornTransfers: answering(0) });
+  const books = await connect(t, 0, { more });
+  await books.post((await books.call('ListAccounts', { limit: 1 })).merchants[0], sale);
+  await books.call('TrialBalance', {});
+  await books.call('TornTransfers', {});
+});
