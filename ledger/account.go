@@ -130,7 +130,7 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 		return Account{}, err
 	}
 	account, err := l.accountAfterExpiry(ctx, m)
-	if errors.Is(err, client.ErrDiskFull) || errors.Is(err, client.ErrDenied) {
+	if cannotWrite(err) {
 		// A capture that voted in time may still be under way. A read that does not overtake waits for it.
 		return (&Ledger{kv: cmp.Or[client.Requester](l.transactor, l.kv), now: l.now}).accountWithoutWriting(ctx, m)
 	}

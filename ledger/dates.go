@@ -64,7 +64,7 @@ type Period struct {
 
 // Period finds m's entries from the start of one day to the end of another. Periods that follow each
 // other have each entry once. It takes a read for each doubling of the number of entries. The first
-// call for a day that is over also writes, to shut later entries out of it.
+// call for a day that is over also writes, to shut later entries out of it. If it cannot, the period is not final.
 func (l *Ledger) Period(ctx context.Context, m Merchant, from, to Date) (Period, error) {
 	if from > to {
 		return Period{}, fmt.Errorf("%w: the period starts on %v, after its end on %v", ErrInvalid, from, to)
@@ -73,6 +73,8 @@ func (l *Ledger) Period(ctx context.Context, m Merchant, from, to Date) (Period,
 	if err == nil && c.head.exists() && c.latestMark() <= to && to < c.today {
 		if _, err = l.runOnHead(ctx, m, m.keys().markDay(l.now())); err == nil {
 			c, err = c.in.calendar(ctx)
+		} else if cannotWrite(err) {
+			err = nil
 		}
 	}
 	if err != nil {

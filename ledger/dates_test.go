@@ -10,6 +10,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
@@ -139,4 +140,13 @@ func TestAnEntryOfRelease02IsDatedNoLaterThanTheNextCommit(t *testing.T) {
 	check(t, checkDatesOfRuns(t, 3, 1, 2))
 	check(t, checkDatesOfRuns(t, 700, 2))
 	known.Failure(t, "old-entries-dated-late", checkDatesOfRuns(t, 700, 900))
+}
+
+func TestAStatementOfAPastDayIsNotFinalOnAFullDisk(t *testing.T) {
+	s := newMarket(t)
+	s.stopped.Add(int64(oneDay))
+	s.intercept.Store(new(func(*api.Request) bool { return true }))
+	if got, err := s.ledger(nil).Period(t.Context(), buyer, monday, monday); err != nil || got != (Period{1, 1, false}) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

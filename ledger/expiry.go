@@ -114,6 +114,19 @@ func (l *Ledger) expire(ctx context.Context, m Merchant, holds []storedHold) err
 	return writes.Wait()
 }
 
+// unexpiredHold reads one hold, and ends it if it has expired.
+func (l *Ledger) unexpiredHold(ctx context.Context, m Merchant, id string) (storedHold, error) {
+	found, err := l.history(m).read(ctx, client.GetWithClock(m.keys().id(openHolds, id)))
+	if err != nil {
+		return storedHold{}, err
+	}
+	h, err := m.parseHold(id, found[0])
+	if err != nil || h.amount == 0 || h.expires >= found[0].Number {
+		return h, err
+	}
+	return storedHold{id: id}, l.expire(ctx, m, []storedHold{h})
+}
+
 // unexpired is a condition of each capture. It already fails in the hold's last millisecond, which is over by the next attempt.
 func (k keys) unexpired(h storedHold, now time.Time) client.Condition {
 	return k.hold(h.id, holdExpiresField).IsNow(client.Greater, time.Millisecond, now)

@@ -152,3 +152,24 @@ func TestAHoldThatExpiresBeforeReadsSeeItStopsNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestADebitThatHasEnoughMoneyWaitsForNoExpiredHold(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errors.Join(errorOf(l.Hold(ctx, buyer, order("old", 1))), errorOf(l.Hold(ctx, buyer, Hold{ID: "long", Amount: 100, For: oneDay}))))
+	s.stopped.Add(int64(time.Hour))
+	check(t, errors.Join(errorOf(s.ledger(nil).Post(ctx, buyer, payout("p", 100))), errorOf(l.Transfer(ctx, payment("t", 100))),
+		errorOf(l.Capture(ctx, buyer, "long", payment("c", 100)))))
+	check(t, errorOf(l.kv.Get(ctx, buyer.keys().id(openHolds, "old"))))
+}
+
+func TestAReadOfAnAccountWithAnExpiredHoldWaitsForNoTransfer(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	check(t, errorOf(s.ledger(nil).Hold(ctx, buyer, order("old", 1))))
+	s.stopped.Add(int64(time.Hour))
+	check(t, errorOf(s.ledger(func(req *api.Request) {
+		if !req.Batch.Overtake {
+			t.Errorf("%v would wait", req)
+		}
+	}).Account(ctx, buyer)))
+}

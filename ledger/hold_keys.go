@@ -92,18 +92,9 @@ func (k keys) endHold(h storedHold, end HoldState) []client.Op {
 
 // findHold returns a hold's state, or ErrNoHold.
 func (l *Ledger) findHold(ctx context.Context, m Merchant, id string) (storedHold, HoldState, error) {
-	found, err := l.history(m).read(ctx, client.GetWithClock(m.keys().id(openHolds, id)))
-	if err != nil {
-		return storedHold{}, "", err
-	}
-	h, err := m.parseHold(id, found[0])
-	if err != nil || h.amount > 0 && h.expires >= found[0].Number {
+	h, err := l.unexpiredHold(ctx, m, id)
+	if err != nil || h.amount > 0 {
 		return h, HoldOpen, err
-	}
-	if h.amount > 0 {
-		if err := l.expire(ctx, m, []storedHold{h}); err != nil {
-			return h, "", err
-		}
 	}
 	state, err := l.endOfHold(ctx, m, id)
 	return h, state, err

@@ -93,6 +93,11 @@ func (l *Ledger) together() *errgroup.Group {
 	return requests
 }
 
+// cannotWrite reports whether err has refused a write where reads still work.
+func cannotWrite(err error) bool {
+	return errors.Is(err, client.ErrDiskFull) || errors.Is(err, client.ErrDenied)
+}
+
 // Balance returns the sum of m's entries, which is 0 if there are none.
 func (l *Ledger) Balance(ctx context.Context, m Merchant) (int64, error) {
 	if err := m.check(); err != nil {

@@ -64,11 +64,11 @@ func (l *Ledger) Post(ctx context.Context, m Merchant, p Posting) (Receipt, erro
 // earlier call did that, and otherwise the result of a's verdict.
 func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (record *client.KeyValue, verdict *client.OpResult, _ error) {
 	upgraded := false
-	for sent := range postAttempts {
+	a.tentative = true
+	for range postAttempts {
 		if record, err := l.prepare(ctx, m, a); record != nil || err != nil {
 			return record, nil, err
 		}
-		a.tentative = a.holding && sent == 0
 		result, err := l.kv.Do(ctx, a.batch())
 		switch {
 		case errors.Is(err, client.ErrNotInteger) && !upgraded:
@@ -83,9 +83,10 @@ func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (recor
 				_ = l.learn(m, result.Ops[thenHead]) // The batch has just read it as a head.
 			}
 			l.noteWritten(m, result.Ops[thenWritten].Number, a.size())
-			if verdict := result.Ops[thenVerdict]; verdict.Batch.Succeeded || !a.tentative {
+			if verdict := result.Ops[thenVerdict]; verdict.Batch.Succeeded || a.mayDecline() {
 				return nil, verdict, nil
 			}
+			a.tentative = false
 		case result.FailedCondition == ifIDUnused:
 			return result.Ops[elseID].Kvs[0], nil, nil
 		default:
@@ -108,7 +109,7 @@ func (l *Ledger) prepare(ctx context.Context, m Merchant, a *attempt) (*client.K
 	}
 	a.holding = a.hold != nil || l.holding.get(m)
 	// A hold that has expired must not cause a decline, or count towards the limit.
-	if a.hold != nil || a.holding && a.Floor != nil {
+	if a.hold != nil || a.holding && !a.tentative {
 		if err := l.releaseExpired(ctx, m); err != nil {
 			return nil, err
 		}
@@ -207,11 +208,14 @@ type attempt struct {
 	refusal refusal
 	// holding means that the batch is for a holding account, and for no other.
 	holding bool
-	// tentative means that a broken floor is not to be recorded, since an expired hold may be the cause: see releaseExpired.
+	// tentative means that the call has yet to break its floor, and so has not looked for expired holds.
 	tentative bool
 	// hold, if it is set, is to be placed instead of an entry.
 	hold *Hold
 }
+
+// mayDecline reports whether a broken floor is final. Otherwise an expired hold may be the cause: see releaseExpired.
+func (a *attempt) mayDecline() bool { return !a.tentative || !a.holding }
 
 func (m Merchant) newAttempt(p Posting, now time.Time) (attempt, error) {
 	if err := p.check(m); err != nil {
@@ -321,7 +325,7 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	}
 	if tooLow, possible := a.highestDeclined(); possible {
 		b.If = []client.Condition{a.spendable(head, a.holding).Is(client.Greater, tooLow)}
-		if !a.tentative {
+		if a.mayDecline() {
 			b.Else = a.refuse(id, declined)
 		}
 	}

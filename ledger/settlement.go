@@ -34,8 +34,6 @@ type leg struct {
 	answer *Answer
 	// capturing is the hold that pays for the leg, as of the latest read, or nil.
 	capturing *storedHold
-	// wasShort means that the leg has broken its floor. The first time, an expired hold may be the cause: see releaseExpired.
-	wasShort bool
 	// trace matters only if that hold is not open.
 	trace holdTrace
 }
@@ -54,7 +52,7 @@ func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) 
 		if err != nil {
 			return nil, err
 		}
-		a.timing, a.ofCapture = timeOfLeg, holdKey != ""
+		a.timing, a.ofCapture, a.tentative = timeOfLeg, holdKey != "", true
 		s.legs = append(s.legs, &leg{attempt: a, m: given.Merchant})
 	}
 	return s, nil
@@ -208,7 +206,7 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 func (s *settlement) read(ctx context.Context, g *leg) error {
 	gets := []client.Op{client.Get(g.id(liveIDs, g.ID)), client.Get(g.of(currencyKey))}
 	if g.capturing != nil {
-		if err := s.l.releaseExpired(ctx, g.m); err != nil {
+		if _, err := s.l.unexpiredHold(ctx, g.m, g.capturing.id); err != nil {
 			return err
 		}
 		gets = append(gets, client.Get(g.id(openHolds, g.capturing.id)))
@@ -324,10 +322,10 @@ func (s *settlement) committed(legs []*leg, result client.TransactionResult, upk
 func (s *settlement) undone(g *leg, failure *client.Error) error {
 	switch {
 	case errors.Is(failure, client.ErrOutOfBounds) && failure.Op != entryOps+boundPurged:
-		if g.wasShort || !g.holding {
+		if g.mayDecline() {
 			s.short, s.why = g, declined
 		}
-		g.wasShort = true
+		g.tentative = false
 	case errors.Is(failure, client.ErrOverflow) && failure.Op != entryOps+addWrittenOfLeg:
 		s.short, s.why = g, overflowed
 	case errors.Is(failure, client.ErrNotInteger) && g.head.exists():

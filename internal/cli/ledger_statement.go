@@ -43,7 +43,7 @@ that is over never changes.`,
 		last := state.Entries
 		if *to != "" {
 			if last = page.LastSeq; !page.Final {
-				cmd.PrintErrf("%s is not over in UTC, so this statement may still grow.\n", *to)
+				cmd.PrintErrf("%s is not over in UTC, or the disks are too full to record that, so this statement may still grow.\n", *to)
 			}
 		}
 		each := func(visit func(*api.LedgerEntry) error) error { return a.eachEntry(cmd, page, last, visit) }
