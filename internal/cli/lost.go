@@ -184,8 +184,9 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		Args: arguments(1, 1),
 	}
 	flags, confirm := addLossFlags(cmd)
-	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment")
-	explicit(cmd.Flags(), "mixed-moments")
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment, or use a backup that version 0.1 made")
+	foreign := cmd.Flags().Bool("other-cluster", false, "use a backup of a cluster that this one was not restored from")
+	explicit(cmd.Flags(), "mixed-moments", "other-cluster")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
@@ -198,6 +199,12 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		source, err := showCopying(cmd, "checked", func(p *backup.Progress) (*backup.Verified, error) {
 			return backup.Verify(cmd.Context(), args[0], opts, p)
 		})
+		if err == nil && !*foreign {
+			err = refuseForeign(cmd, source, opts)
+		}
+		if err == nil && source.Instant.IsZero() && !*mixed {
+			err = errors.New("version 0.1 made this backup, and copied each range at a different moment: add --mixed-moments to use it all the same")
+		}
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
@@ -221,6 +228,13 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		return printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
 	}
 	return cmd
+}
+
+func refuseForeign(cmd *cobra.Command, source *backup.Verified, opts backup.Options) error {
+	if foreign, err := source.IsForeign(cmd.Context(), opts); !foreign {
+		return err
+	}
+	return fmt.Errorf("the backup is of another cluster, %s: name a backup of this one, or add --other-cluster to use it all the same", safeLines(source.Cluster))
 }
 
 func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, opts backup.Options) error {

@@ -84,6 +84,10 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	old.expect(1, "choose a new or empty directory", "backup", dir)
 	check(t, oldKV.Put(ctx, "a", []byte("after the backup")))
 	latest := must(oldKV.Get(ctx, "a"))(t)
+	old.lost(1, "add --other-cluster", "restore", stored)
+	old.lost(1, "add --mixed-moments", "restore", storedFirst, "--other-cluster")
+	old.lost(0, "No such keys are lost", "restore", storedFirst, "--other-cluster", "--mixed-moments")
+	old.lost(0, "No such keys are lost", "restore", dir)
 	old.expect(1, "exists already, and was not changed", "restore", dir)
 
 	fresh := startNodes(t, "east", "")

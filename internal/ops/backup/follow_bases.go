@@ -76,6 +76,7 @@ func (t *baseTaker) tend(ctx context.Context) error {
 			t.pause = 0
 		} else if ctx.Err() == nil {
 			t.pause = min(max(2*t.pause, firstBasePause), longestBasePause)
+			t.pruned = 0 // The destination may be full.
 			t.notBefore = time.Now().Add(t.pause)
 			t.opts.Logger.Warn("a base failed", "error", err, "next_try_in", t.pause)
 		}

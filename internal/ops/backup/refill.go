@@ -33,6 +33,15 @@ func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, p
 	return total.Load(), err
 }
 
+// IsForeign reports whether the backup is surely of an unrelated cluster. One that was itself
+// restored does not know the IDs of those that it came from, so no backup is foreign to it.
+func (m *Manifest) IsForeign(ctx context.Context, opts Options) (bool, error) {
+	c := newCluster(opts)
+	defer c.conns.Close()
+	about, err := c.describe(ctx, anyDescription())
+	return err == nil && about.ClusterId != m.Cluster && about.RestoredFrom == "", err
+}
+
 // piecesWith returns the numbers of the share's pieces that have any of the keys.
 func (v *Verified) piecesWith(set *keys.Set) (numbers []int) {
 	for i, p := range v.share {

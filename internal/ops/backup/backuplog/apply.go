@@ -3,15 +3,12 @@ package backuplog
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
@@ -21,15 +18,19 @@ type Visitor = func(*api.KeyValue) error
 
 // Apply shows visit the numbered copy as its changes leave it. read gives the copy as it was taken.
 func (o *Overlay) Apply(number int, read func(Visitor) error, visit Visitor) (err error) {
-	it, err := o.db.NewIter(&pebble.IterOptions{
-		LowerBound: binary.BigEndian.AppendUint32(nil, uint32(number)), UpperBound: binary.BigEndian.AppendUint32(nil, uint32(number+1)),
-	})
-	if err != nil {
+	var its [Write + 1]*pebble.Iterator
+	for kind := Part; kind <= Write; kind++ {
+		if its[kind], err = o.db.NewIter(&pebble.IterOptions{LowerBound: appendPrefix(nil, number, kind), UpperBound: appendPrefix(nil, number, kind+1)}); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(err, its[kind].Close()) }()
+		its[kind].First()
+	}
+	it := its[Write]
+	m := merge{changes: it, visit: visit, parts: map[string][]byte{}, deleted: deletedSpans{ahead: its[DeletedSpan]}, partChanges: its[Part], partPrefix: appendPrefix(nil, number, Part)}
+	if err := m.readParts(); err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(err, it.Close()) }()
-	m := merge{changes: it, visit: visit, parts: map[string][]byte{}}
-	m.readPartsAndSpans()
 	if err := read(m.takeCopied); err != nil {
 		return err
 	}
@@ -42,9 +43,6 @@ func (o *Overlay) Apply(number int, read func(Visitor) error, visit Visitor) (er
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(m.parts)) {
-		if len(m.parts[name]) == 0 {
-			continue
-		}
 		if err := visit(&api.KeyValue{Value: m.parts[name]}); err != nil {
 			return err
 		}
@@ -57,30 +55,22 @@ type merge struct {
 	// changes is at the next Write.
 	changes *pebble.Iterator
 	visit   Visitor
-	// parts has the record of each part that changed, by its group and ID. It is empty for one that was deleted.
+	deleted deletedSpans
+	// partChanges has every part that changed, under partPrefix. Nearly all of them have been deleted.
+	partChanges *pebble.Iterator
+	partPrefix  []byte
+	// parts has the record of each part that is left, by its group and ID.
 	parts map[string][]byte
-	// ahead has the deleted spans that start after the last key, in order. covering has those that hold that key.
-	ahead, covering []deletedSpan
-	kv              api.KeyValue
+	kv    api.KeyValue
 }
 
-type deletedSpan struct {
-	keys.Span
-	at clock.Timestamp
-}
-
-func (m *merge) readPartsAndSpans() {
-	it := m.changes
-	for it.First(); it.Valid() && Kind(it.Key()[keyPrefixBytes-1]) != Write; it.Next() {
-		key := slices.Clone(it.Key()[keyPrefixBytes:])
-		at, data := splitValue(slices.Clone(it.Value()))
-		if Kind(it.Key()[keyPrefixBytes-1]) == Part {
-			m.parts[string(key)] = data[idBytes:]
-		} else {
-			m.ahead = append(m.ahead, deletedSpan{keys.Span{Start: key[:len(key)-timeBytes], End: data}, at})
+func (m *merge) readParts() error {
+	for it := m.partChanges; it.Valid(); it.Next() {
+		if _, data := splitValue(it.Value()); len(data) > idBytes {
+			m.parts[string(it.Key()[keyPrefixBytes:])] = slices.Clone(data[idBytes:])
 		}
 	}
-	slices.SortFunc(m.ahead, func(a, b deletedSpan) int { return bytes.Compare(a.Start, b.Start) })
+	return m.partChanges.Error()
 }
 
 // takeCopied passes on the writes up to a key of the copy, and then that key unless it has changed.
@@ -98,7 +88,8 @@ func (m *merge) takeCopied(kv *api.KeyValue) error {
 		}
 	}
 	// A change that could not be read must not let the old value through, since a repeated restore would keep that.
-	if err := m.changes.Error(); err != nil || m.deletedAfter(kv.Key, 0) {
+	deleted, err := m.deleted.after(kv.Key, 0)
+	if err = cmp.Or(err, m.changes.Error()); err != nil || deleted {
 		return err
 	}
 	return m.visit(kv)
@@ -110,30 +101,21 @@ func (m *merge) takeCopiedPart(encoded []byte) error {
 		return err
 	}
 	name := string(record.Group) + string(record.ID[:])
-	if _, changed := m.parts[name]; !changed {
+	if key := append(slices.Clip(m.partPrefix), name...); !m.partChanges.SeekGE(key) || !bytes.Equal(m.partChanges.Key(), key) {
 		m.parts[name] = slices.Clone(encoded)
 	}
-	return nil
+	return m.partChanges.Error()
 }
 
 func (m *merge) takeWrite() error {
 	defer m.changes.Next()
 	key := m.changes.Key()[keyPrefixBytes:]
 	at, data := splitValue(m.changes.Value())
-	if len(data) == 0 || m.deletedAfter(key, at) {
-		return nil
+	if deleted, err := m.deleted.after(key, at); err != nil || deleted || len(data) == 0 {
+		return err
 	}
 	if err := decodePut(&m.kv, key, data); err != nil {
 		return err
 	}
 	return m.visit(&m.kv)
-}
-
-// deletedAfter reports whether a span that has key was deleted after the given time. Keys must come in order.
-func (m *merge) deletedAfter(key []byte, at clock.Timestamp) bool {
-	for len(m.ahead) > 0 && bytes.Compare(m.ahead[0].Start, key) <= 0 {
-		m.covering, m.ahead = append(m.covering, m.ahead[0]), m.ahead[1:]
-	}
-	m.covering = slices.DeleteFunc(m.covering, func(s deletedSpan) bool { return !s.Contains(key) })
-	return slices.ContainsFunc(m.covering, func(s deletedSpan) bool { return s.at > at })
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"pgregory.net/rapid"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
@@ -219,4 +221,32 @@ func FuzzDecoders(f *testing.F) {
 			_ = readBlocks(bytes.NewReader(data[h.blocksAt:]), h.Blocks, again)
 		}
 	})
+}
+
+func TestFinishedChangesTakeNoMemory(t *testing.T) {
+	const changes = 50_000
+	o, err := openOverlay(vfs.NewMem(), t.TempDir(), 1, 64<<20)
+	check(t, err)
+	defer o.Close()
+	adder := o.NewAdder()
+	for i := range changes {
+		name, at := fmt.Appendf(nil, "a{1}/%019d", i), clock.Timestamp(i+1)
+		check(t, adder.Add(0, Record{Part, []byte("a{1}"), at, name}))
+		check(t, adder.Add(0, Record{DeletedSpan, []byte("a{1}/"), at, name}))
+	}
+	check(t, adder.Flush())
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapObjects)
+	}
+	before := live()
+	check(t, o.Apply(0, func(visit Visitor) error {
+		err := visit(&api.KeyValue{Key: []byte("a{1}/"), Version: 1})
+		if grown := live() - before; grown > changes/10 {
+			t.Errorf("it keeps %d objects", grown)
+		}
+		return err
+	}, func(kv *api.KeyValue) error { return fmt.Errorf("it restores %v", kv) }))
 }

@@ -93,13 +93,15 @@ func (o *Overlay) NewAdder() *Adder { return &Adder{overlay: o, batch: o.db.NewB
 
 // Add takes a record that is later than the numbered copy, and whose key is in that copy's range.
 func (a *Adder) Add(number int, r Record) error {
-	a.key = append(append(binary.BigEndian.AppendUint32(a.key[:0], uint32(number)), byte(r.Kind)), r.Key...)
+	a.key = appendPrefix(a.key[:0], number, r.Kind)
 	a.value = append(binary.BigEndian.AppendUint64(a.value[:0], uint64(r.Time)), r.Data...)
 	switch r.Kind {
 	case Part:
-		a.key = append(a.key, r.Data[:idBytes]...)
+		a.key = append(append(a.key, r.Key...), r.Data[:idBytes]...)
 	case DeletedSpan:
-		a.key = append(a.key, a.value[:timeBytes]...)
+		a.key = appendSpan(a.key, r.Key, r.Data)
+	case Write:
+		a.key = append(a.key, r.Key...)
 	}
 	a.overlay.sizes[number].Add(int64(len(a.key) + len(a.value)))
 	if err := a.batch.Merge(a.key, a.value, nil); err != nil || a.batch.Len() < batchBytes {
@@ -120,6 +122,10 @@ func (a *Adder) Flush() error {
 	case <-a.overlay.working.Done():
 		return context.Cause(a.overlay.working)
 	}
+}
+
+func appendPrefix(key []byte, number int, kind Kind) []byte {
+	return append(binary.BigEndian.AppendUint32(key, uint32(number)), byte(kind))
 }
 
 func splitValue(value []byte) (clock.Timestamp, []byte) {

@@ -1,0 +1,18 @@
+# A backup lacked revocations from before it began
+
+**Found by** independent tests of backups and of upgrades, by models.
+
+**How it showed.** A restored cluster served a certificate that was revoked before the backup. Either the first node in `--addr` had been cut off, or the job still ran 0.2's program.
+That program also never ended while transfers ran, since it cannot read their records and tried again for ever.
+
+**Cause.** The command took the first description that it got, even from a cache. A restarted follower could likewise save a shorter list after a longer one. And 0.2 drops the list unread.
+
+**Fix.** A node reads the list from the placement range for each description. After a cached answer the command asks every node, and joins their lists. With TLS it fails unless some answer is fresh, or `--partial` is given.
+A restore joins all of a continuous backup's lists, and a follower saves the list once more as it stops. A cluster at version 4 refuses a command that names no version.
+
+The plan was to refuse only 0.2. But its requests are the same as 0.3's, down to the version of gRPC. So both are refused, and only once the upgrade is final, which lets 0.3's follower run through the rolling restart.
+Until then 0.2's command is still served.
+
+**Test.** `TestABackupLooksBeyondANodeThatIsCutOff`, `TestOnlyAPartialBackupMayLackRevocations`, `TestAShorterListOfRevocationsDoesNotReplaceALongerOne`, and the old request in `TestARestoreThatIsInterruptedAndRepeated`.
+
+**Cost.** With TLS, a continuous backup takes no base while the placement range is down. Its log goes on.
