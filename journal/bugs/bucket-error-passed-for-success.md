@@ -2,7 +2,7 @@
 
 **Found by** an independent test of buckets, by a model.
 
-**How it showed.** One answer had status 200 and an `<Error>` body, as S3 documents that it may. On a page of the log, `restore` took an early time
+**How it showed.** One answer had status 200 and an `<Error>` body. On a page of the log, `restore` took an early time
 for the last moment. At a follower's start, the log was numbered from 1 again, below the base's anchor, and the stop said "saved through" the present.
 On an upload, `backup` said "made backup" without the object. All exited with 0.
 

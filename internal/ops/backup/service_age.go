@@ -21,7 +21,8 @@ func (s *Service) NoteBackup(ctx context.Context, req *api.NoteBackupRequest) (*
 		return nil, err
 	}
 	reach, err := ReadReach(ctx, s.node.Do)
-	next := req.UnixMilli
+	// A follower's clock that is ahead must not put the alert off after that follower has died.
+	next := min(req.UnixMilli, time.Now().UnixMilli())
 	if next <= 0 && reach.IsZero() {
 		next = time.Now().UnixMilli()
 	}

@@ -1,0 +1,22 @@
+package backup
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+func TestABackupNeverReachesIntoTheFuture(t *testing.T) {
+	var stored []byte
+	s := NewService(Node{Do: func(_ context.Context, req *api.Request) (*api.Response, error) {
+		stored = req.Batch.ThenOps[0].GetPut().GetValue()
+		return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}}, nil
+	}})
+	_, err := s.NoteBackup(t.Context(), &api.NoteBackupRequest{UnixMilli: time.Now().Add(time.Hour).UnixMilli()})
+	if reach, _ := strconv.ParseInt(string(stored), 10, 64); err != nil || reach == 0 || reach > time.Now().UnixMilli() {
+		t.Errorf("it reaches %v: %v", time.UnixMilli(reach), err)
+	}
+}
