@@ -2533,7 +2533,11 @@ type RemainingResponse struct {
 	Successor uint32 `protobuf:"varint,8,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The copies that may have writes which the cluster lacks, and whose files the node or its leaving
 	// successor keeps. It is unset if that did not answer.
-	Conflicts     *uint64 `protobuf:"varint,9,opt,name=conflicts,proto3,oneof" json:"conflicts,omitempty"`
+	Conflicts *uint64 `protobuf:"varint,9,opt,name=conflicts,proto3,oneof" json:"conflicts,omitempty"`
+	// The directory may have such copies that are not in files yet, or the successor that has it did not answer.
+	Unsaved bool `protobuf:"varint,10,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// The files in the untraced/ of the node or its leaving successor.
+	Untraced      uint64 `protobuf:"varint,11,opt,name=untraced,proto3" json:"untraced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2627,6 +2631,20 @@ func (x *RemainingResponse) GetSuccessor() uint32 {
 func (x *RemainingResponse) GetConflicts() uint64 {
 	if x != nil && x.Conflicts != nil {
 		return *x.Conflicts
+	}
+	return 0
+}
+
+func (x *RemainingResponse) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
+func (x *RemainingResponse) GetUntraced() uint64 {
+	if x != nil {
+		return x.Untraced
 	}
 	return 0
 }
@@ -3225,6 +3243,10 @@ type SurveyResponse struct {
 	Unable bool `protobuf:"varint,8,opt,name=unable,proto3" json:"unable,omitempty"`
 	// The copies that may have writes which the cluster lacks, and whose files the node keeps.
 	Conflicts uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
+	// The node may have such copies that are not in files yet.
+	Unsaved bool `protobuf:"varint,10,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
+	// The files in its untraced/.
+	Untraced uint64 `protobuf:"varint,11,opt,name=untraced,proto3" json:"untraced,omitempty"`
 	// With SURVEY_QUESTION_STATUS, one for each range that waits as this node sees it.
 	Waiting []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// With SURVEY_QUESTION_STATUS, the keys that the ranges it serves have lost.
@@ -3322,6 +3344,20 @@ func (x *SurveyResponse) GetUnable() bool {
 func (x *SurveyResponse) GetConflicts() uint64 {
 	if x != nil {
 		return x.Conflicts
+	}
+	return 0
+}
+
+func (x *SurveyResponse) GetUnsaved() bool {
+	if x != nil {
+		return x.Unsaved
+	}
+	return false
+}
+
+func (x *SurveyResponse) GetUntraced() uint64 {
+	if x != nil {
+		return x.Untraced
 	}
 	return 0
 }
@@ -3830,7 +3866,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"RangeGroup\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\x80\x03\n" +
+	"\bexamples\x18\x03 \x03(\x04R\bexamples\"\xb6\x03\n" +
 	"\x11RemainingResponse\x12,\n" +
 	"\x04mark\x18\x01 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x12\x1a\n" +
 	"\banswered\x18\x02 \x01(\bR\banswered\x12\x16\n" +
@@ -3840,7 +3876,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x0freplica_reasons\x18\x06 \x03(\v2\x1a.leasekeeper.v1.RangeGroupR\x0ereplicaReasons\x12\x18\n" +
 	"\aunknown\x18\a \x01(\bR\aunknown\x12\x1c\n" +
 	"\tsuccessor\x18\b \x01(\rR\tsuccessor\x12!\n" +
-	"\tconflicts\x18\t \x01(\x04H\x00R\tconflicts\x88\x01\x01B\f\n" +
+	"\tconflicts\x18\t \x01(\x04H\x00R\tconflicts\x88\x01\x01\x12\x18\n" +
+	"\aunsaved\x18\n" +
+	" \x01(\bR\aunsaved\x12\x1a\n" +
+	"\buntraced\x18\v \x01(\x04R\buntracedB\f\n" +
 	"\n" +
 	"_conflicts\"z\n" +
 	"\x12SafeToStopResponse\x12\x12\n" +
@@ -3875,7 +3914,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xf4\x03\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xaa\x04\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
@@ -3885,7 +3924,10 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\amembers\x18\x06 \x03(\rR\amembers\x12\x18\n" +
 	"\aunheard\x18\a \x03(\rR\aunheard\x12\x16\n" +
 	"\x06unable\x18\b \x01(\bR\x06unable\x12\x1c\n" +
-	"\tconflicts\x18\t \x01(\x04R\tconflicts\x127\n" +
+	"\tconflicts\x18\t \x01(\x04R\tconflicts\x12\x18\n" +
+	"\aunsaved\x18\n" +
+	" \x01(\bR\aunsaved\x12\x1a\n" +
+	"\buntraced\x18\v \x01(\x04R\buntraced\x127\n" +
 	"\awaiting\x18- \x03(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\x12,\n" +
 	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +

@@ -187,6 +187,9 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 			outcome = fmt.Sprintf("is decommissioned: no range needs its old files. It came back as node %d, which keeps replicas and must stay", successor)
 		} else if *wait && mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.Conflicts == nil {
 			outcome = "is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory"
+		} else if mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.GetUntraced() > 0 {
+			outcome = "is decommissioned: no range needs it, so it can be stopped. If any disk was restored while it was trusted, keep the " +
+				count(left.GetUntraced(), "file") + " in its untraced/ when you delete its directory"
 		}
 		if mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.GetAnswered() && left.GetSuccessor() == 0 {
 			cmd.PrintErrln("If other nodes have left in the last hour too, keep this one running until every feed and continuous backup has caught up: it may have the only history of some changes.")
@@ -238,6 +241,9 @@ func remainingReplicas(left *api.RemainingResponse) string {
 	switch {
 	case left.GetReplicas() > 0:
 		return count(left.GetReplicas(), "replica") + " still to move" + describeGroups(left.GetReplicaReasons())
+	case left.GetUnsaved():
+		return "its directory may have writes that are nowhere else, and the node that runs there has not said that they are saved: " +
+			"see 'leasekeeper status'" + describeGroups(left.GetReplicaReasons())
 	case left.GetUnknown():
 		return "some ranges have no holder that answers, and may still need the node or its old files" + describeGroups(left.GetReplicaReasons())
 	case left.GetConflicts() > 0:

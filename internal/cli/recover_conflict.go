@@ -4,11 +4,13 @@ import (
 	"bufio"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 )
 
 // keptKey is one key of a copy that a node has kept.
@@ -26,7 +28,8 @@ func newConflictCommand() *cobra.Command {
 		Short: "Print the keys of a copy that a node keeps in conflicts/",
 		Long: `Print every key and value of a file in a node's conflicts directory. A node writes
 one when its copy of a range may have writes that the range has gone on without.
-Compare it with 'leasekeeper scan', put right what matters, and delete the file.`,
+Compare it with 'leasekeeper scan', put right what matters, and delete the file.
+A file of writes has one in JSON on each line, and is printed as it is.`,
 		Example: `  leasekeeper recover show /var/lib/leasekeeper/conflicts/range-17-term-4-entry-92.history`,
 		Args:    arguments(1, 1),
 	}
@@ -37,6 +40,10 @@ Compare it with 'leasekeeper scan', put right what matters, and delete the file.
 			return err
 		}
 		defer file.Close()
+		if filepath.Ext(args[0]) == lifecycle.TailsSuffix {
+			_, err := file.WriteTo(cmd.OutOrStdout())
+			return err
+		}
 		w := bufio.NewWriter(cmd.OutOrStdout())
 		kept := newList[keptKey](cmd, w, "keys")
 		_, err = state.ReadSnapshot(bufio.NewReader(file), func(kv *api.KeyValue) error {

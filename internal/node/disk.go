@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -15,9 +16,6 @@ import (
 )
 
 const (
-	// The reserve is the free space that deletes, compactions and the log need. Less
-	// than minReserve may not hold a flush and the compaction that follows it.
-	minReserve, maxReserve = 512 << 20, 2 << 30
 	// reclaimEvery spaces a full node's attempts to free space.
 	reclaimEvery = 5 * time.Second
 	// roundsToTidy is how many of those periods a node that has room lets pass.
@@ -139,11 +137,8 @@ func (w *diskWatch) sweep(ctx context.Context) {
 	}
 }
 
-// diskReserve is a twentieth of the disk, within the bounds, and a quarter at most.
-func diskReserve(total uint64) uint64 { return min(max(total/20, minReserve), maxReserve, total/4) }
-
 // logReserve is the part of the reserve that compactions must leave.
-func logReserve(total uint64) uint64 { return diskReserve(total) / 3 }
+func logReserve(total uint64) uint64 { return disk.Reserve(total) / 3 }
 
 // fullness follows whether a disk counts as nearly full, from one look each tendEvery.
 type fullness struct {
@@ -169,7 +164,7 @@ func (f *fullness) judge(usage vfs.DiskUsage, backfillSteps uint64) (full bool) 
 // nearlyFull has a disk that was full clear the reserve by a quarter, so that the
 // answer does not flap.
 func nearlyFull(free, total uint64, wasFull bool) bool {
-	reserve := diskReserve(total)
+	reserve := disk.Reserve(total)
 	if wasFull {
 		reserve += reserve / 4
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
 func TestNearlyFull(t *testing.T) {
@@ -28,7 +30,7 @@ func TestNearlyFull(t *testing.T) {
 }
 
 func TestADiskThatAnUpgradeFillsNeedsNoMarginAboveTheReserve(t *testing.T) {
-	const reserve, settled = maxReserve, int(backfillSettles / tendEvery)
+	const reserve, settled = disk.MaxReserve, int(backfillSettles / tendEvery)
 	var f fullness
 	for _, step := range []struct {
 		name                string

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/store"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
@@ -76,7 +77,7 @@ func (m *member) heartbeat(ctx context.Context) {
 		vitals := membership.Vitals{Replicas: status.Replicas, Leases: status.Leases, Load: float64(status.Load), Full: status.DiskFull}
 		// Without a margin above the reserve, a node that had shed replicas would be filled again.
 		if usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir); err == nil {
-			vitals.Tight = usage.AvailBytes < 2*diskReserve(usage.TotalBytes)
+			vitals.Tight = usage.AvailBytes < 2*disk.Reserve(usage.TotalBytes)
 		}
 		for _, peer := range status.Peers {
 			vitals.Peers = append(vitals.Peers, peer.Node)

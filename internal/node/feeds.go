@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/gateway/feedserver"
@@ -39,7 +40,7 @@ func (m *member) trimHistory(ctx context.Context) {
 	system.Repeat(ctx, m.log, "trimming the history of changes", tendEvery, func(context.Context) error {
 		usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir)
 		if err == nil {
-			m.store.Changes.Trim(m.cfg.History, int64(usage.TotalBytes), int64(usage.AvailBytes)-2*int64(diskReserve(usage.TotalBytes)))
+			m.store.Changes.Trim(m.cfg.History, int64(usage.TotalBytes), int64(usage.AvailBytes)-2*int64(disk.Reserve(usage.TotalBytes)))
 		}
 		return err
 	})

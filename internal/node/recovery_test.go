@@ -19,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -128,7 +129,7 @@ func (n *testNode) runUntilItTakesAnID() <-chan error {
 func TestSurvivorsBelowTheirReserveAreRecovered(t *testing.T) {
 	t.Parallel()
 	recoverOntoTwo(t, func(n *testNode) {
-		n.gaugeDisk(maxReserve / 2)
+		n.gaugeDisk(disk.MaxReserve / 2)
 		n.start()
 		n.awaitLog("has crossed the reserve")
 	})

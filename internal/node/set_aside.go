@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -30,104 +31,207 @@ const (
 	keptListName = "kept"
 )
 
-// examineSetAside compares the files of the nodes that the directory used to be with each
-// recovery epoch that the node learns of.
+// noteSetAside runs before the store does, so that no report calls files examined which are not.
+func (m *member) noteSetAside() {
+	stores, err := m.dir.SetAside()
+	m.store.Lifecycle.Unexamined.Store(len(stores) > 0 || err != nil)
+	m.store.Monitor.PublishStatus()
+}
+
+// examination is how far the comparison of one store's copies with their ranges has come.
+type examination struct {
+	// It begins again when the digest of the known epochs changes, or a recovery gives the store's node up.
+	epochs  []byte
+	givenUp bool
+
+	mayFork bool
+	// open has the copies that have not been saved, and whose ranges may yet be recovered without their writes.
+	open []*api.RangeCopy
+	// compared means that each has been compared once.
+	compared bool
+	// unreadable is why the files cannot be opened. Damage is a usual reason for setting them aside.
+	unreadable error
+}
+
+// examineSetAside saves the writes that only the files of the nodes that the directory used to be
+// may have. Until it has finished, those files must stay.
 func (m *member) examineSetAside(ctx context.Context) {
-	examined := digestOf(nil)
+	begun := map[datadir.Store]*examination{}
 	// An attempt has as long as it needs, since it may copy large ranges.
 	system.Repeat(ctx, m.log, "looking for writes that only data set aside has", examineEvery, func(context.Context) error {
-		known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
-		if err != nil || bytes.Equal(digestOf(known), examined) {
-			return err
-		}
 		stores, err := m.dir.SetAside()
+		open := 0
 		for _, s := range stores {
-			err = errors.Join(err, m.keepLaterWrites(ctx, s, lifecycle.Lacks))
+			if begun[s] == nil {
+				begun[s] = &examination{}
+			}
+			err = errors.Join(err, m.examine(ctx, s, begun[s]))
+			open += len(begun[s].open)
 		}
-		if err == nil {
-			examined = digestOf(known)
-		}
+		m.store.Lifecycle.Unexamined.Store(open > 0 || err != nil)
 		return err
 	})
 }
 
-// A lackTest reports whether a copy must be kept, given a range that now has some of its keys.
-type lackTest func(current *ranges.Descriptor, held *api.RangeCopy) bool
+// examine takes e as far as it can go now.
+func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) error {
+	spans, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
+	if err != nil {
+		return err
+	}
+	was, _ := m.tracker.View().Node(s.Node)
+	_, err = m.cfg.FS.Stat(m.cfg.FS.PathJoin(s.Log, lifecycle.TrustName))
+	if len(spans) == 0 && !was.Lost && errors.Is(err, fs.ErrNotExist) && !e.mayFork && !m.store.Lifecycle.MayFork() {
+		e.open = nil
+		return nil // With no override and no trusted disk, each range has every write that it acknowledged.
+	}
+	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp {
+		m.store.Lifecycle.Unexamined.Store(true)
+		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost}
+		if err := m.listCopies(ctx, s, &fresh); err != nil {
+			return err
+		}
+		*e = fresh
+	}
+	var known ranges.Epochs
+	for _, span := range spans {
+		known.Raise(span)
+	}
+	fates, err := m.fatesOf(ctx, s.Node, e, &known)
+	err = errors.Join(err, m.keepCopies(ctx, s, e.open, fates))
+	e.open, e.compared = slices.DeleteFunc(e.open, func(held *api.RangeCopy) bool { return fates[held] == unneeded }), err == nil
+	return err
+}
 
-// keepLaterWrites saves among the node's conflicts each copy in s that has writes which a recovery went on without.
-func (m *member) keepLaterWrites(ctx context.Context, s datadir.Store, lacks lackTest) error {
+// listCopies begins e.
+func (m *member) listCopies(ctx context.Context, s datadir.Store, e *examination) error {
+	err := m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) error {
+		found, err := old.Inventory(ctx)
+		e.mayFork = old.MayFork()
+		// The system's own records do not count, as in lifecycle.Lacks.
+		e.open = slices.DeleteFunc(found.Copies, func(held *api.RangeCopy) bool {
+			return held.GetRange().GetSpace() == api.Space_SPACE_SYSTEM || held.GetForked() || slices.Contains(kept, keptName(held))
+		})
+		return err
+	})
+	if e.givenUp || errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	e.unreadable = err
+	return nil
+}
+
+// fatesOf returns those that it has found, even with an error.
+func (m *member) fatesOf(ctx context.Context, node ranges.NodeID, e *examination, known *ranges.Epochs) (map[*api.RangeCopy]fate, error) {
+	fates := map[*api.RangeCopy]fate{}
+	for _, held := range e.open {
+		current, err := m.rangesOf(ctx, held, known)
+		if err != nil {
+			return fates, err
+		}
+		// Only a recovery makes it worth looking up every range again while one still names the node.
+		if fates[held] = e.fateOf(held, current, node); fates[held] == undecided && e.compared {
+			break
+		}
+	}
+	return fates, nil
+}
+
+// fate is what becomes of a copy that was set aside. If its keys are now in several ranges, the highest holds.
+type fate int
+
+const (
+	unneeded fate = iota + 1
+	// untraced is saved with no alarm. The other voters that have its acknowledged writes raise that, if it is due.
+	untraced
+	undecided
+	suspect
+	lacking
+)
+
+// fateOf takes the ranges that now have the keys of a copy in the files of node. Nothing
+// can prove that those descend from it, so it is saved whenever a second history is possible.
+func (e *examination) fateOf(held *api.RangeCopy, current []*ranges.Descriptor, node ranges.NodeID) (worst fate) {
+	mayFork := e.mayFork && (held.GetHead().GetIndex() != 0 || held.GetRevision() > 1)
+	for _, desc := range current {
+		f := unneeded
+		switch _, named := desc.On(node); {
+		case lifecycle.MayLack(desc, held):
+			f = lacking
+		case mayFork && (e.givenUp || desc.Overrides(ranges.FromProto(held.GetRange()))):
+			f = suspect
+		case named:
+			f = undecided
+		case mayFork:
+			f = untraced
+		}
+		worst = max(worst, f)
+	}
+	return worst
+}
+
+// keepCopies saves the copies whose fates call for that, and makes each unneeded once it has.
+func (m *member) keepCopies(ctx context.Context, s datadir.Store, copies []*api.RangeCopy, fates map[*api.RangeCopy]fate) error {
+	reasons := map[fate]lifecycle.Reason{untraced: lifecycle.OfAnUntracedHistory, suspect: lifecycle.OfAnUntracedHistory, lacking: lifecycle.OfAnOlderEpoch}
+	copies = slices.DeleteFunc(slices.Clone(copies), func(held *api.RangeCopy) bool { return reasons[fates[held]] == "" })
+	if len(copies) == 0 {
+		return nil
+	}
+	return m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) error {
+		for _, held := range copies {
+			if err := m.store.Rebuilder.KeepCopy(ctx, old, held, reasons[fates[held]], lifecycle.Shelf{Quiet: fates[held] == untraced}); err != nil {
+				return err
+			}
+			fates[held], kept = unneeded, append(kept, keptName(held))
+			list := []byte(strings.Join(kept, "\n"))
+			if err := errors.Join(disk.MakeDir(m.cfg.FS, s.Log), disk.WriteFile(m.cfg.FS, m.cfg.FS.PathJoin(s.Log, keptListName), list)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func keptName(held *api.RangeCopy) string {
+	return fmt.Sprintf("%d/%x", held.GetRange().GetId(), held.GetSpan().GetStart())
+}
+
+// useSetAside gives use a store of the files, and the names of the copies that have been saved from them. It does nothing if they are gone.
+func (m *member) useSetAside(ctx context.Context, s datadir.Store, use func(old *rebuild.Service, kept []string) error) error {
 	m.files.Lock()
 	defer m.files.Unlock()
 	if _, err := m.cfg.FS.Stat(s.State); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	path := m.cfg.FS.PathJoin(s.Log, keptListName)
-	list, err := disk.ReadFile(m.cfg.FS, path)
+	list, err := disk.ReadFile(m.cfg.FS, m.cfg.FS.PathJoin(s.Log, keptListName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	kept := strings.Fields(string(list))
 	return store.OldFiles{Node: s.Node, FS: m.cfg.FS, LogDir: s.Log, StateDir: s.State}.Use(ctx, m.cfg.Clock, func(old *rebuild.Service) error {
-		found, err := old.Inventory(ctx)
-		if err != nil {
-			return err
-		}
-		for _, held := range found.Copies {
-			name := fmt.Sprintf("%d/%x", held.GetRange().GetId(), held.GetSpan().GetStart())
-			if held.GetForked() || slices.Contains(kept, name) {
-				continue
-			}
-			if lacking, err := m.clusterLacks(ctx, held, lacks); err != nil {
-				return err
-			} else if !lacking {
-				continue
-			}
-			if err := m.store.Rebuilder.KeepCopy(ctx, old, held); err != nil {
-				return err
-			}
-			kept = append(kept, name)
-			if err := errors.Join(disk.MakeDir(m.cfg.FS, s.Log), disk.WriteFile(m.cfg.FS, path, []byte(strings.Join(kept, "\n")))); err != nil {
-				return err
-			}
-		}
-		return nil
+		return use(old, strings.Fields(string(list)))
 	})
 }
 
-// clusterLacks asks the directory whether any range that now has the copy's keys may lack its writes.
-func (m *member) clusterLacks(ctx context.Context, held *api.RangeCopy, lacks lackTest) (bool, error) {
-	if held.GetRange().GetSpace() == api.Space_SPACE_SYSTEM {
-		return false, nil
-	}
-	spans, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
-	if err != nil {
-		return false, err
-	}
-	var known ranges.Epochs
-	for _, e := range spans {
-		known.Raise(e)
-	}
+// rangesOf asks the directory which ranges now have the copy's keys.
+func (m *member) rangesOf(ctx context.Context, held *api.RangeCopy, known *ranges.Epochs) (all []*ranges.Descriptor, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
 	span := recovery.SpanOf(held.GetSpan())
 	for from := span.Start; ; {
 		resp, err := m.directory.Locate(ctx, &api.LocateRequest{Key: from, Limit: 1})
 		if err != nil {
-			return false, err
+			return nil, err
 		}
 		if len(resp.GetRanges()) == 0 {
-			return false, fmt.Errorf("the directory has no range for key %q", from)
+			return nil, fmt.Errorf("the directory has no range for key %q", from)
 		}
 		current := ranges.FromProto(resp.GetRanges()[0].GetRange())
-		switch {
-		case known.Supersedes(current) || !current.Span.Contains(from):
-			return false, fmt.Errorf("the directory has yet to learn of the recovery of key %q", from)
-		case lacks(current, held):
-			return true, nil
-		case len(current.Span.End) == 0 || !span.Contains(current.Span.End):
-			return false, nil
+		if known.Supersedes(current) || !current.Span.Contains(from) {
+			return nil, fmt.Errorf("the directory has yet to learn of the recovery of key %q", from)
 		}
-		from = current.Span.End
+		if all, from = append(all, current), current.Span.End; len(from) == 0 || !span.Contains(from) {
+			return all, nil
+		}
 	}
 }
 
@@ -143,19 +247,13 @@ func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 	})
 }
 
-// preserve returns nil once deleting s would lose no write that a recovery went on without.
+// preserve returns nil once deleting s would lose no write.
 func (m *member) preserve(ctx context.Context, s datadir.Store) error {
-	known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
-	was, _ := m.tracker.View().Node(s.Node)
-	switch {
-	case err != nil:
-		return err
-	case len(known) > 0:
-		return m.keepLaterWrites(ctx, s, lifecycle.MayLack)
-	case was.Lost:
-		return fmt.Errorf("a recovery with no epoch gave node %d up, so %s may have the only copy of some writes: move or delete it yourself", s.Node, s.State)
+	var e examination
+	if err := m.examine(ctx, s, &e); err != nil || len(e.open) == 0 {
+		return errors.Join(err, e.unreadable)
 	}
-	return nil
+	return fmt.Errorf("the directory still names node %d in some ranges", s.Node)
 }
 
 func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error),

@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 )
 
@@ -40,5 +41,30 @@ func TestSetAsideDataIsDeletedOnlyWhenNoRangeCanNeedIt(t *testing.T) {
 			t.Errorf("%s: got %v, and %v is left", c.name, err, stores)
 		}
 		must(t, dir.Close())
+	}
+}
+
+func TestACopyThatWasSetAsideIsSavedUnlessItsRangeMustHaveItsWrites(t *testing.T) {
+	moved, naming := ranges.Descriptor{Generation: 5}, ranges.Descriptor{Replicas: []ranges.Replica{{ID: 1, Node: 7}}}
+	var continued ranges.Descriptor
+	continued.StartEpoch(1e15, &moved, 3, 20)
+	at := &api.LogPosition{Term: 2, Index: 8}
+	held := &api.RangeCopy{Range: naming.Proto(), Head: at, Last: at}
+	for name, c := range map[string]struct {
+		files   examination
+		current ranges.Descriptor
+		want    fate
+	}{
+		"its range has moved on":                  {examination{}, moved, unneeded},
+		"its range may yet be recovered":          {examination{}, naming, undecided},
+		"a recovery went on from a later entry":   {examination{givenUp: true}, continued, unneeded},
+		"that entry may be another history's":     {examination{givenUp: true, mayFork: true}, continued, suspect},
+		"another history may have moved on":       {examination{mayFork: true}, moved, untraced},
+		"and its fellows may be given up with it": {examination{givenUp: true, mayFork: true}, moved, suspect},
+		"a recovery started no epoch":             {examination{givenUp: true}, ranges.Descriptor{Generation: ranges.GenerationLeap}, lacking},
+	} {
+		if got := c.files.fateOf(held, []*ranges.Descriptor{&c.current}, 7); got != c.want {
+			t.Errorf("%s: the fate is %d, not %d", name, got, c.want)
+		}
 	}
 }

@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"fmt"
+
+	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
 const (
@@ -43,6 +45,6 @@ func (c *Config) usualMemTable() int64 {
 
 // memTableBytes returns the size of a write buffer for a disk of the given size. By default
 // the disk's reserve has room for the flushes of several, and for the log that they cover.
-func (c *Config) memTableBytes(disk uint64) int64 {
-	return cmp.Or(c.MemTableBytes, min(c.usualMemTable(), max(int64(diskReserve(disk)/8), smallMemTable)))
+func (c *Config) memTableBytes(total uint64) int64 {
+	return cmp.Or(c.MemTableBytes, min(c.usualMemTable(), max(int64(disk.Reserve(total)/8), smallMemTable)))
 }

@@ -31,6 +31,7 @@ func (m *member) stand() error {
 	for _, peer := range m.id.MisledBy {
 		m.store.Lifecycle.Doubt(peer)
 	}
+	m.noteSetAside()
 	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
 		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
 	}})
@@ -61,7 +62,7 @@ func (m *member) party(peer ranges.NodeID) health.Party {
 func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", loop.ErrOldDisk, proof)) }
 
 func (m *member) misledBy(peer ranges.NodeID) {
-	if !m.countsUnproved() {
+	if !m.store.Lifecycle.MayFork() {
 		return // The old disk did not count, or else its ranges began a new recovery epoch.
 	}
 	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)

@@ -25,7 +25,7 @@ func newSiteIn(t *testing.T, space api.Space, v version.Cluster, trustDisk bool)
 		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Role: role})
 	}
 	for _, member := range desc.Replicas {
-		c.addNode(member.Node, v, replica.State{Applied: replica.Origin}, func(*node) {}, desc)
+		c.addNode(member.Node, v, replica.State{Applied: replica.Origin, Roll: proof.Roll{Strict: v >= version.IncarnationProofs.Least()}}, func(*node) {}, desc)
 	}
 	for _, n := range c.nodes {
 		n.loop.Network, n.loop.TrustDisk = courier{n}, trustDisk

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/peer"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func (n *node) untracedPath(name string) string {
@@ -39,15 +37,8 @@ func (n *node) untracedFiles() (paths []string) {
 	return paths
 }
 
-// untracedValues returns the key's value in each untraced copy.
-func (n *node) untracedValues(key string) []string {
-	return n.valuesIn(slices.DeleteFunc(n.untracedFiles(), func(path string) bool { return !strings.HasSuffix(path, ".history") }), key)
-}
-
-// tailValues returns what the writes that were cut off the node's logs have put at the key.
-func (n *node) tailValues(key string) (values []string) {
-	data, err := disk.ReadFile(n.loop.FS, n.untracedPath(lifecycle.TailsName))
-	n.cluster.must(err)
+// tailValues returns what the writes in a file of tails have put at the key.
+func (n *node) tailValues(data []byte, key string) (values []string) {
 	for lines := json.NewDecoder(bytes.NewReader(data)); lines.More(); {
 		var line struct{ Change json.RawMessage }
 		var change api.Change
@@ -70,10 +61,10 @@ func (n *node) lacksAlarm() error {
 	return nil
 }
 
-// fillUntraced gives the node as many untraced copies as it takes, less spare.
-func (n *node) fillUntraced(spare int) {
+// fillUntraced gives the node as many untraced copies as release 0.3 would take.
+func (n *node) fillUntraced() {
 	n.cluster.must(disk.MakeDir(n.loop.FS, n.untracedPath("")))
-	for i := range lifecycle.MaxUntracedCopies - spare {
+	for i := range 1024 {
 		n.cluster.must(disk.WriteFile(n.loop.FS, n.untracedPath(fmt.Sprint(i, ".history")), nil))
 	}
 }
@@ -136,10 +127,10 @@ func TestWhatHasNoLineageDestroysNothingOfAnotherHistory(t *testing.T) {
 			eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
 				second := c.forkUnnoticed(first)
 				meet(c, first, second)
-				if got := slices.Concat(second.untracedValues("z"), second.tailValues("z")); !slices.Equal(got, []string{"second", "last"}) {
+				if got := second.keptValues("z"); !slices.Equal(got, []string{"second", "last"}) {
 					t.Errorf("the saved values are %v", got)
 				}
-				known.Failure(t, "fork-without-an-alarm", second.lacksAlarm())
+				c.must(second.lacksAlarm())
 			})
 		})
 	}
@@ -155,10 +146,10 @@ func TestASnapshotOfAHalfWithNoLineageDestroysNothingOfAnotherHistory(t *testing
 			first.Replicas.Get(id).Lineage = replica.Lineage{}
 			c.must(c.offerRange(id, first, second))
 			c.advance(time.Second)
-			if a, z := second.untracedValues("a"), second.untracedValues("z"); len(a) != 1 || !slices.Equal(z, []string{"second"}) {
-				t.Errorf("the untraced values are %v and %v", a, z)
+			if a, z := second.keptValues("a"), second.keptValues("z"); len(a) != 1 || !slices.Equal(z, []string{"second"}) {
+				t.Errorf("the kept values are %v and %v", a, z)
 			}
-			known.Failure(t, "fork-without-an-alarm", second.lacksAlarm())
+			c.must(second.lacksAlarm())
 		})
 	}
 }
@@ -168,8 +159,8 @@ func TestWordOfARemovalFromThePreviousReleaseDestroysNothingOfAnotherHistory(t *
 	second := c.removeThenRestore(first)
 	first.Replicas.Get(theRange).Lineage = replica.Lineage{}
 	c.advance(20 * time.Second)
-	if got := second.untracedValues("z"); !slices.Equal(got, []string{"second"}) || second.Replicas.Count() > 0 {
-		t.Errorf("the untraced values are %v, and the node has %d replicas", got, second.Replicas.Count())
+	if got := second.keptValues("z"); !slices.Equal(got, []string{"second"}) || second.Replicas.Count() > 0 {
+		t.Errorf("the kept values are %v, and the node has %d replicas", got, second.Replicas.Count())
 	}
 }
 
@@ -189,37 +180,25 @@ func TestARecoveryOfAnUnnoticedForkDestroysNothingOfTheOtherHistory(t *testing.T
 				c.boot(second, c.image(second))
 			}
 			c.advance(20 * time.Second)
-			if live, saved := c.copiesOf("z", second), second.untracedValues("z"); !slices.Equal(live, []string{"first"}) || !slices.Equal(saved, []string{"last"}) {
-				t.Errorf("the key's untraced values are %v, and its other copies %v", saved, live)
+			if live, saved := c.copiesOf("z", second), second.keptValues("z"); !slices.Equal(live, []string{"first", "last"}) || !slices.Equal(saved, []string{"last"}) {
+				t.Errorf("the key's kept values are %v, and all its copies %v", saved, live)
 			}
 		})
 	}
 }
 
-func TestBeyondItsBoundAnUntracedCopyAsksForAnOperator(t *testing.T) {
+func TestAnyNumberOfUntracedCopiesIsSaved(t *testing.T) {
 	for name, meet := range lineagelessMeetings {
-		for spare := range 2 {
-			t.Run(fmt.Sprint(name, " with room for ", spare), func(t *testing.T) {
-				eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
-					second := c.forkUnnoticed(first)
-					second.fillUntraced(spare)
-					meet(c, first, second)
-					// The file of writes is there too.
-					if files := len(second.untracedFiles()); files != lifecycle.MaxUntracedCopies+1 {
-						t.Errorf("the directory has %d files", files)
-					}
-					var wrong error
-					if kept := second.keptValues("z"); !slices.Equal(kept, []string{"second"}[spare:]) {
-						wrong = fmt.Errorf("the kept values are %v", kept)
-					}
-					if spare == 0 && !second.loop.Version.Allows(version.IncarnationProofs) {
-						known.Failure(t, "large-fork-in-an-upgrade", wrong)
-					} else if wrong != nil {
-						t.Error(wrong)
-					}
-				})
+		t.Run(name, func(t *testing.T) {
+			eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+				second := c.forkUnnoticed(first)
+				second.fillUntraced()
+				meet(c, first, second)
+				if kept := second.keptValues("z"); !slices.Equal(kept, []string{"second", "last"}) {
+					t.Errorf("the kept values are %v", kept)
+				}
 			})
-		}
+		})
 	}
 }
 
@@ -237,7 +216,7 @@ func (c *site) forgetQuarters(holder *node) *node {
 	return gone
 }
 
-// Copies that were written together would each find room, however far they then went past the bound.
+// Copies that were written together would each find room, however far they then went into the reserve.
 func TestUntracedCopiesAreSavedOneAtATime(t *testing.T) {
 	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, holder *node) {
 		gone := c.forgetQuarters(holder)
@@ -250,17 +229,6 @@ func TestUntracedCopiesAreSavedOneAtATime(t *testing.T) {
 		}
 		c.await("the removals", func() bool { return gone.Replicas.Count()+gone.Lifecycle.Leftovers.Count() == 0 })
 	})
-}
-
-func TestAnUpgradeSavesNoMoreCopiesOnceTheyHaveFilledTheDisk(t *testing.T) {
-	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V2, false)
-	gone := c.forgetQuarters(holder)
-	c.await("a copy", func() bool { return len(gone.untracedFiles()) > 0 })
-	gone.Peers.SetDiskFull(true)
-	c.await("the removals", func() bool { return gone.Replicas.Count()+gone.Lifecycle.Leftovers.Count() == 0 })
-	if files := gone.untracedFiles(); len(files) != 1 {
-		t.Errorf("the node has saved %v", files)
-	}
 }
 
 func TestByDefaultNothingUntracedIsSaved(t *testing.T) {

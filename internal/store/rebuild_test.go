@@ -58,7 +58,7 @@ func newSite(t *testing.T, roles ...api.Role) (*site, *node) {
 func (c *site) image(n *node) vfs.FS {
 	c.must(n.loop.Engine.Flush())
 	image := vfs.NewMem()
-	for _, dir := range []string{"log", "state", lifecycle.ConflictsName} {
+	for _, dir := range []string{"log", "state", lifecycle.ConflictsName, lifecycle.UntracedName} {
 		_, err := vfs.Clone(n.loop.FS, image, dir, dir)
 		c.must(err)
 	}
@@ -128,10 +128,12 @@ func (n *node) valueOf(key string) string {
 }
 
 // keptValues returns the key's value in each history that the node has kept.
-func (n *node) keptValues(key string) []string {
+func (n *node) keptValues(key string) []string { return n.valuesIn(n.keptFiles(), key) }
+
+func (n *node) keptFiles() []string {
 	paths, err := n.Lifecycle.Conflicts()
 	n.cluster.must(err)
-	return n.valuesIn(paths, key)
+	return paths
 }
 
 // valuesIn returns the key's value in each of the saved copies that has one.
@@ -139,6 +141,10 @@ func (n *node) valuesIn(paths []string, key string) (values []string) {
 	for _, path := range paths {
 		data, err := disk.ReadFile(n.loop.FS, path)
 		n.cluster.must(err)
+		if strings.HasSuffix(path, lifecycle.TailsSuffix) {
+			values = append(values, n.tailValues(data, key)...)
+			continue
+		}
 		_, err = state.ReadSnapshot(bytes.NewReader(data), func(kv *api.KeyValue) error {
 			if string(kv.Key) == key {
 				values = append(values, string(kv.Value))

@@ -128,6 +128,7 @@ func (s *Store) tick() {
 	s.Replicas.StartTick()
 	s.Server.PollClockPeers()
 	s.Repairer.TendRepairs()
+	s.Lifecycle.Tick()
 	s.applier.DeferredQueues.Tick()
 	s.Changes.Tick()
 	s.checkpoints.StartIfDue()

@@ -175,11 +175,13 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 		Unknown: !current || c.unserved() > 0 || !c.whole(),
 	}
 	if own != nil {
-		resp.Conflicts = new(own.GetConflicts())
+		resp.Conflicts, resp.Untraced, resp.Unsaved = new(own.GetConflicts()), own.GetUntraced(), own.GetUnsaved()
 	}
 	if node.Gone() && !successor.Decommissioning {
-		resp.Successor = uint32(successor.ID)
+		heir := c.report(successor.ID)
+		resp.Successor, resp.Unsaved = uint32(successor.ID), heir == nil || heir.GetUnsaved()
 	}
+	resp.Unknown = resp.Unknown || resp.Unsaved // So that the commands of earlier releases wait too.
 	return resp, nil
 }
 

@@ -133,6 +133,11 @@ func TestADirectoryIsNeededForAllThatItKeeps(t *testing.T) {
 				c.stores[id].reports = c.stores[id].reports[:1]
 			}
 		}, 9, "0 replicas, unknown true, 0 conflicts, done false, safe false"},
+		"its old files are not examined": {func(c *cluster) { c.stores[9].ailing.Unexamined = true }, 9, "0 replicas, unknown true, 0 conflicts, done false, safe true"},
+		"nor are they, and it stays": {func(c *cluster) {
+			succeed(c, 7, 9)
+			c.view.Nodes[8].Decommissioning, c.stores[9].ailing.Unexamined = false, true
+		}, 7, "0 replicas, unknown true, 0 conflicts, done false, safe true"},
 		"it keeps conflicts": {func(c *cluster) { c.stores[9].ailing.Conflicts = 2 }, 9, "0 replicas, unknown false, 2 conflicts, done false, safe true"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -57,7 +57,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 // needed reports whether a node keeps conflicts, or some range names it or a predecessor.
 func (s *Service) needed(a answer[api.SurveyResponse], named map[uint32]bool) bool {
 	line := append(s.cfg.Members.View().Predecessors(a.node.ID), a.node.ID)
-	return a.report.GetConflicts() > 0 || slices.ContainsFunc(line, func(id ranges.NodeID) bool { return named[uint32(id)] })
+	return a.report.GetConflicts() > 0 || a.report.GetUnsaved() || slices.ContainsFunc(line, func(id ranges.NodeID) bool { return named[uint32(id)] })
 }
 
 func (t *tally) counts() *api.RangeCounts {

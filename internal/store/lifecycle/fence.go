@@ -36,7 +36,7 @@ const epochsFormat = 1
 // A replica is fenced as soon as any of its keys is known to be in a higher recovery epoch than
 // its own log reaches. It applies its log and becomes a remnant, so it neither serves nor votes,
 // and only a snapshot from the higher epoch brings it back. Nothing is deleted until
-// keepLaterWrites has compared it with that epoch's history.
+// discard has compared it with that epoch's history.
 type Fences struct {
 	Known ranges.Epochs
 	// unchecked has the replicas that may have been superseded since they were last looked at.

@@ -15,7 +15,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
@@ -38,19 +37,9 @@ func (s *Service) Doubt(remote ranges.NodeID) { s.loop.Post(func() { s.NoteOldDi
 
 // NoteOldDisk is Doubt for the loop.
 func (s *Service) NoteOldDisk(remote ranges.NodeID) {
-	if s.trustsDisks() && !slices.Contains(s.forks.oldDisks, remote) {
+	if s.MayFork() && !slices.Contains(s.forks.oldDisks, remote) {
 		s.forks.oldDisks = append(s.forks.oldDisks, remote)
 	}
-}
-
-// trustsDisks reports whether an old disk can have counted. It cannot where a restarted disk has to be proved current.
-func (s *Service) trustsDisks() bool {
-	return s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs)
-}
-
-// someDiskIsTrusted is trustsDisks, and is also true if only a peer says that it trusts its disk.
-func (s *Service) someDiskIsTrusted() bool {
-	return s.trustsDisks() || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 }
 
 // Doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
@@ -91,11 +80,23 @@ func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
 	if rival || r.Group.Contradicts(m, lastWrite) || bringsForeignEntries(r, m) {
 		s.StopForked(r)
 	}
-	if s.leaving(r) {
+	return s.leaving(r) || !s.mayCutLog(r, m)
+}
+
+// mayCutLog reports false while the writes that m would cut off the log are being saved. The leader will send it again.
+func (s *Service) mayCutLog(r *replicas.Replica, m *consensus.Message) (may bool) {
+	// Only a leader of a later term overwrites entries, so an ordinary append costs no more than this.
+	if m.Kind != consensus.Append || m.Term <= r.State.Lease.Term {
 		return true
 	}
-	s.saveOverwrittenTail(r, m)
-	return false
+	byAppend := func(last *replica.State) replica.Descent {
+		if r.Group.Contradicts(m, last.Applied.Index) {
+			return replica.Unrecorded
+		}
+		return replica.Descends
+	}
+	s.discard(doomed{tails: []*replicas.Replica{r}}, successor{r.State.Desc, byAppend}, func(error) {}, func() { may = true })
+	return may
 }
 
 // bringsForeignEntries reports whether m would extend the log with entries that another holder
@@ -162,7 +163,7 @@ func (in *Incoming) checkForks() error {
 // Two histories can have the same term at the same index, and then only that entry tells them apart. A snapshot of
 // the other history's right half would overwrite the keys first, if it has no lineage. A system range cannot afford the wait.
 func (s *Service) awaitsSuccession(r *replicas.Replica) bool {
-	return s.trustsDisks() && !r.State.Desc.System() && r.State.Lease.Term < r.Group.Standing().Term &&
+	return s.MayFork() && !r.State.Desc.System() && r.State.Lease.Term < r.Group.Standing().Term &&
 		s.loop.Now.Mono.Sub(r.Since) < 2*support.MaxLength && r.HearsQuorum()
 }
 
@@ -208,10 +209,8 @@ func (s *Service) StopForked(r *replicas.Replica) {
 			desc := r.State.Desc
 			s.replicas.Close(r)
 			s.Installs = append(s.Installs, desc)
-			s.applier.AfterAll(func() {
-				// The keys are pinned by the worker, which is the one that is sure to let go of them.
-				s.loop.Work(loop.ChoreLane, func() error { return s.KeepHistory(r.State, desc.Span, OfAnotherHistory) }, func() { s.disown(r) })
-			})
+			whole := Keep{Remnant: state.Remnant{State: r.State, Span: desc.Span}, Why: OfAnotherHistory}
+			s.enqueueSave(&saveJob{copy: whole, saved: func(File) { s.disown(r) }})
 		})
 	}, nil)
 }
@@ -261,9 +260,9 @@ func (s *Service) disown(r *replicas.Replica) {
 		left := r.State
 		left.Desc = new(*desc)
 		left.Desc.Replicas = nil
-		// The remnant's roll records whether any disk was trusted, since that can change at a restart.
+		// The remnant's roll records whether it can be of a fork.
 		// The zero Roll is from before an upgrade was final.
-		left.Roll.Strict = !s.someDiskIsTrusted() && left.Roll != proof.Roll{}
+		left.Roll.Strict = !s.MayFork() && left.Roll != proof.Roll{}
 		s.keepRemnant(left)
 		s.applier.Edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.Leftovers.logs[r.Group.Key()] = 0

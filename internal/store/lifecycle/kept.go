@@ -1,57 +1,43 @@
 package lifecycle
 
 import (
-	"errors"
+	"bytes"
+	"crypto/sha256"
 	"fmt"
-	"io/fs"
+	"io"
+	"math"
 	"slices"
-	"strings"
-	"sync"
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"syscall"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
+// Reason says why a copy is saved, as the log gives it.
+type Reason string
+
+// These are all the reasons.
 const (
-	// ConflictsName is the directory, beside the log's, of the copies that may have writes which the cluster lacks.
-	ConflictsName = "conflicts"
-	historySuffix = ".history"
+	OfAnotherHistory    Reason = "a range has two histories: acknowledged writes may be in the file alone"
+	OfAnOlderEpoch      Reason = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
+	OfAnUntracedHistory Reason = "a copy cannot be compared with the range that replaces it: if a trusted disk was restored, acknowledged writes may be in the file alone"
 )
 
-// The reasons for saving a copy, as the log gives them.
-const (
-	OfAnotherHistory    = "a range has two histories: acknowledged writes may be in the file alone"
-	OfAnOlderEpoch      = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
-	ofAnUnknownHistory  = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
-	ofAnUntracedHistory = "a copy cannot be compared with the range that replaces it: if a trusted disk was restored, acknowledged writes may be in the file alone"
-)
-
-// keptCopies tracks the files in ConflictsName. Only an operator deletes them.
-type keptCopies struct {
-	// files counts them, for any goroutine.
-	files atomic.Int64
-	// naming is held while a file is given a name that no other has.
-	naming sync.Mutex
-	// saved has the remnants whose keys this process has saved. The loop owns it.
-	saved []state.Remnant
+// Keep is a copy that is to be saved.
+type Keep struct {
+	state.Remnant
+	Why   Reason
+	Shelf Shelf
 }
 
-// has reports whether m has been saved.
-func (k *keptCopies) has(m *state.Remnant) bool { return stopped(m) || anyCovers(k.saved, m) }
-
-// anyCovers reports whether m is among the copies, perhaps as it was before some of it was cut off.
-func anyCovers(copies []state.Remnant, m *state.Remnant) bool {
-	return slices.ContainsFunc(copies, func(saved state.Remnant) bool {
-		return saved.State.Desc == m.State.Desc && saved.State.Head == m.State.Head && saved.Span.Covers(m.Span)
-	})
+// File is a copy that has been saved.
+type File struct {
+	state.Remnant
+	path   string
+	digest []byte
 }
 
 // Lacks reports whether current's history may lack acknowledged writes of a copy from another
@@ -99,127 +85,96 @@ func hasAnyOf(held *api.RangeCopy, spans []keys.Span) bool {
 	return slices.ContainsFunc(spans, func(span keys.Span) bool { return slices.ContainsFunc(sound, span.Overlaps) })
 }
 
-// keepLaterWrites starts to save each remnant of desc's keys that has writes which desc's history
-// may lack, and reports whether there is any. Those keys must not be touched until it reports false.
+// keepLaterWrites starts to save each remnant of desc's keys that has writes which desc's epoch lacks, and
+// reports whether there is any. discard would save them too, but their alarm must not wait until something replaces them.
 func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
-	if desc.RecoveryEpoch() == 0 {
-		return false
-	}
 	for _, m := range s.Leftovers.Remnants {
-		if RemnantOverlaps(&m, desc) && !s.kept.has(&m) && Lacks(desc, s.DescribeCopy(&m.State, m.Span)) {
-			s.saveRemnant(m, OfAnOlderEpoch)
+		if RemnantOverlaps(&m, desc) && s.epochLacks(desc, &m) && !s.saver.has(&m) {
+			s.saveCopy(m, OfAnOlderEpoch, func(error) {})
 			some = true
 		}
 	}
 	return some
 }
 
-// saveRemnant leaves a remnant that cannot be saved as it is, so a full disk delays what would replace it.
-func (s *Service) saveRemnant(m state.Remnant, why string) {
-	s.holdStill(m, s.loop.Work, func() error { return s.KeepHistory(m.State, m.Span, why) }, func(err error) {
-		if err == nil {
-			s.kept.saved = append(s.kept.saved, m)
+func (s *Service) epochLacks(desc *ranges.Descriptor, m *state.Remnant) bool {
+	return desc.RecoveryEpoch() != 0 && Lacks(desc, s.DescribeCopy(&m.State, m.Span))
+}
+
+// KeepHistory durably saves a copy in engine that nothing changes meanwhile. It runs off the loop.
+func (s *Service) KeepHistory(engine *state.Engine, k Keep) (File, error) {
+	s.shelves.copying.Lock()
+	defer s.shelves.copying.Unlock()
+	st, hash := k.State, sha256.New()
+	var damaged []keys.Span
+	stem := fmt.Sprintf("range-%d-term-%d-entry-%d", st.Desc.ID, st.Applied.Term, st.Applied.Index)
+	path, err := s.writeFile(k.Shelf, stem, historySuffix, func(file io.Writer) (err error) {
+		// Size spares most vain attempts, but may be too low.
+		room := &boundedWriter{file, s.roomForCopies(engine)}
+		if st.Size > room.left {
+			return errNoRoom
 		}
-	})
-}
-
-// holdStill runs save through work while nothing may replace or remove m's keys, and gives then the outcome.
-func (s *Service) holdStill(m state.Remnant, work func(loop.Lane, func() error, func()), save func() error, then func(error)) {
-	busy := &ranges.Descriptor{Space: m.State.Desc.Space, Span: m.Span}
-	if s.InstallingOver(busy) {
-		then(fmt.Errorf("some of range %d's keys are being saved or replaced", m.State.Desc.ID))
-		return
-	}
-	s.Installs = append(s.Installs, busy)
-	s.applier.AfterAll(func() {
-		var err error
-		work(loop.ChoreLane, func() error {
-			err = save()
-			return nil
-		}, func() {
-			s.Installs = slices.DeleteFunc(s.Installs, func(d *ranges.Descriptor) bool { return d == busy })
-			if err != nil {
-				s.loop.Logger.Error("cannot save a copy that may have writes which the cluster lacks, so it stays in the way", "error", err)
-			}
-			then(err)
-		})
-	})
-}
-
-func (s *Service) conflictsDir() string {
-	return s.loop.FS.PathJoin(s.loop.FS.PathDir(s.loop.LogDir), ConflictsName)
-}
-
-// KeepHistory durably saves the keys in span of a copy that nothing changes meanwhile. It runs off the loop.
-func (s *Service) KeepHistory(st replica.State, span keys.Span, why string) error {
-	return s.KeepHistoryFrom(s.loop.Engine, st, span, why)
-}
-
-// KeepHistoryFrom is KeepHistory for a copy in another engine.
-func (s *Service) KeepHistoryFrom(engine *state.Engine, st replica.State, span keys.Span, why string) error {
-	path, err := s.writeHistory(s.conflictsDir(), engine, st, span)
-	if err != nil {
+		damaged, err = writeKeys(engine, k.Remnant, io.MultiWriter(hash, room))
 		return err
-	}
-	s.loop.Logger.Error(why, "range", st.Desc.ID, "file", path)
-	_, err = s.Conflicts()
-	return err
-}
-
-// writeHistory durably saves the keys in span as a new file in dir.
-func (s *Service) writeHistory(dir string, engine *state.Engine, st replica.State, span keys.Span) (path string, _ error) {
-	files := s.loop.FS
-	file, path, err := s.createHistory(dir, &st)
+	})
 	if err != nil {
-		return "", err
+		return File{}, fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, err)
 	}
-	st.Desc = new(*st.Desc)
-	st.Desc.Span = span
-	snap := engine.Snapshot(st, 0)
-	defer snap.Close()
-	damaged, err := snap.WriteReadable(file)
-	if err := errors.Join(err, file.Sync(), file.Close(), disk.SyncDir(files, dir)); err != nil {
-		return "", fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, errors.Join(err, files.Remove(path)))
+	report := s.loop.Logger.Warn
+	if k.Shelf == (Shelf{}) {
+		report = s.loop.Logger.Error
 	}
+	report(string(k.Why), "range", st.Desc.ID, "file", path)
 	if len(damaged) > 0 {
 		s.loop.Logger.Error("a kept copy lacks the keys that were damaged in it", "file", path, "keys", damaged)
 	}
-	return path, nil
+	return File{k.Remnant, path, hash.Sum(nil)}, nil
 }
 
-// createHistory never replaces a file, since two histories can have the same entry's number and term.
-func (s *Service) createHistory(dir string, st *replica.State) (_ vfs.File, path string, _ error) {
-	files := s.loop.FS
-	s.kept.naming.Lock()
-	defer s.kept.naming.Unlock()
-	if err := disk.MakeDir(files, dir); err != nil {
-		return nil, "", err
-	}
-	stem := fmt.Sprintf("range-%d-term-%d-entry-%d", st.Desc.ID, st.Applied.Term, st.Applied.Index)
-	for n, name := 2, stem; ; n, name = n+1, fmt.Sprintf("%s-%d", stem, n) {
-		path = files.PathJoin(dir, name+historySuffix)
-		if _, err := files.Stat(path); errors.Is(err, fs.ErrNotExist) {
-			file, err := files.Create(path, vfs.WriteCategoryUnspecified)
-			return file, path, err
-		} else if err != nil {
-			return nil, "", err
+// writeKeys writes what engine now has of m's keys, under m's state.
+func writeKeys(engine *state.Engine, m state.Remnant, to io.Writer) (damaged []keys.Span, _ error) {
+	m.State.Desc = new(*m.State.Desc)
+	m.State.Desc.Span = m.Span
+	snap := engine.Snapshot(m.State, 0)
+	defer snap.Close()
+	return snap.WriteReadable(to)
+}
+
+// quietenUnchanged ends the alarm for each file whose keys a snapshot has just replaced with the very same. Nothing else
+// traces the survivors of a recovery at version 2, and their lost voters never run again. It runs off the loop.
+func (s *Service) quietenUnchanged(files []File) {
+	for _, f := range files {
+		hash := sha256.New()
+		if _, err := writeKeys(s.loop.Engine, f.Remnant, hash); err == nil && bytes.Equal(hash.Sum(nil), f.digest) {
+			s.moveToUntraced(s.loop.FS.PathBase(f.path))
 		}
 	}
 }
 
-// Conflicts lists the files of the copies that have been kept, and brings their count in Status
-// up to date. It waits for the disk.
-func (s *Service) Conflicts() (paths []string, _ error) {
-	names, err := s.loop.FS.List(s.conflictsDir())
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+var errNoRoom = fmt.Errorf("the copy would take the disk's reserve: %w", syscall.ENOSPC)
+
+// roomForCopies leaves the disk's reserve. A copy of files that were set aside may take
+// half of that, since those files can be deleted once it has been saved.
+func (s *Service) roomForCopies(from *state.Engine) int64 {
+	usage, err := s.loop.FS.GetDiskUsage(s.loop.LogDir)
+	if err != nil {
+		return math.MaxInt64
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		if strings.HasSuffix(name, historySuffix) {
-			paths = append(paths, s.loop.FS.PathJoin(s.conflictsDir(), name))
-		}
+	reserve := disk.Reserve(usage.TotalBytes)
+	if from != s.loop.Engine {
+		reserve /= 2
 	}
-	s.kept.files.Store(int64(len(paths)))
-	return paths, nil
+	return int64(usage.AvailBytes) - int64(reserve)
+}
+
+type boundedWriter struct {
+	to   io.Writer
+	left int64
+}
+
+func (w *boundedWriter) Write(data []byte) (int, error) {
+	if w.left -= int64(len(data)); w.left < 0 {
+		return 0, errNoRoom
+	}
+	return w.to.Write(data)
 }

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"cmp"
-	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
@@ -14,22 +13,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
-// mayFork reports whether a disk that had gone back in time could count in the range.
-func (s *Service) mayFork(st *replica.State) bool {
-	return s.someDiskIsTrusted() || st.Roll.TrustsAny(st.Desc)
-}
-
 // ApplyAcquisition follows the entry that has ended the lease of last, which was the replica's state.
-// Only a range that may fork pays for a lineage.
+// Only a range that could ever fork pays for a lineage. It keeps that for good, since the other history may return at any time.
 func (s *Service) ApplyAcquisition(r *replicas.Replica, last replica.State) {
-	switch {
-	case s.mayFork(&last):
-		r.Lineage = r.Lineage.With(&last)
-	case r.Lineage.Empty():
+	if r.Lineage.Empty() && !s.mayFork(&last) {
 		return
-	default:
-		r.Lineage = replica.Lineage{}
 	}
+	r.Lineage = r.Lineage.With(&last)
 	id, births, lineage := last.Desc.ID, r.Births, r.Lineage
 	r.Enqueue(apply.Task{Run: func(w *state.Writer) { w.SaveAncestry(id, births, lineage) }})
 }
@@ -41,7 +31,7 @@ func (s *Service) descent(remote *state.Header, held *replica.State, lineage rep
 	case remote.Lineage.Empty() && !s.mayFork(held):
 		return replica.Descends // There is only one history.
 	case ours.RecoveryEpoch() != theirs.RecoveryEpoch():
-		return replica.Unrecorded // keepLaterWrites compares the copies of different epochs.
+		return replica.Unrecorded // Lacks compares the copies of different epochs.
 	case ours.Generation == theirs.Generation && held.Applied.Index > remote.State.Applied.Index:
 		// A refill may be older than the replica, which then applies the rest of its log again.
 		return lineage.Trace(held, &remote.State)
@@ -49,81 +39,25 @@ func (s *Service) descent(remote *state.Header, held *replica.State, lineage rep
 	return remote.Lineage.Trace(&remote.State, held)
 }
 
-// reasonToKeep says why a local copy must be saved before the snapshot replaces it, or returns "".
-func (in *Incoming) reasonToKeep(m *state.Remnant, lineage replica.Lineage) string {
-	switch descent := in.service.descent(&in.Header, &m.State, lineage); {
-	case in.service.kept.has(m):
-	case descent == replica.Diverges:
-		return OfAnotherHistory
-	case descent == replica.TooOld && !m.State.Desc.System(): // As in Lacks, the system's own records do not count.
-		return ofAnUnknownHistory
-	}
-	return ""
-}
-
-// keepUntraced starts to save each local copy whose writes the snapshot may lack, and reports whether
-// there is any. A replica that is too old to trace is most likely only behind, so it does not stop.
-func (in *Incoming) keepUntraced() (some bool) {
-	s, desc := in.service, in.State.Desc
-	for _, e := range s.replicas.Overlapping(desc) {
-		whole := state.Remnant{State: e.Replica.State, Span: e.Desc.Span}
-		if why := in.reasonToKeep(&whole, e.Replica.Lineage); why != "" {
-			e.Replica.Cursor.ApplyDeferred()
-			s.saveRemnant(whole, why)
-			some = true
-		}
-	}
-	for _, m := range s.Leftovers.Remnants {
-		if !RemnantOverlaps(&m, desc) {
-			continue
-		}
-		if why := in.reasonToKeep(&m, replica.Lineage{}); why != "" {
-			s.saveRemnant(m, why)
-			some = true
-		}
-	}
-	return some
-}
-
-// traces reports whether remote's history is known to have every write of held, which has the given lineage.
-func (s *Service) traces(remote *state.Header, held *replica.State, lineage replica.Lineage) bool {
+// trace is descent, and also knows the copy that a recovery was made from.
+func (s *Service) trace(remote *state.Header, held *replica.State, lineage replica.Lineage) replica.Descent {
 	// A recovery renumbers the leases and entries, and keeps the size and the time of the last write.
-	recoveredFrom := remote.State.Desc.Overrides(held.Desc) && held.LastWrite != 0 &&
-		held.LastWrite == remote.State.LastWrite && held.Size == remote.State.Size
-	return recoveredFrom || s.descent(remote, held, lineage) == replica.Descends
+	if remote.State.Desc.Overrides(held.Desc) && held.LastWrite != 0 && held.LastWrite == remote.State.LastWrite && held.Size == remote.State.Size {
+		return replica.Descends
+	}
+	return s.descent(remote, held, lineage)
 }
 
-// traces is the snapshot's tracer.
-func (in *Incoming) traces(held *replica.State) bool {
+// trace is the snapshot's tracer.
+func (in *Incoming) trace(held *replica.State) replica.Descent {
+	if !in.accepted && !in.FromOldFiles {
+		return replica.Descends // A salvage or a recovery has made it from the very copy that it replaces.
+	}
 	var lineage replica.Lineage
 	if r := in.service.replicas.Get(held.Desc.ID); r != nil {
 		lineage = r.Lineage
 	}
-	return in.service.traces(&in.Header, held, lineage)
-}
-
-// awaitUntraced reports whether some local copy must be saved first. If so, it starts the install again afterwards.
-func (in *Incoming) awaitUntraced() bool {
-	s, desc := in.service, in.State.Desc
-	copies := slices.DeleteFunc(slices.Clone(s.Leftovers.Remnants), func(m state.Remnant) bool { return !RemnantOverlaps(&m, desc) })
-	for _, e := range s.replicas.Overlapping(desc) {
-		copies = append(copies, state.Remnant{State: e.Replica.State, Span: e.Desc.Span})
-	}
-	i := slices.IndexFunc(copies, func(m state.Remnant) bool { return s.mustSaveUntraced(&m, in.traces) })
-	if i < 0 {
-		return false
-	}
-	if r := s.replicas.Get(copies[i].State.Desc.ID); r != nil {
-		r.Cursor.ApplyDeferred()
-	}
-	s.saveUntraced(copies[i], func(err error) {
-		if err != nil {
-			in.Finish(err)
-			return
-		}
-		in.StartInstall()
-	})
-	return true
+	return in.service.trace(&in.Header, held, lineage)
 }
 
 // tracerOfNotice returns that of a peer's notice of a removal, which has remote in it.
@@ -133,10 +67,15 @@ func (s *Service) tracerOfNotice(a *peer.OutOfBand, remote *state.Header) tracer
 		sender.Process = l.Latest.Process
 	}
 	term := a.Sender.Envelope.Term
-	return func(held *replica.State) bool {
+	return func(held *replica.State) replica.Descent {
+		switch {
 		// One process that leads one term writes only one log. So an ordinary move needs no lineage, which 0.2 does not send.
-		ownHolder := held.Desc.ID == remote.State.Desc.ID && held.Lease.Holder == sender && held.Lease.Term == term
-		return ownHolder || !remote.Lineage.Empty() && s.traces(remote, held, replica.Lineage{})
+		case held.Desc.ID == remote.State.Desc.ID && held.Lease.Holder == sender && held.Lease.Term == term:
+			return replica.Descends
+		case remote.Lineage.Empty():
+			return replica.Unrecorded
+		}
+		return s.trace(remote, held, replica.Lineage{})
 	}
 }
 

@@ -23,7 +23,7 @@ import (
 // Keys go only when a snapshot replaces them, or when the range that now has them is proved
 // to have removed this node. A log goes only when its own range is, or is proved not to exist. A proof is a descriptor
 // that the range has committed, and says nothing of keys outside its span: after a split,
-// each half decides for itself. Keys with writes that a later recovery epoch lacks are saved first.
+// each half decides for itself.
 type Leftovers struct {
 	// Remnants overlap neither each other nor any replica.
 	Remnants []state.Remnant
@@ -185,11 +185,25 @@ func (s *Service) release(proof *ranges.Descriptor, births state.Births, traced 
 	if !s.applySplits(proof, births) {
 		return // Whoever gave the proof will give it again.
 	}
-	if r := s.replicas.Get(proof.ID); r != nil && proof.Removed(r.Self) {
-		s.saveTail(r, traced)
-		s.retire(r)
+	r := s.replicas.Get(proof.ID)
+	if r == nil || !proof.Removed(r.Self) {
+		s.collectGarbage(proof, traced)
+		return
 	}
-	s.collectGarbage(proof, traced)
+	retry := s.ifStillAdmitted(proof, func() { s.release(proof, births, traced) })
+	s.discard(doomed{tails: []*replicas.Replica{r}}, successor{proof, traced}, retry, func() {
+		s.retire(r)
+		s.collectGarbage(proof, traced)
+	})
+}
+
+// ifStillAdmitted returns a retry for discard. After a failure, the directory gives the proof again.
+func (s *Service) ifStillAdmitted(proof *ranges.Descriptor, again func()) func(error) {
+	return func(err error) {
+		if err == nil && s.admit(proof, nil) == nil && !s.stopRemoved(proof) {
+			again()
+		}
+	}
 }
 
 // collectGarbage deletes the leftovers that proof shows to have been removed. It is the only way
@@ -206,34 +220,30 @@ func (s *Service) collectGarbage(proof *ranges.Descriptor, traced tracer) {
 		self, _ := m.State.Desc.On(s.loop.Node)
 		return proof.Generation > m.State.Desc.Generation && proof.Removed(self.ID)
 	}
-	var doomed []keys.Span
+	var old doomed
 	for _, m := range s.Leftovers.Remnants {
-		if !RemnantOverlaps(&m, proof) || !removed(&m) {
-			continue
+		if RemnantOverlaps(&m, proof) && removed(&m) {
+			old.copies = append(old.copies, m)
 		}
-		if s.mustSaveUntraced(&m, traced) {
-			// After a failure, the directory gives the proof again.
-			s.saveUntraced(m, func(err error) {
-				if err == nil && s.admit(proof, nil) == nil {
-					s.collectGarbage(proof, traced)
-				}
-			})
-			return
+	}
+	s.discard(old, successor{proof, traced}, s.ifStillAdmitted(proof, func() { s.collectGarbage(proof, traced) }), func() {
+		var spans []keys.Span
+		for _, m := range old.copies {
+			inside, _ := m.Span.Cut(proof.Span)
+			spans = append(spans, inside)
 		}
-		inside, _ := m.Span.Cut(proof.Span)
-		doomed = append(doomed, inside)
-	}
-	logs := slices.DeleteFunc(s.Leftovers.logsOf(proof.ID), func(key raftlog.Key) bool { return !proof.Removed(key.Replica) })
-	if len(logs) > 0 && !s.Owns(proof) {
-		// A replica whose descriptor was lost to damage has left its keys with no note.
-		doomed = append(doomed, proof.Span)
-	}
-	// The keys go before their note, so that a crash leaves none without an owner.
-	for _, span := range doomed {
-		s.applier.Edit(proof, func(w *state.Writer) { w.Clear(proof.Space, span) })
-	}
-	s.takeRemnants(proof, removed)
-	s.collectLogs(proof, logs)
+		logs := slices.DeleteFunc(s.Leftovers.logsOf(proof.ID), func(key raftlog.Key) bool { return !proof.Removed(key.Replica) })
+		if len(logs) > 0 && !s.Owns(proof) {
+			// A replica whose descriptor was lost to damage has left its keys with no note.
+			spans = append(spans, proof.Span)
+		}
+		// The keys go before their note, so that a crash leaves none without an owner.
+		for _, span := range spans {
+			s.applier.Edit(proof, func(w *state.Writer) { w.Clear(proof.Space, span) })
+		}
+		s.takeRemnants(proof, removed)
+		s.collectLogs(proof, logs)
+	})
 }
 
 func (s *Service) collectLogs(proof *ranges.Descriptor, logs []raftlog.Key) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -32,8 +33,11 @@ type Service struct {
 	Leftovers  Leftovers
 	forks      forks
 	Fences     Fences
-	kept       keptCopies
-	untraced   untraced
+	trust      trust
+	saver      saver
+	tails      tails
+	shelves    shelves
+	present    map[ranges.NodeID]presence
 	incoming   []*Incoming
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor
@@ -41,11 +45,13 @@ type Service struct {
 	garbage []raftlog.Key
 	// gcCount counts the checkpoints that have had any.
 	gcCount uint64
+	// Unexamined is for the node to set, from any goroutine, and is only passed on to Status.
+	Unexamined atomic.Bool
 }
 
 // New takes the parts of the store that it is built on.
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
-	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set}
+	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set, present: map[ranges.NodeID]presence{}}
 }
 
 // Stored is what a starting node has found on its disk.
@@ -103,6 +109,7 @@ func OpenFiles(cfg loop.Config) (*raftlog.Log, *Stored, error) {
 func (s *Service) Start(found *Stored) error {
 	s.Tombstones, s.gcCount = found.tombstones, found.gcCount
 	s.loadEpochs()
+	s.loadTrust(found)
 	for _, st := range found.states {
 		r, err := s.replicas.Open(st)
 		if err != nil {
@@ -113,6 +120,15 @@ func (s *Service) Start(found *Stored) error {
 	s.adoptLeftovers(found.notes)
 	s.standDown(found.holed)
 	return nil
+}
+
+// Tick goes on with the files that wait for room or for peers.
+func (s *Service) Tick() {
+	s.notePresences()
+	s.tendTrust()
+	s.saveNext()
+	s.flushTails()
+	s.quieten()
 }
 
 // checkBothKept notices a log or an engine that has lost all its files, and so has
@@ -132,7 +148,8 @@ func checkBothKept(log *raftlog.Log, states []replica.State, hadOthers bool) err
 
 // Describe fills in what status says of kept copies, forks and leftovers.
 func (s *Service) Describe(status *stats.Status) {
-	status.Conflicts = int(s.kept.files.Load())
+	status.Conflicts, status.Untraced = s.countFiles()
+	status.Unsaved, status.Unexamined = s.unsaved(), s.Unexamined.Load()
 	for i := range s.Leftovers.Remnants {
 		if stopped(&s.Leftovers.Remnants[i]) {
 			status.Forked++

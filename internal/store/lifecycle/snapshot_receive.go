@@ -129,7 +129,7 @@ func (in *Incoming) check() error {
 	case !s.peers.Self.Vetted:
 		return errors.New("the node is still starting")
 	case s.InstallingOver(desc):
-		return fmt.Errorf("another snapshot of range %d's keys is being installed", desc.ID)
+		return fmt.Errorf("some of range %d's keys are being saved, or replaced by another snapshot", desc.ID)
 	case !s.applySplits(desc, in.Births):
 		return fmt.Errorf("a split of range %d's keys has yet to be applied", desc.ID)
 	}
@@ -154,9 +154,6 @@ func (in *Incoming) check() error {
 	}
 	if s.keepLaterWrites(desc) {
 		return fmt.Errorf("range %d would replace writes from an older recovery epoch, which are being saved first", desc.ID)
-	}
-	if in.accepted && in.keepUntraced() {
-		return fmt.Errorf("range %d would replace writes that its history may lack, which are being saved first", desc.ID)
 	}
 	return nil
 }
@@ -223,9 +220,26 @@ func (in *Incoming) StartInstall() {
 		in.Finish(err)
 		return
 	}
-	if (in.accepted || in.FromOldFiles) && in.awaitUntraced() {
-		return
+	var old doomed
+	for _, m := range s.Leftovers.Remnants {
+		if RemnantOverlaps(&m, in.State.Desc) {
+			old.copies = append(old.copies, m)
+		}
 	}
+	for _, e := range s.replicas.Overlapping(in.State.Desc) {
+		old.copies, old.tails = append(old.copies, state.Remnant{State: e.Replica.State, Span: e.Desc.Span}), append(old.tails, e.Replica)
+	}
+	s.discard(old, successor{in.State.Desc, in.trace}, func(err error) {
+		if err != nil {
+			in.Finish(err)
+			return
+		}
+		in.StartInstall()
+	}, in.install)
+}
+
+func (in *Incoming) install() {
+	s := in.service
 	in.makeRoom()
 	// Any edit releases the tasks that wait behind a stop, which must not land on top of the snapshot.
 	s.applier.Edit(in.State.Desc, func(*state.Writer) {})
@@ -240,12 +254,16 @@ func (in *Incoming) StartInstall() {
 			}
 			var later []raftlog.Entry
 			var readErr, installErr error
+			saved := s.saver.overridden(in.State.Desc)
 			in.Step(func() error {
 				if reload != nil {
 					later, readErr = reload.Run()
 				}
 				if readErr == nil {
 					installErr = in.Install()
+				}
+				if readErr == nil && installErr == nil {
+					s.quietenUnchanged(saved)
 				}
 				return nil
 			}, func() { in.open(later, readErr, installErr) })
@@ -264,9 +282,8 @@ func (in *Incoming) makeRoom() {
 		s.loop.Host.Disown(in.key())
 		s.Leftovers.logs[in.key()] = 0
 	}
-	s.release(desc, in.Births, in.traces)
+	s.release(desc, in.Births, in.trace)
 	for _, e := range s.replicas.Overlapping(desc) {
-		s.saveTail(e.Replica, in.traces)
 		if e.Replica.LeaderState != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
@@ -318,7 +335,7 @@ func (in *Incoming) adopt() {
 	}
 	r.Durable = r.Cursor.Saved
 	r.NoteCopied(r.State.LastWrite)
-	s.collectGarbage(in.State.Desc, in.traces)
+	s.collectGarbage(in.State.Desc, in.trace)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {
 		r.HoldBack()

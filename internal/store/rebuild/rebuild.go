@@ -129,7 +129,8 @@ func (s *Service) Prepare(ctx context.Context, all []Range) error {
 		return err
 	}
 	for _, st := range divided {
-		if err := s.lifecycle.KeepHistory(st, st.Desc.Span, lifecycle.OfAnotherHistory); err != nil {
+		whole := lifecycle.Keep{Remnant: state.Remnant{State: st, Span: st.Desc.Span}, Why: lifecycle.OfAnotherHistory}
+		if _, err := s.lifecycle.KeepHistory(s.loop.Engine, whole); err != nil {
 			return err
 		}
 	}
@@ -240,8 +241,11 @@ func (b *Range) restart(st replica.State) replica.State {
 	return st
 }
 
-// KeepCopy saves one of the copies in old, a store of old files, among this store's conflicts.
-func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy) error {
+// MayFork reports whether the copies in a store of old files can be of a second history.
+func (s *Service) MayFork() bool { return s.lifecycle.StoredMayFork() }
+
+// KeepCopy saves one of the copies in old, a store of old files, in this store's directory.
+func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy, why lifecycle.Reason, on lifecycle.Shelf) error {
 	b := Range{Desc: ranges.FromProto(held.GetRange()), Source: held}
 	b.Desc.Span = keys.Span{Start: held.GetSpan().GetStart(), End: held.GetSpan().GetEnd()}
 	b.Desc.Generation++ // Only an earlier replica than the descriptor's applies its log.
@@ -257,5 +261,6 @@ func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCop
 	if err != nil {
 		return err
 	}
-	return s.lifecycle.KeepHistoryFrom(old.loop.Engine, st, b.Desc.Span, lifecycle.OfAnOlderEpoch)
+	_, err = s.lifecycle.KeepHistory(old.loop.Engine, lifecycle.Keep{Remnant: state.Remnant{State: st, Span: b.Desc.Span}, Why: why, Shelf: on})
+	return err
 }

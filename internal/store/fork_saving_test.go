@@ -1,0 +1,142 @@
+package store
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+// crampedFS has room for the log and the engine, and none for saved files.
+type crampedFS struct {
+	vfs.FS
+	// honest means that it shows that beforehand, and would let a copy take its reserve.
+	honest bool
+}
+
+func (fs crampedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if !fs.honest {
+		return fs.FS.GetDiskUsage(path)
+	}
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: disk.MaxReserve}, nil
+}
+
+func (fs crampedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !fs.honest && strings.Contains(name, ".history") {
+		return nil, syscall.ENOSPC
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestACopyThatCannotBeSavedWaitsForRoomAndRaisesAnAlarm(t *testing.T) {
+	for name, meet := range map[string]func(c *site, first, second *node){
+		"a replica that stops": func(c *site, first, second *node) { _ = c.offerRange(theRange, first, second) },
+		"one that is removed":  func(_ *site, first, second *node) { second.Lifecycle.Forget(withoutNode(first, second)) },
+	} {
+		for room, honest := range map[string]bool{" at the reserve": true, " with no free block": false} {
+			t.Run(name+room, func(t *testing.T) {
+				eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+					second := c.forkUnnoticed(first)
+					roomy := second.loop.FS
+					second.loop.FS = crampedFS{roomy, honest}
+					meet(c, first, second)
+					if c.advance(3 * time.Second); second.Monitor.Status().Unsaved != 1 {
+						t.Errorf("the node reports %d unsaved copies", second.Monitor.Status().Unsaved)
+					}
+					second.loop.FS = roomy
+					c.advance(2 * time.Second)
+					files := second.keptFiles()
+					if len(files) == 0 || !strings.HasSuffix(files[0], ".history") || len(second.valuesIn(files[:1], "z")) != 1 || second.Monitor.Status().Unsaved > 0 {
+						t.Errorf("with room, the node keeps %v and reports %d unsaved copies", files, second.Monitor.Status().Unsaved)
+					}
+				})
+			})
+		}
+	}
+}
+
+// stopTrusting restarts the nodes without the flag.
+func (c *site) stopTrusting(nodes ...*node) {
+	for _, n := range nodes {
+		n.loop.TrustDisk = false
+		c.boot(n, c.image(n))
+	}
+	c.advance(10 * time.Second)
+}
+
+func TestDroppingTheFlagErasesNoFork(t *testing.T) {
+	meetings := map[string]func(c *site, from, to *node){"a snapshot": func(c *site, from, to *node) { _ = c.offerRange(theRange, from, to) }}
+	maps.Copy(meetings, lineagelessMeetings)
+	for name, meet := range meetings {
+		t.Run(name, func(t *testing.T) {
+			c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+			second := c.forkUnnoticed(first)
+			c.stopTrusting(second)
+			meet(c, first, second)
+			if kept := second.keptValues("z"); !slices.Contains(kept, "last") {
+				t.Errorf("the kept values are %v", kept)
+			}
+		})
+	}
+}
+
+func TestAForkIsRuledOutOnceAllVotersRunTogetherWithNoTrustedDisk(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+	absent := c.other(holder)
+	c.halt(absent)
+	if c.stopTrusting(c.around(absent)...); !holder.Lifecycle.MayFork() {
+		t.Error("a fork was ruled out while a voter was away")
+	}
+	c.stopTrusting(absent)
+	c.boot(holder, c.image(holder))
+	if holder.Lifecycle.MayFork() || holder.Replicas.Get(theRange).Lineage.Empty() {
+		t.Errorf("a fork is possible: %t, and the lineage is %v", holder.Lifecycle.MayFork(), holder.Replicas.Get(theRange).Lineage)
+	}
+}
+
+func TestALastWriteStaysInTheLogUntilItHasBeenSaved(t *testing.T) {
+	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+		second := c.forkUnnoticed(first)
+		second.stalled[loop.ChoreLane] = true
+		second.Lifecycle.Forget(withoutNode(first, second))
+		if c.advance(time.Second); second.Replicas.Count() == 0 {
+			t.Error("the replica has gone before its last write is in a file")
+		}
+	})
+}
+
+func TestACopyThatIsOnlyBehindRaisesNoAlarmOnceAllItsVotersRun(t *testing.T) {
+	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, holder *node) {
+		behind, other := c.around(holder)[0], c.around(holder)[1]
+		c.result(holder.write("z", "early"))
+		c.advance(15 * time.Second)
+		c.halt(behind)
+		missed := c.image(behind)
+		c.passLeases(2, holder, other)
+		c.result(holder.write("z", "late"))
+		c.halt(holder, other)
+		c.boot(behind, missed)
+		c.advance(2 * peer.WitnessWait)
+		lineagelessMeetings["a snapshot from release 0.2"](c, holder, behind)
+		for _, n := range []*node{behind, holder, other} {
+			if len(behind.keptFiles()) != 1 {
+				t.Errorf("before node %d starts, the alarm is for %v", n.loop.Node, behind.keptFiles())
+			}
+			c.boot(n, c.image(n))
+			c.advance(3 * time.Second)
+		}
+		if saved := behind.valuesIn(behind.untracedFiles(), "z"); behind.lacksAlarm() == nil || !slices.Equal(saved, []string{"early"}) {
+			t.Errorf("the alarm is for %v, and the untraced values are %v", behind.keptFiles(), saved)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package lifecycle
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
+)
+
+const (
+	// TrustName is the file that says whether the replicas may be of a second history. It is in
+	// the log's directory, so that it stays with them when they are set aside.
+	TrustName = "trust"
+	// These are its contents. Any other counts as trustOpen.
+	trustOpen, trustSettled = "open\n", "settled\n"
+	// settleAfter is ample for peers that are all running to meet, and so to refuse an old disk among them.
+	settleAfter = 3 * peer.WitnessWait
+	// retryEvery spaces the attempts to write a file.
+	retryEvery = time.Second
+)
+
+// trust records whether a disk that had gone back in time can have counted in the node's ranges. It
+// opens as soon as any disk is trusted, and outlasts the flag or the upgrade that opened it.
+//
+// It settles once no disk is trusted and all the node's peers run together. A disk that has lost an
+// acknowledged write cannot be among them, since the others that had that write refuse it.
+type trust struct {
+	// open is for any goroutine. The loop owns the rest.
+	open atomic.Bool
+	// found is what the files showed at the start, and never changes.
+	found bool
+	// stored is what the file has, or "" if there is none.
+	stored string
+	saving bool
+	saveAt clock.Mono
+	// missedAt is when some peer was last silent, or some copy had no replica.
+	missedAt clock.Mono
+}
+
+// MayFork reports whether any of the node's ranges can have two histories. It is safe from any goroutine.
+func (s *Service) MayFork() bool { return s.trust.open.Load() }
+
+// StoredMayFork is MayFork as the files had it, however this store runs. It is safe from any goroutine.
+func (s *Service) StoredMayFork() bool { return s.trust.found }
+
+// mayFork is MayFork for one copy.
+func (s *Service) mayFork(st *replica.State) bool { return s.MayFork() || st.Roll.TrustsAny(st.Desc) }
+
+func (s *Service) someDiskIsTrusted() bool {
+	return s.loop.TrustDisk || !s.loop.Version.Allows(version.IncarnationProofs) ||
+		slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
+}
+
+func (s *Service) trustPath() string { return s.loop.FS.PathJoin(s.loop.LogDir, TrustName) }
+
+// loadTrust also saves it, so that the file is there before the node acknowledges anything.
+func (s *Service) loadTrust(found *Stored) {
+	t := &s.trust
+	switch data, err := disk.ReadFile(s.loop.FS, s.trustPath()); {
+	case errors.Is(err, fs.ErrNotExist):
+		// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
+		t.found = len(found.notes.Lineages) > 0 ||
+			slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) })
+	case err == nil && string(data) == trustSettled:
+		t.stored = trustSettled
+	default:
+		t.stored, t.found = trustOpen, true
+	}
+	t.missedAt = s.loop.Clock.Now().Mono
+	t.open.Store(t.found || s.someDiskIsTrusted())
+	// tendTrust reports a failure, and tries again.
+	if s.MayFork() && t.stored != trustOpen && disk.WriteFile(s.loop.FS, s.trustPath(), []byte(trustOpen)) == nil {
+		t.stored = trustOpen
+	}
+}
+
+func (s *Service) tendTrust() {
+	t, now := &s.trust, s.loop.Now.Mono
+	if len(s.Leftovers.Remnants)+len(s.saver.queue) > 0 || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Shared > 0 && !heard(l) }) {
+		t.missedAt = now
+	}
+	t.open.Store(s.someDiskIsTrusted() || s.MayFork() && now.Sub(t.missedAt) < settleAfter)
+	wanted := trustSettled
+	if s.MayFork() {
+		wanted = trustOpen
+	}
+	if wanted == t.stored || wanted == trustSettled && t.stored == "" || t.saving || now < t.saveAt {
+		return
+	}
+	t.saving = true
+	s.attempt(func() error { return disk.WriteFile(s.loop.FS, s.trustPath(), []byte(wanted)) }, func(err error) {
+		if t.saving = false; err == nil {
+			t.stored = wanted
+			return
+		}
+		t.saveAt = s.loop.Now.Mono.Add(retryEvery)
+		s.loop.Logger.Warn("cannot record whether disks are trusted, and will retry", "error", err)
+	})
+}
+
+// attempt is Loop.Work for a job whose failure must not stop the node, which may be needed to make room.
+func (s *Service) attempt(job func() error, then func(error)) {
+	var err error
+	s.loop.Work(loop.ChoreLane, func() error {
+		err = job()
+		return nil
+	}, func() { then(err) })
+}
