@@ -93,8 +93,6 @@ A node whose upgrade is final, and which knows of no trusted disk, does none of 
 
 The cost at full size was not measured.
 
-## What remains
+## What remained
 
-- An untraced copy raises no alarm, so the operator must know to look. That is `fork-without-an-alarm`. A crash just as a log is cut short also loses its last writes.
-- In an upgrade, copies beyond the bound are not saved. That is `large-fork-in-an-upgrade`.
-- From reading only: a node deletes the set-aside files of its former ID when its disk is nearly full, and still compares those by epoch and position alone.
+Untraced copies raised no alarm, those beyond the bound were not saved in an upgrade, and files that were set aside were compared by position alone. [A later design](one-way-to-discard-a-copy.md) closed all three, and removed the bound.

@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // crampedFS has room for the log and the engine, and none for saved files.
@@ -139,4 +140,26 @@ func TestACopyThatIsOnlyBehindRaisesNoAlarmOnceAllItsVotersRun(t *testing.T) {
 			t.Errorf("the alarm is for %v, and the untraced values are %v", behind.keptFiles(), saved)
 		}
 	})
+}
+
+// The holder crashes before it has recorded how far the other voter had written, so it never refuses that voter's restored disk.
+func TestALastWriteIsReportedThoughNoNodeCanRefuseTheRestoredDisk(t *testing.T) {
+	c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+	second, restored := c.around(first)[0], c.around(first)[1]
+	c.halt(second)
+	c.advance(2 * time.Second)
+	rolledBack, unflushed := c.image(restored), c.image(first)
+	c.result(first.write("z", "last"))
+	c.halt(first)
+	c.boot(second, c.image(second))
+	c.boot(restored, rolledBack)
+	c.advance(5 * time.Second)
+	c.result(c.holderAmong(second, restored).write("a", "second"))
+	c.boot(first, c.withLogOf(first, unflushed))
+	c.advance(15 * time.Second)
+
+	if saved := first.valuesIn(slices.Concat(first.keptFiles(), first.untracedFiles()), "z"); !slices.Contains(saved, "last") {
+		t.Fatalf("the saved values are %v", saved)
+	}
+	known.Failure(t, "restore-from-the-last-moment", first.lacksAlarm())
 }
