@@ -80,14 +80,15 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 		return err
 	}
 	was, _ := m.tracker.View().Node(s.Node)
-	_, err = m.cfg.FS.Stat(m.cfg.FS.PathJoin(s.Log, lifecycle.TrustName))
-	if len(spans) == 0 && !was.Lost && errors.Is(err, fs.ErrNotExist) && !e.mayFork && !m.store.Lifecycle.MayFork() {
-		e.open = nil
+	mayFork, recorded := lifecycle.StoredMayFork(m.cfg.FS, s.Log)
+	// An earlier release may have set the files aside, with no record.
+	mayFork = mayFork || e.mayFork || !recorded && m.store.Lifecycle.MayFork()
+	if len(spans) == 0 && !was.Lost && !mayFork {
 		return nil // With no override and no trusted disk, each range has every write that it acknowledged.
 	}
 	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp {
 		m.store.Lifecycle.Unexamined.Store(true)
-		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost}
+		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost, mayFork: mayFork}
 		if err := m.listCopies(ctx, s, &fresh); err != nil {
 			return err
 		}
@@ -107,7 +108,6 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 func (m *member) listCopies(ctx context.Context, s datadir.Store, e *examination) error {
 	err := m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) error {
 		found, err := old.Inventory(ctx)
-		e.mayFork = old.MayFork()
 		// The system's own records do not count, as in lifecycle.Lacks.
 		e.open = slices.DeleteFunc(found.Copies, func(held *api.RangeCopy) bool {
 			return held.GetRange().GetSpace() == api.Space_SPACE_SYSTEM || held.GetForked() || slices.Contains(kept, keptName(held))

@@ -4,20 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
@@ -59,9 +56,6 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*rebuild.Se
 	if err := f.salvageLog(cfg); err != nil {
 		return err
 	}
-	if err := f.copyTrust(cfg); err != nil {
-		return err
-	}
 	s, err := New(cfg)
 	if err != nil {
 		return err
@@ -80,15 +74,6 @@ func (f OldFiles) Use(ctx context.Context, now clock.Clock, use func(*rebuild.Se
 	}
 	stop()
 	return errors.Join(err, <-stopped)
-}
-
-// copyTrust gives cfg's log the old one's record of trusted disks. One that cannot be read is left empty, which is safe.
-func (f OldFiles) copyTrust(cfg loop.Config) error {
-	data, err := disk.ReadFile(f.FS, f.FS.PathJoin(f.LogDir, lifecycle.TrustName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return disk.WriteFile(cfg.FS, cfg.FS.PathJoin(cfg.LogDir, lifecycle.TrustName), data)
 }
 
 // salvageLog gives cfg a log with the entries that follow each replica's state, and those of the halves that they split off.

@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
@@ -220,6 +221,7 @@ func (in *Incoming) StartInstall() {
 		in.Finish(err)
 		return
 	}
+	in.applyOverriddenLogs()
 	var old doomed
 	for _, m := range s.Leftovers.Remnants {
 		if RemnantOverlaps(&m, in.State.Desc) {
@@ -236,6 +238,16 @@ func (in *Incoming) StartInstall() {
 		}
 		in.StartInstall()
 	}, in.install)
+}
+
+// applyOverriddenLogs does for a recovery with no epoch what a fence would have done. The
+// recovery's source has applied its log too, so the two copies can then be compared.
+func (in *Incoming) applyOverriddenLogs() {
+	for _, e := range slices.Clone(in.service.replicas.Overlapping(in.State.Desc)) {
+		if r := e.Replica; in.State.Desc.Overrides(e.Desc) && e.Desc.ID == in.State.Desc.ID && in.State.Desc.Removed(r.Self) && len(r.LoggedSplits()) == 0 && r.ApplyLog() {
+			r.Enqueue(apply.Task{})
+		}
+	}
 }
 
 func (in *Incoming) install() {

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/version"
@@ -16,9 +18,9 @@ import (
 )
 
 const (
-	// TrustName is the file that says whether the replicas may be of a second history. It is in
+	// trustName is the file that says whether the replicas may be of a second history. It is in
 	// the log's directory, so that it stays with them when they are set aside.
-	TrustName = "trust"
+	trustName = "trust"
 	// These are its contents. Any other counts as trustOpen.
 	trustOpen, trustSettled = "open\n", "settled\n"
 	// settleAfter is ample for peers that are all running to meet, and so to refuse an old disk among them.
@@ -35,8 +37,6 @@ const (
 type trust struct {
 	// open is for any goroutine. The loop owns the rest.
 	open atomic.Bool
-	// found is what the files showed at the start, and never changes.
-	found bool
 	// stored is what the file has, or "" if there is none.
 	stored string
 	saving bool
@@ -48,8 +48,12 @@ type trust struct {
 // MayFork reports whether any of the node's ranges can have two histories. It is safe from any goroutine.
 func (s *Service) MayFork() bool { return s.trust.open.Load() }
 
-// StoredMayFork is MayFork as the files had it, however this store runs. It is safe from any goroutine.
-func (s *Service) StoredMayFork() bool { return s.trust.found }
+// StoredMayFork is MayFork for the replicas of a log that is not open. recorded is false if it has no trustName.
+func StoredMayFork(files vfs.FS, logDir string) (may, recorded bool) {
+	data, err := disk.ReadFile(files, files.PathJoin(logDir, trustName))
+	recorded = !errors.Is(err, fs.ErrNotExist)
+	return recorded && string(data) != trustSettled, recorded
+}
 
 // mayFork is MayFork for one copy.
 func (s *Service) mayFork(st *replica.State) bool { return s.MayFork() || st.Roll.TrustsAny(st.Desc) }
@@ -59,23 +63,24 @@ func (s *Service) someDiskIsTrusted() bool {
 		slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 }
 
-func (s *Service) trustPath() string { return s.loop.FS.PathJoin(s.loop.LogDir, TrustName) }
+func (s *Service) trustPath() string { return s.loop.FS.PathJoin(s.loop.LogDir, trustName) }
 
 // loadTrust also saves it, so that the file is there before the node acknowledges anything.
 func (s *Service) loadTrust(found *Stored) {
 	t := &s.trust
-	switch data, err := disk.ReadFile(s.loop.FS, s.trustPath()); {
-	case errors.Is(err, fs.ErrNotExist):
-		// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
-		t.found = len(found.notes.Lineages) > 0 ||
-			slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) })
-	case err == nil && string(data) == trustSettled:
+	may, recorded := StoredMayFork(s.loop.FS, s.loop.LogDir)
+	switch {
+	case may:
+		t.stored = trustOpen
+	case recorded:
 		t.stored = trustSettled
 	default:
-		t.stored, t.found = trustOpen, true
+		// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
+		may = len(found.notes.Lineages) > 0 ||
+			slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) })
 	}
 	t.missedAt = s.loop.Clock.Now().Mono
-	t.open.Store(t.found || s.someDiskIsTrusted())
+	t.open.Store(may || s.someDiskIsTrusted())
 	// tendTrust reports a failure, and tries again.
 	if s.MayFork() && t.stored != trustOpen && disk.WriteFile(s.loop.FS, s.trustPath(), []byte(trustOpen)) == nil {
 		t.stored = trustOpen

@@ -241,9 +241,6 @@ func (b *Range) restart(st replica.State) replica.State {
 	return st
 }
 
-// MayFork reports whether the copies in a store of old files can be of a second history.
-func (s *Service) MayFork() bool { return s.lifecycle.StoredMayFork() }
-
 // KeepCopy saves one of the copies in old, a store of old files, in this store's directory.
 func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy, why lifecycle.Reason, on lifecycle.Shelf) error {
 	b := Range{Desc: ranges.FromProto(held.GetRange()), Source: held}
