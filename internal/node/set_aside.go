@@ -177,10 +177,11 @@ func (m *member) keepCopies(ctx context.Context, s datadir.Store, copies []*api.
 	if len(copies) == 0 {
 		return nil
 	}
-	return m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) error {
+	return m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) (failure error) {
 		for _, held := range copies {
 			if err := m.store.Rebuilder.KeepCopy(ctx, old, held, reasons[fates[held]], lifecycle.Shelf{Quiet: fates[held] == untraced}); err != nil {
-				return err
+				failure = err // The others may be smaller, or sound.
+				continue
 			}
 			fates[held], kept = unneeded, append(kept, keptName(held))
 			list := []byte(strings.Join(kept, "\n"))
@@ -188,7 +189,7 @@ func (m *member) keepCopies(ctx context.Context, s datadir.Store, copies []*api.
 				return err
 			}
 		}
-		return nil
+		return failure
 	})
 }
 
