@@ -2,6 +2,7 @@ package etcdkv
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -18,6 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const (
@@ -175,4 +177,31 @@ func TestALargeChangeComesInFragmentsOnlyIfAsked(t *testing.T) {
 			t.Errorf("with fragment %t, the events came in %d responses", asked, len(call.responses))
 		}
 	}
+}
+
+// etcd's Go client resumes a watch that has had no event at the revision of its creation.
+func TestAWatchOfAQuietKeyResumes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		got := quietRange{written: 2 * time.Hour, kept: time.Hour}.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lastRevision}).responses
+		var bug error
+		if len(got) == 2 && got[1].CompactRevision == lastRevision+1 {
+			bug = errors.New(got[1].CancelReason)
+		} else if len(got) != 1 || got[0].Canceled {
+			t.Errorf("the stream gave %v", got)
+		}
+		known.Failure(t, "quiet-watch-is-compacted", bug)
+	})
+}
+
+func TestAWatchAcrossGroupsReportsProgress(t *testing.T) {
+	call := new(watchCall)
+	w := &watch{watchStream: &watchStream{watches: watches{service: &service{backend: quietRange{}}}, stream: call}, request: &pb.WatchCreateRequest{ProgressNotify: true}}
+	if err := w.deliver(t.Context(), &api.FeedResponse{Mark: &api.FeedMark{Time: int64(present)}}); err != nil {
+		t.Fatal(err)
+	}
+	var bug error
+	if len(call.responses) == 0 {
+		bug = errors.New("a mark gave no report of progress")
+	}
+	known.Failure(t, "no-progress-across-groups", bug)
 }
