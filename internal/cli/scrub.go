@@ -23,7 +23,7 @@ func newScrubCommand() *cobra.Command {
 		Use:   "scrub [--range RANGE | --key KEY]",
 		Short: "Look for damaged or differing replicas now, and wait for their repair",
 		Long: `Verify every block of every node's tables, and compare each range's replicas by
-checksum. Nodes do this by themselves, slowly, at least once a day. This does it
+checksum. Nodes do this by themselves, slowly, about once a day. This does it
 now, for all ranges or for one, and waits until what it found has been repaired.
 It exits with 3 if something is still wrong, or could not be checked.`,
 		Example: `  leasekeeper scrub --addr 127.0.0.1:7001

@@ -16,7 +16,7 @@ func newVerifyCommand() *cobra.Command {
 	opts := verify.Options{RTT: lab.DefaultRTT}
 	cmd := &cobra.Command{
 		Use:   "verify",
-		Short: "Check every promise from outside, on a local cluster under faults",
+		Short: "Check the main promises from outside, on a local cluster under faults",
 		Long: `Start a cluster of node processes on this machine, send it ledger and key-value
 traffic, inject a seeded schedule of faults, and give a verdict for each promise.
 It touches no other cluster. It exits 0 only if it finished and no promise was
