@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"crypto/x509"
 	"errors"
 	"strings"
 
@@ -41,8 +42,9 @@ func (e statusError) Unwrap() error { return e.error }
 func Kind(code codes.Code) error { return kinds[code] }
 
 // CertificateRefused reports whether a node would not take the caller's certificate, as once that is
-// revoked or has expired. gRPC keeps only the text of a handshake's error.
+// revoked or has expired, or is under an authority that the caller does not know.
+// gRPC keeps only the text of a handshake's error.
 func CertificateRefused(err error) bool {
 	_, alert, found := strings.Cut(err.Error(), "remote error: tls: ")
-	return found && strings.Contains(alert, "certificate")
+	return found && strings.Contains(alert, "certificate") || strings.Contains(err.Error(), x509.UnknownAuthorityError{}.Error())
 }

@@ -235,7 +235,7 @@ func (f *follower) final(node ranges.NodeID, err error) error {
 	case CertificateRefused(err):
 		// One node alone may have the wrong authority.
 		if f.refusedBy[node] = true; 2*len(f.refusedBy) > len(f.addrs) {
-			return status.Errorf(codes.PermissionDenied, "permission denied: most nodes refuse the certificate, which may have expired or been revoked: %v", err)
+			return status.Errorf(codes.PermissionDenied, "permission denied: most nodes refuse the certificate, which may have expired or been revoked, or be from another authority: %v", err)
 		}
 	case code == codes.Unimplemented && !f.served:
 		// A node of release 0.2 does not say why. Once any has served the feed, the others are about to.
