@@ -91,7 +91,9 @@ type FeedRequest struct {
 	// Also report Change.parts. Only an operator may ask for that.
 	Parts bool `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Also report a change with no keys when a write to other keys raises the revision of the feed's.
-	Revisions     bool `protobuf:"varint,8,opt,name=revisions,proto3" json:"revisions,omitempty"`
+	Revisions bool `protobuf:"varint,8,opt,name=revisions,proto3" json:"revisions,omitempty"`
+	// Report Change.writes in place of puts and deletes. A node of release 0.3 ignores this.
+	InOrder       bool `protobuf:"varint,9,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *FeedRequest) GetRevisions() bool {
 	return false
 }
 
+func (x *FeedRequest) GetInOrder() bool {
+	if x != nil {
+		return x.InOrder
+	}
+	return false
+}
+
 // FeedResponse has about 128 KiB of changes at most, but a single change can have up to 9 MiB.
 // An empty one shows that the feed is catching up. If none comes for 10 s, the node may be cut off.
 type FeedResponse struct {
@@ -258,7 +267,11 @@ type Change struct {
 	LostKeysChanged bool `protobuf:"varint,9,opt,name=lost_keys_changed,json=lostKeysChanged,proto3" json:"lost_keys_changed,omitempty"`
 	// It is a part of a transaction that had committed by the feed's cursor, or by its first mark if
 	// it had none. The other parts may not come. Apply it to a copy of the keys, and never count it.
-	BeforeStart   bool `protobuf:"varint,10,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
+	BeforeStart bool `protobuf:"varint,10,opt,name=before_start,json=beforeStart,proto3" json:"before_start,omitempty"`
+	// With FeedRequest.in_order: the puts, and the deletes as keys with version 0. For a batch that set
+	// conditions_first these are all its writes, in the order of its operations, once the upgrade to
+	// release 0.4 is final. For any other they are each key's last, in key order.
+	Writes        []*KeyValue `protobuf:"bytes,11,rep,name=writes,proto3" json:"writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +374,13 @@ func (x *Change) GetBeforeStart() bool {
 		return x.BeforeStart
 	}
 	return false
+}
+
+func (x *Change) GetWrites() []*KeyValue {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
 }
 
 // PartChange saves or deletes what a range stores about one part of a transaction.
@@ -956,7 +976,7 @@ var File_leasekeeper_v1_feed_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\xd5\x01\n" +
+	"\x19leasekeeper/v1/feed.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\xf0\x01\n" +
 	"\vFeedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -965,10 +985,11 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\x06shards\x18\x05 \x01(\rR\x06shards\x12$\n" +
 	"\x0emax_lag_millis\x18\x06 \x01(\rR\fmaxLagMillis\x12\x14\n" +
 	"\x05parts\x18\a \x01(\bR\x05parts\x12\x1c\n" +
-	"\trevisions\x18\b \x01(\bR\trevisions\"n\n" +
+	"\trevisions\x18\b \x01(\bR\trevisions\x12\x19\n" +
+	"\bin_order\x18\t \x01(\bR\ainOrder\"n\n" +
 	"\fFeedResponse\x120\n" +
 	"\achanges\x18\x01 \x03(\v2\x16.leasekeeper.v1.ChangeR\achanges\x12,\n" +
-	"\x04mark\x18\x02 \x01(\v2\x18.leasekeeper.v1.FeedMarkR\x04mark\"\x91\x03\n" +
+	"\x04mark\x18\x02 \x01(\v2\x18.leasekeeper.v1.FeedMarkR\x04mark\"\xc3\x03\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x03R\ttimestamp\x12\x1f\n" +
 	"\vcommit_time\x18\x02 \x01(\x03R\n" +
@@ -981,7 +1002,8 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\x05parts\x18\b \x03(\v2\x1a.leasekeeper.v1.PartChangeR\x05parts\x12*\n" +
 	"\x11lost_keys_changed\x18\t \x01(\bR\x0flostKeysChanged\x12!\n" +
 	"\fbefore_start\x18\n" +
-	" \x01(\bR\vbeforeStart\"J\n" +
+	" \x01(\bR\vbeforeStart\x120\n" +
+	"\x06writes\x18\v \x03(\v2\x18.leasekeeper.v1.KeyValueR\x06writes\"J\n" +
 	"\n" +
 	"PartChange\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +
@@ -1079,21 +1101,22 @@ var file_leasekeeper_v1_feed_proto_depIdxs = []int32{
 	11, // 2: leasekeeper.v1.Change.puts:type_name -> leasekeeper.v1.KeyValue
 	12, // 3: leasekeeper.v1.Change.deleted_spans:type_name -> leasekeeper.v1.KeySpan
 	4,  // 4: leasekeeper.v1.Change.parts:type_name -> leasekeeper.v1.PartChange
-	1,  // 5: leasekeeper.v1.PullRequest.feed:type_name -> leasekeeper.v1.FeedRequest
-	7,  // 6: leasekeeper.v1.PullRequest.subscriptions:type_name -> leasekeeper.v1.Subscription
-	9,  // 7: leasekeeper.v1.PullResponse.changes:type_name -> leasekeeper.v1.PulledChange
-	10, // 8: leasekeeper.v1.PullResponse.ended:type_name -> leasekeeper.v1.EndedSubscription
-	3,  // 9: leasekeeper.v1.PulledChange.change:type_name -> leasekeeper.v1.Change
-	0,  // 10: leasekeeper.v1.EndedSubscription.reason:type_name -> leasekeeper.v1.EndReason
-	1,  // 11: leasekeeper.v1.Feed.Follow:input_type -> leasekeeper.v1.FeedRequest
-	6,  // 12: leasekeeper.v1.Feed.Pull:input_type -> leasekeeper.v1.PullRequest
-	2,  // 13: leasekeeper.v1.Feed.Follow:output_type -> leasekeeper.v1.FeedResponse
-	8,  // 14: leasekeeper.v1.Feed.Pull:output_type -> leasekeeper.v1.PullResponse
-	13, // [13:15] is the sub-list for method output_type
-	11, // [11:13] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 5: leasekeeper.v1.Change.writes:type_name -> leasekeeper.v1.KeyValue
+	1,  // 6: leasekeeper.v1.PullRequest.feed:type_name -> leasekeeper.v1.FeedRequest
+	7,  // 7: leasekeeper.v1.PullRequest.subscriptions:type_name -> leasekeeper.v1.Subscription
+	9,  // 8: leasekeeper.v1.PullResponse.changes:type_name -> leasekeeper.v1.PulledChange
+	10, // 9: leasekeeper.v1.PullResponse.ended:type_name -> leasekeeper.v1.EndedSubscription
+	3,  // 10: leasekeeper.v1.PulledChange.change:type_name -> leasekeeper.v1.Change
+	0,  // 11: leasekeeper.v1.EndedSubscription.reason:type_name -> leasekeeper.v1.EndReason
+	1,  // 12: leasekeeper.v1.Feed.Follow:input_type -> leasekeeper.v1.FeedRequest
+	6,  // 13: leasekeeper.v1.Feed.Pull:input_type -> leasekeeper.v1.PullRequest
+	2,  // 14: leasekeeper.v1.Feed.Follow:output_type -> leasekeeper.v1.FeedResponse
+	8,  // 15: leasekeeper.v1.Feed.Pull:output_type -> leasekeeper.v1.PullResponse
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_feed_proto_init() }

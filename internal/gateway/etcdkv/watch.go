@@ -75,7 +75,7 @@ func (w *watch) run(ctx context.Context) error {
 		w.confirm(now.Revision)
 	}
 
-	req := &api.FeedRequest{Start: w.span.Start, End: w.span.End, Cursor: mark.Cursor}
+	req := &api.FeedRequest{Start: w.span.Start, End: w.span.End, InOrder: true, Cursor: mark.Cursor}
 	if w.oneGroup && w.next <= now.Revision {
 		req.Cursor, err = w.lookBack(ctx, mark, now)
 	}
@@ -183,17 +183,21 @@ func (w *watch) sendEvents(revision int64, events []*mvccpb.Event) {
 }
 
 func (w *watch) eventsOf(change *api.Change) (events []*mvccpb.Event) {
-	if !slices.Contains(w.request.Filters, pb.WatchCreateRequest_NOPUT) {
-		for _, kv := range keyValues(change.Puts) {
-			events = append(events, &mvccpb.Event{Type: mvccpb.PUT, Kv: kv})
+	// A node of release 0.3 gives puts and deletes in place of writes.
+	unordered := slices.Clone(change.Puts)
+	for _, key := range change.Deletes {
+		unordered = append(unordered, &api.KeyValue{Key: key})
+	}
+	slices.SortFunc(unordered, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	for _, kv := range keyValues(append(unordered, change.Writes...)) {
+		event, filter := &mvccpb.Event{Type: mvccpb.PUT, Kv: kv}, pb.WatchCreateRequest_NOPUT
+		if kv.Version == 0 {
+			event.Type, kv.ModRevision, filter = mvccpb.DELETE, change.Revision, pb.WatchCreateRequest_NODELETE
+		}
+		if !slices.Contains(w.request.Filters, filter) {
+			events = append(events, event)
 		}
 	}
-	if !slices.Contains(w.request.Filters, pb.WatchCreateRequest_NODELETE) {
-		for _, key := range change.Deletes {
-			events = append(events, &mvccpb.Event{Type: mvccpb.DELETE, Kv: &mvccpb.KeyValue{Key: key, ModRevision: change.Revision}})
-		}
-	}
-	slices.SortFunc(events, func(a, b *mvccpb.Event) int { return bytes.Compare(a.Kv.Key, b.Kv.Key) })
 	return events
 }
 

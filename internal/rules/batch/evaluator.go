@@ -64,6 +64,7 @@ var (
 // The next Run overwrites resp.Result, unless Keep is called first.
 func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int64, resp *api.Response) error {
 	e.data.reset(view)
+	e.data.recording = b.ConditionsFirst
 	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
 	e.mayVary, e.headroom, e.resultDropped = false, 0, false
@@ -100,6 +101,21 @@ func (e *Evaluator) Writes() iter.Seq2[[]byte, Record] {
 	return func(yield func([]byte, Record) bool) {
 		for _, entry := range e.data.entries {
 			if entry.written && !yield(entry.key, entry.now) {
+				return
+			}
+		}
+	}
+}
+
+// WritesInOrder yields every write of the last batch in its order, as etcd's watches report them.
+// It is the same as Writes unless the batch set conditions_first, as etcd's transactions do.
+func (e *Evaluator) WritesInOrder() iter.Seq2[[]byte, Record] {
+	if !e.data.recording {
+		return e.Writes()
+	}
+	return func(yield func([]byte, Record) bool) {
+		for _, write := range e.data.sequence {
+			if !yield(write.key, write.now) {
 				return
 			}
 		}

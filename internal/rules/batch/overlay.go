@@ -19,6 +19,9 @@ type overlay struct {
 	held int
 	// growth is what the writes so far add to the bytes of keys and values.
 	growth int64
+	// sequence has every write in its order, if recording is set.
+	sequence  []entry
+	recording bool
 
 	entrySlab slab[entry]
 	scratch   slab[byte]
@@ -34,7 +37,7 @@ type entry struct {
 func (o *overlay) reset(view View) {
 	o.view, o.entries = view, o.entries[:0]
 	o.examinedKeys, o.examinedBytes = 0, 0
-	o.held, o.growth = 0, 0
+	o.held, o.growth, o.sequence = 0, 0, nil
 	o.entrySlab.release(false)
 	o.scratch.release(false)
 }
@@ -88,12 +91,20 @@ func (o *overlay) remove(key []byte, stored int64) {
 	} else {
 		o.insert(i, entry{key: key, written: true})
 		o.growth -= stored
+		o.record(key, Record{})
 	}
 }
 
 func (o *overlay) write(e *entry, r Record) {
 	o.growth += r.Size(e.key) - e.now.Size(e.key)
 	e.now, e.written = r, true
+	o.record(e.key, r)
+}
+
+func (o *overlay) record(key []byte, r Record) {
+	if o.recording {
+		o.sequence = append(o.sequence, entry{key: key, now: r})
+	}
 }
 
 // scan is View.Scan for a span that may be empty. visit must not write.

@@ -42,14 +42,14 @@ type Filter struct {
 	Span keys.Span
 	// Shard is below Shards, which is at least 1.
 	Shard, Shards uint32
-	// Parts and Revisions are as in the API.
-	Parts, Revisions bool
+	// Parts, Revisions and InOrder are as in the API.
+	Parts, Revisions, InOrder bool
 }
 
 // Check returns a request's filter, and how far its marks may trail. The error wraps ErrInvalid.
 func Check(req *api.FeedRequest) (Filter, time.Duration, error) {
 	f := Filter{Span: keys.Span{Start: req.GetStart(), End: req.GetEnd()}, Shard: req.GetShard(), Shards: max(req.GetShards(), 1)}
-	f.Parts, f.Revisions = req.GetParts(), req.GetRevisions()
+	f.Parts, f.Revisions, f.InOrder = req.GetParts(), req.GetRevisions(), req.GetInOrder()
 	lag := cmp.Or(time.Duration(req.GetMaxLagMillis())*time.Millisecond, DefaultLag)
 	switch {
 	case f.Shard >= f.Shards:

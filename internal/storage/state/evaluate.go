@@ -148,9 +148,11 @@ func (e *Evaluator) finish(r *reader, out Evaluation, err error) (Evaluation, er
 func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now clock.Wall, out *Evaluation) error {
 	resp := out.Response
 	var digest uint64
+	var oldID []byte
 	if req.Id != nil {
 		r.id, digest = idKey(r.id[:0], req.Space, keys.Group(shape.Key), req.Id), r.digest(req.Batch)
-		if answered, err := e.recall(r, req.Id, digest, now, resp); answered || err != nil {
+		oldID = e.oldIDKey(shape.Key, req.Id)
+		if answered, err := e.recall(r, req.Id, oldID, digest, now, resp); answered || err != nil {
 			return err
 		}
 	}
@@ -164,7 +166,7 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 			return err
 		}
 	}
-	switch r.addWrites(req.Space, shape); {
+	switch r.addWrites(req.Space, shape, e.logsInOrder(r, req.Batch)); {
 	case len(r.effects) > MaxWrittenBytes:
 		r.effects, resp.Result = r.effects[:0], nil
 		resp.Error = tooMuchWritten()
@@ -181,6 +183,9 @@ func (e *Evaluator) evaluate(r *reader, req *api.Request, shape batch.Shape, now
 	// payment could succeed after its caller had been told no.
 	var err error
 	r.record, err = appendIDRecord(r.record[:0], digest, resp)
+	if oldID != nil && !e.stampsWrites() {
+		r.effects = r.effects.add(setEffect, oldID, r.record) // The next holder may run release 0.2.
+	}
 	if r.effects = r.effects.add(setEffect, r.id, r.record); err == nil && e.Pacer != nil {
 		err = e.Pacer.Keep(len(r.id)+len(r.record), int(max(-out.Command.Growth, 0)))
 	}
@@ -193,23 +198,46 @@ func tooMuchWritten() *api.Error {
 
 // addWrites adds the changes of the batch that has just run to r.effects. It stops once
 // they are past MaxWrittenBytes.
-func (r *reader) addWrites(space api.Space, shape batch.Shape) {
+func (r *reader) addWrites(space api.Space, shape batch.Shape, inOrder bool) {
 	if first, last, count := r.written(); shape.Spans && count > maxPointDeletes {
 		if !bytes.Equal(keys.Group(first), keys.Group(last)) {
 			// Each shard of a feed must be told of its own groups' keys, which a span cannot do.
-			for key, record := range r.evaluator.Writes() {
-				r.addWrite(space, key, record)
-			}
+			r.addAll(space, r.evaluator.Writes())
 		}
 		// A lone DeleteRange leaves nothing between the first and the last key that it removes.
 		x := dataExtent(extent{}, space, keys.Span{Start: first, End: keys.Next(last)})
 		r.effects = r.effects.add(clearEffect, x.lo, x.hi)
 		return
 	}
+	if inOrder {
+		r.addAll(space, r.evaluator.WritesInOrder())
+		return
+	}
 	for key, record := range r.evaluator.Writes() {
 		if r.addWrite(space, key, record); len(r.effects) > MaxWrittenBytes {
 			return
 		}
+	}
+}
+
+// logsInOrder reports whether the entry of the batch that has just run is to have all its writes in
+// their order, and not only each key's last. Applying either gives the same keys.
+func (e *Evaluator) logsInOrder(r *reader, b *api.Batch) bool {
+	return b.ConditionsFirst && e.Version != nil && e.Version.Allows(version.WritesInOrder) && loggedSize(r.evaluator.WritesInOrder()) <= MaxWrittenBytes
+}
+
+// loggedSize returns the most that the effects of some writes take.
+func loggedSize(writes iter.Seq2[[]byte, batch.Record]) (size int) {
+	const framing = 48
+	for key, record := range writes {
+		size += len(key) + len(record.Value) + framing
+	}
+	return size
+}
+
+func (r *reader) addAll(space api.Space, writes iter.Seq2[[]byte, batch.Record]) {
+	for key, record := range writes {
+		r.addWrite(space, key, record)
 	}
 }
 

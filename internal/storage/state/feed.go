@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -42,7 +43,25 @@ func (x Effects) Change(filter feed.Filter) (*api.Change, error) {
 			failure = cmp.Or(failure, b.addKey(kind, key[dataPrefixLen:], second))
 		}
 	})
+	if b.change != nil && !filter.InOrder {
+		keepLastWrites(b.change)
+	}
 	return b.change, cmp.Or(err, failure)
+}
+
+// keepLastWrites replaces a change's writes with the last put or delete of each key, in key order.
+func keepLastWrites(c *api.Change) {
+	slices.SortStableFunc(c.Writes, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	for i, kv := range c.Writes {
+		switch {
+		case i+1 < len(c.Writes) && bytes.Equal(kv.Key, c.Writes[i+1].Key):
+		case kv.Version == 0:
+			c.Deletes = append(c.Deletes, kv.Key)
+		default:
+			c.Puts = append(c.Puts, kv)
+		}
+	}
+	c.Writes = nil
 }
 
 type changeBuilder struct {
@@ -70,14 +89,14 @@ func (b *changeBuilder) addKey(kind effectKind, key, second []byte) error {
 	case !b.filter.Has(key):
 	case kind == deleteEffect:
 		c := b.started()
-		c.Deletes = append(c.Deletes, bytes.Clone(key))
+		c.Writes = append(c.Writes, &api.KeyValue{Key: bytes.Clone(key)})
 	default:
 		r, err := decodeRecord(key, second)
 		if err != nil {
 			return err
 		}
 		c := b.started()
-		c.Puts = append(c.Puts, &api.KeyValue{
+		c.Writes = append(c.Writes, &api.KeyValue{
 			Key: bytes.Clone(key), Value: bytes.Clone(r.Value), CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version,
 		})
 	}
@@ -97,7 +116,7 @@ func (b *changeBuilder) addSpan(cleared keys.Span) {
 	}
 	c := b.started()
 	if listed {
-		c.Deletes = nil
+		c.Writes = nil
 	}
 	c.DeletedSpans = append(c.DeletedSpans, &api.KeySpan{Start: bytes.Clone(inside.Start), End: bytes.Clone(inside.End)})
 }

@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -136,6 +137,46 @@ func TestEachShardHearsOfTheDeletionOfJustItsOwnKeys(t *testing.T) {
 					break
 				}
 			}
+		}
+	}
+}
+
+func TestAChangeCanListATxnsWritesInTheirOrder(t *testing.T) {
+	remove := &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte("k}temp")}}}
+	req := request(nil, put("k}payload", ""), put("k}temp", ""), put("k}done", ""), remove, put("k}payload", ""))
+	req.Batch.ConditionsFirst = true
+	const final = "put k}done 1, put k}payload 2, delete k}temp, "
+	for _, c := range []struct {
+		cluster version.Cluster
+		inOrder bool
+		want    string
+	}{
+		{version.V4, true, "write k}payload 1, write k}temp 1, write k}done 1, write k}temp 0, write k}payload 2, "},
+		{version.V4, false, final},
+		{version.V3, true, "write k}done 1, write k}payload 2, write k}temp 0, "},
+	} {
+		n := newNode(t)
+		st := n.create(1, "a", "z")
+		e := n.NewEvaluator(st)
+		e.Version = version.NewGate(c.cluster)
+		shape, _ := shapeFor(req, st.Desc)
+		out, err := e.Evaluate(req, shape, now)
+		must(t, err)
+		change, err := Effects(out.Command.Data).Change(feed.Filter{InOrder: c.inOrder})
+		must(t, err)
+		var got string
+		for _, kv := range change.Writes {
+			got += fmt.Sprintf("write %s %d, ", kv.Key, kv.Version)
+		}
+		for _, kv := range change.Puts {
+			got += fmt.Sprintf("put %s %d, ", kv.Key, kv.Version)
+		}
+		for _, key := range change.Deletes {
+			got += fmt.Sprintf("delete %s, ", key)
+		}
+		n.w.Store(out.Command.Data)
+		if must(t, n.w.Commit()); got != c.want || len(n.dump(dataPrefix)) != 2 {
+			t.Errorf("%+v: got %s and %d keys", c, got, len(n.dump(dataPrefix)))
 		}
 	}
 }

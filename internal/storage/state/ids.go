@@ -37,17 +37,30 @@ func (r *reader) digest(b *api.Batch) uint64 {
 	return xxhash.Sum64(r.record)
 }
 
-// findID looks up the record of the ID whose key is r.id.
-func (e *Evaluator) findID(r *reader) (record []byte, found bool, err error) {
-	if record, found = e.pending.get(r.id); found || !e.engine.horizon.mayHave(r.id) {
+// findID looks up the record of the ID with the given key.
+func (e *Evaluator) findID(r *reader, key []byte) (record []byte, found bool, err error) {
+	if record, found = e.pending.get(key); found || !e.engine.horizon.mayHave(key) {
 		return record, found, nil
 	}
-	return r.view.probe(r.id, false)
+	return r.view.probe(key, false)
 }
 
-// recall fills in resp if the request whose ID has the key r.id must not run.
-func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
-	record, found, err := e.findID(r)
+// oldIDKey returns where release 0.2 keeps the ID of a write to key, or nil unless that is another
+// place in the range. A few keys have had other groups since.
+func (e *Evaluator) oldIDKey(key []byte, id *api.RequestID) []byte {
+	group := keys.ThroughBrace(key)
+	if len(group) == len(keys.Group(key)) || !e.desc.Span.Contains(group) {
+		return nil
+	}
+	return idKey(nil, e.desc.Space, group, id)
+}
+
+// recall fills in resp if the request whose ID has the key r.id, or else oldKey, must not run.
+func (e *Evaluator) recall(r *reader, id *api.RequestID, oldKey []byte, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
+	record, found, err := e.findID(r, r.id)
+	if err == nil && !found && oldKey != nil {
+		record, found, err = e.findID(r, oldKey)
+	}
 	switch {
 	case err != nil:
 		return false, err

@@ -144,7 +144,7 @@ type stepData struct {
 
 func (d *stepData) Recall() (txn.Memory, error) {
 	e := d.evaluator
-	record, found, err := e.findID(d.reader)
+	record, found, err := e.findID(d.reader, d.reader.id)
 	// The age is judged after the lookup, since an ID counts as forgotten from before it is deleted.
 	untimely := e.judgeTime(d.id.UnixMilli, d.now)
 	memory := txn.Memory{
@@ -168,20 +168,13 @@ func (d *stepData) Recall() (txn.Memory, error) {
 // since the few bytes that a later revision may add must not fail a part that has voted.
 func (d *stepData) Try(b *api.Batch) (_ *api.Response, headroom int, _ error) {
 	resp, err := d.evaluate(b, batch.Voting)
-	size := 0
-	for key, record := range d.reader.evaluator.Writes() {
-		size += len(key) + len(record.Value) + writeFraming
-	}
-	if size > MaxWrittenBytes {
+	if loggedSize(d.reader.evaluator.Writes()) > MaxWrittenBytes {
 		resp.Result, resp.Error = nil, tooMuchWritten()
 	}
 	headroom = d.reader.evaluator.Headroom()
 	d.triedBytes = resp.SizeVT() + headroom
 	return resp, headroom, err
 }
-
-// writeFraming is the most that the effect of a write adds to its key and value.
-const writeFraming = 48
 
 func (d *stepData) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, error) {
 	e, r, resp := d.evaluator, d.reader, &api.Response{Revision: d.evaluator.revision}
@@ -193,9 +186,11 @@ func (d *stepData) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, err
 func (d *stepData) Run(b *api.Batch) (*api.Response, error) {
 	resp, err := d.evaluate(b, batch.Committing)
 	r, command := d.reader, &d.out.Command
-	for key, record := range r.evaluator.Writes() {
-		r.addWrite(d.evaluator.desc.Space, key, record)
+	writes := r.evaluator.Writes()
+	if d.evaluator.logsInOrder(r, b) {
+		writes = r.evaluator.WritesInOrder()
 	}
+	r.addAll(d.evaluator.desc.Space, writes)
 	if len(r.effects) > 0 {
 		command.Revision++
 		command.Growth = r.evaluator.Growth()
