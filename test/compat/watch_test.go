@@ -116,3 +116,15 @@ func TestEtcdctlWatchesFromARevision(t *testing.T) {
 	must(kv.Delete(ctx, key))(t)
 	expect("DELETE", key, "")
 }
+
+func TestATxnThatChangesOneGroupHasThatGroupsRevision(t *testing.T) {
+	const busy, idle = "header/{1}/a", "west/{00099999}/a"
+	kv, ctx := connect(t, ours), bounded(t)
+	for quiet := must(kv.Get(ctx, idle))(t).Header.Revision; must(kv.Put(ctx, busy, ""))(t).Header.Revision <= quiet; {
+		t.Log("the busy group is not yet ahead")
+	}
+	header := must(kv.Txn(ctx).Then(clientv3.OpGet(idle), clientv3.OpPut(busy, "new")).Commit())(t).Header.Revision
+	if stored := must(kv.Get(ctx, busy))(t).Kvs[0].ModRevision; header != stored {
+		t.Errorf("the header has revision %d, and the key %d", header, stored)
+	}
+}

@@ -1,7 +1,9 @@
 package etcdkv
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -32,6 +34,7 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 	if resp.Succeeded {
 		requests = r.Success
 	}
+	var written int64
 	readers := map[*api.PartResult]*txnReader{}
 	for i, part := range joined.Parts {
 		if readers[part] == nil {
@@ -40,6 +43,17 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 		resp.Header.Revision = earliest(resp.Header.Revision, part.Revision)
 		one := readers[part].txn(&pb.TxnRequest{Success: requests[i : i+1]}, &api.BatchResult{Succeeded: true, Results: joined.Result.Results[i : i+1]})
 		resp.Responses = append(resp.Responses, one.Responses...)
+		if changedKeys(one) {
+			written = earliest(written, part.Revision)
+		}
 	}
+	// Clients take the header of a write for its keys' new revision.
+	resp.Header.Revision = cmp.Or(written, resp.Header.Revision)
 	return resp, nil
+}
+
+func changedKeys(txn *pb.TxnResponse) bool {
+	return slices.ContainsFunc(txn.GetResponses(), func(r *pb.ResponseOp) bool {
+		return r.GetResponsePut() != nil || r.GetResponseDeleteRange().GetDeleted() > 0 || changedKeys(r.GetResponseTxn())
+	})
 }
