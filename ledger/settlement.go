@@ -36,6 +36,8 @@ type leg struct {
 	capturing *storedHold
 	// trace matters only if that hold is not open.
 	trace holdTrace
+	// blocked is set once a leg that has been lost has broken its floor, or overflowed.
+	blocked error
 }
 
 func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) {
@@ -70,17 +72,18 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 		if len(s.unanswered()) < sent {
 			s.short = nil // Another copy may have committed between the reads, so the other legs need not be lost.
 			if !mustRead {
+				// The archives alone do not decide the answer, so every account is read.
+				for _, g := range s.legs {
+					g.answer = nil
+				}
 				mustRead = true
-				continue // The archives alone do not decide the answer.
+				continue
 			}
-		}
-		if err := s.checkAnswers(ctx); err != nil {
-			return nil, err
 		}
 		if err := s.advance(ctx, mustRead); err != nil {
 			return nil, err
 		}
-		if len(s.unanswered()) == 0 {
+		if s.whole() {
 			receipts := make([]Receipt, len(s.legs))
 			for i, g := range s.legs {
 				receipts[i] = g.answer.Receipt
@@ -92,17 +95,25 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 	return nil, fmt.Errorf("%w: the accounts kept changing during one transfer", client.ErrOverloaded)
 }
 
-// advance makes the write that the legs' state calls for, if there is one. None has a refusal as its answer.
+// advance makes the write that the legs' state calls for, if there is one.
 func (s *settlement) advance(ctx context.Context, read bool) error {
-	switch open := s.unanswered(); {
-	case len(open) == 0:
+	switch {
+	case s.whole():
 		return nil
 	case !read:
-		return s.transact(ctx, open)
-	case len(open) < len(s.legs):
-		return s.mend(ctx, open)
+		return s.transact(ctx, s.legs)
+	case s.answeredWith(nil) != nil:
+		return s.mend(ctx)
+	}
+	if err := s.checkAnswers(ctx); err != nil {
+		return err
 	}
 	return s.decide(ctx)
+}
+
+// whole reports whether every leg has its receipt.
+func (s *settlement) whole() bool {
+	return !slices.ContainsFunc(s.legs, func(g *leg) bool { return g.answer == nil || g.answer.Err != nil })
 }
 
 // decide posts or refuses a transfer whose accounts have just been read, and have no record of its ID.
@@ -251,16 +262,13 @@ func (s *settlement) answeredWith(err error) *leg {
 // needs the ID to be unused in every account, so one such record stops them all.
 func (s *settlement) checkAnswers(ctx context.Context) error {
 	// Release 0.3 recorded a decline in one account only, so a conflict in another came later.
-	declined, taken := s.answeredWith(ErrDeclined), s.answeredWith(ErrConflict)
-	switch refused := cmp.Or(declined, taken); {
-	case refused == nil:
-		return nil
-	case s.answeredWith(nil) != nil:
-		return refused.lost("has since used that ID again")
-	case declined != nil:
+	if declined := s.answeredWith(ErrDeclined); declined != nil {
 		return declined.answer.Err
 	}
-	return cmp.Or(s.checkNotStopped(ctx), fmt.Errorf("in %s, %w", taken.m.Name(), ErrConflict))
+	if taken := s.answeredWith(ErrConflict); taken != nil {
+		return cmp.Or(s.checkNotStopped(ctx), fmt.Errorf("in %s, %w", taken.m.Name(), ErrConflict))
+	}
+	return nil
 }
 
 // checkUsable fails unless m's account has been opened with a currency.

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -11,25 +13,51 @@ import (
 // mend posts the legs that a transfer lacks, which have just been read. They are either lost, or about to be posted by the
 // transaction that posted the others. In that case the conditions on their IDs wait for it, and then fail.
 //
-// The transfer has happened, so nothing refuses it any more. What keeps a leg from being posted is damage.
-func (s *settlement) mend(ctx context.Context, missing []*leg) error {
-	for _, g := range missing {
-		if g.head.closed() {
-			return g.lost("has since been closed")
-		}
-		if err := g.m.checkUsable(g.head, g.currency); err != nil {
-			return err
-		}
-		if g.capturing != nil && g.capturing.amount == 0 {
-			if current, err := s.l.traceHold(ctx, g); !current {
-				return err
-			}
-		}
-	}
+// The transfer has happened, so nothing refuses it any more. What keeps a leg from being posted is damage, which
+// is reported once the other legs have been posted.
+func (s *settlement) mend(ctx context.Context) error {
 	if s.short != nil {
-		return s.short.lost(fmt.Sprintf("cannot post it again (%v). Repeat the transfer with no floor, or once the balance allows it", s.why.err()))
+		s.short.blocked = s.short.lost(fmt.Sprintf("cannot post it again (%v). Repeat the transfer with no floor, or once the balance allows it", s.why.err()))
 	}
-	return s.transact(ctx, missing)
+	var postable []*leg
+	var blocked []error
+	for _, g := range s.legs {
+		if g.answer != nil && g.answer.Err == nil {
+			continue
+		}
+		switch current, err := s.l.checkMendable(ctx, g); {
+		case isDamage(err), errors.Is(err, ErrNoAccount), errors.Is(err, ErrCurrency):
+			blocked = append(blocked, err)
+		case !current:
+			return err
+		default:
+			postable = append(postable, g)
+		}
+	}
+	if len(postable) == 0 {
+		return errors.Join(blocked...)
+	}
+	if !slices.ContainsFunc(s.legs, func(g *leg) bool { return g.currency == "" }) {
+		if err := s.checkSums(); err != nil {
+			return postable[0].lost(fmt.Sprintf("an account has since been opened in another currency (%v)", err))
+		}
+	}
+	return s.transact(ctx, postable)
+}
+
+// checkMendable judges a leg that has no receipt. It reports false after an error, or if the account must be read again.
+func (l *Ledger) checkMendable(ctx context.Context, g *leg) (bool, error) {
+	switch err := cmp.Or(g.blocked, g.m.checkUsable(g.head, g.currency)); {
+	case g.answer != nil:
+		return false, g.lost("has since used that ID again")
+	case g.head.closed():
+		return false, g.lost("has since been closed")
+	case err != nil:
+		return false, err
+	case g.capturing != nil && g.capturing.amount == 0:
+		return l.traceHold(ctx, g)
+	}
+	return true, nil
 }
 
 func (g *leg) lost(and string) error {

@@ -103,3 +103,34 @@ func TestPostAllTakesManyDeclinedPostsThatLookLikeLegs(t *testing.T) {
 	}
 	check(t, errorOf(l.Reconcile(ctx, buyer)))
 }
+
+func TestALegThatCannotBePostedAgainHoldsUpNoOther(t *testing.T) {
+	ctx := t.Context()
+	for _, block := range []func(*Ledger, *Transfer) error{
+		func(l *Ledger, _ *Transfer) error { return errorOf(l.Close(ctx, shop)) },
+		func(l *Ledger, _ *Transfer) error { return errorOf(l.Post(ctx, shop, Posting{ID: "a"})) },
+		func(_ *Ledger, pay *Transfer) error { pay.Legs[1].Floor = new(int64(500)); return nil },
+	} {
+		s, pay := newMarket(t), payment("a", 100)
+		l := s.ledger(nil)
+		check(t, errorOf(l.Transfer(ctx, pay)))
+		for _, m := range []Merchant{shop, fees} {
+			check(t, errors.Join(errorOf(l.kv.DeleteRange(ctx, client.Prefix(m.String()))), errorOf(l.Open(ctx, m, "EUR"))))
+		}
+		check(t, block(l, &pay))
+		if _, err := l.Transfer(ctx, pay); !isDamage(err) {
+			t.Errorf("got %v", err)
+		}
+		s.wantBalances(900, 0, 30)
+	}
+}
+
+func TestALostLegIsNotPostedInAnotherCurrency(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errors.Join(errorOf(l.Transfer(ctx, payment("a", 100))), errorOf(l.kv.DeleteRange(ctx, client.Prefix(shop.String()))), errorOf(l.Open(ctx, shop, "JPY"))))
+	if _, err := l.Transfer(ctx, payment("a", 100)); !isDamage(err) {
+		t.Errorf("got %v", err)
+	}
+	s.wantBalances(900, 0, 30)
+}

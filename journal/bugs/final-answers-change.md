@@ -19,3 +19,8 @@ The same search found that a transfer which had lost a leg in a recovery got the
 ## Tests
 
 `TestEveryAnswerIsThatOfASequentialModel`, and those of `ledger/settlement_test.go`.
+
+## A later test
+
+An independent test of this change, by a model, found that one leg which could not be posted again kept the transfer's other lost legs from being posted, and that a lost leg was posted to an account which had been opened again in another currency.
+The other legs are now posted first, and the currencies are checked. It also showed that holds which are repeated with their floors decline each other, so the manual now says to leave floors out.
