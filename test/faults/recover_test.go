@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
@@ -212,6 +213,7 @@ func TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest(t *testing.T) {
 		return slices.DeleteFunc(slices.Clone(voters), func(id lab.NodeID) bool { return slices.Contains(lost, id) })
 	}
 	lost = append(lost, unshared(slices.MinFunc(users, func(a, b []lab.NodeID) int { return len(unshared(a)) - len(unshared(b)) }))...)
+	sentBefore := idFrom(time.Now().Add(5 * time.Minute))
 	c.killAll(t, lost...)
 	expect := func(ofGone string) {
 		t.Helper()
@@ -237,6 +239,16 @@ func TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest(t *testing.T) {
 	expect("are lost")
 	must(c.runCLI("lost", "release", "--confirm"))(t)
 	expect("not found")
+	// The range cannot know whether keys that come back from a backup have this write.
+	emptied := keys[slices.IndexFunc(users, func(voters []lab.NodeID) bool { return len(unshared(voters)) == 0 })]
+	c.within(t, time.Minute, func(ctx context.Context) error {
+		resp, err := api.NewKVClient(dialNode(t, c.Nodes[c.IDs(lost...)[0]-1])).Do(ctx, addUnder(sentBefore, emptied, 5))
+		if resp.GetError().GetCode() != api.Code_CODE_ID_TOO_OLD {
+			return fmt.Errorf("a write from before the recovery got %v: %w", resp, err)
+		}
+		return nil
+	})
+	must(c.runCLI("put", emptied, "new"))(t)
 	c.awaitCheck(t)
 }
 

@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -204,6 +205,10 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 	}
 	if b.Source == nil {
 		leftOut = []keys.Span{b.Desc.Span}
+	}
+	if b.Source == nil && !b.Desc.System() {
+		// The keys may come back from a backup, without the IDs of its writes. No range takes an ID from further ahead than this.
+		staged.State.Mark = s.peers.Now().Add(batch.IDLifetime)
 	}
 	// The cluster's own records are made again from the nodes' caches.
 	if !b.Desc.System() && (b.MarkLost || s.loop.Version.Allows(version.LostKeys)) {
