@@ -33,6 +33,8 @@ type Disk struct {
 	pacedAt clock.Mono
 	// latest is how long the last sync took, if it was slow.
 	latest time.Duration
+	// usual is how long the last sync took that was not slow.
+	usual time.Duration
 	// bulkAt is when the last sync of bulkSync or more began.
 	bulkAt clock.Mono
 	// applyingSince and readingSince are zero unless work is pending, and then
@@ -66,7 +68,7 @@ func (d *Disk) Synced(started, now clock.Mono) {
 		d.pace, d.pacedAt = min(took, maxPace), now
 	}
 	if took < slowSync {
-		d.latest = 0
+		d.latest, d.usual = 0, took
 		d.slowSince, d.ailing = 0, d.ailing && d.Slow(now)
 		return
 	}
@@ -86,6 +88,9 @@ func (d *Disk) Pace() time.Duration {
 	}
 	return d.pace
 }
+
+// Usual returns how long a sync takes while the disk is not slow.
+func (d *Disk) Usual() time.Duration { return d.usual }
 
 // Latest is Pace by the last sync alone. Elections go by it, since a stall that is over must not delay them.
 func (d *Disk) Latest() time.Duration { return d.latest }

@@ -66,7 +66,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		working := nodes(first.Node).CampaignedAt.Add(SplitVoteTime)
 		vacant = min(max(working, vacant.Add(storm/4)), vacant.Add(2*storm))
 	}
-	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * stagger); now < turn {
+	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * max(stagger, r.Reach)); now < turn {
 		return Decision{Reason: reason, Target: first, Next: turn}
 	}
 	return Decision{Action: Campaign, Reason: reason, Rank: ahead, Next: now.Add(ElectionTime)}

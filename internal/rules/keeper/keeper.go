@@ -30,6 +30,11 @@ type Range struct {
 	// Pace is how long a sync takes on the quickest majority, or zero if that is not slow.
 	Pace time.Duration
 
+	// Detour is the way home that it last heard of.
+	Detour Detour
+	// Reach is how long its pre-vote takes to be noticed by the farthest voter that it hears.
+	Reach time.Duration
+
 	// Damaged means that the replica's data waits to be repaired. It leads only if no
 	// sound replica can, to bring the others' logs up to date, and never acquires.
 	Damaged bool
@@ -75,6 +80,8 @@ type Range struct {
 	MoveDeadline clock.Mono
 	// Busy means that a split or membership change is in the log.
 	Busy bool
+	// Filling means that a follower waits its turn for a snapshot, on a link that is delivering them.
+	Filling bool
 	// CaughtUp reports whether a follower could take over at once.
 	CaughtUp func(ranges.ReplicaID) bool
 }
@@ -203,7 +210,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
-	case r.Phase < Holding && r.Waited >= resignAfter+grace && doubted(r, now):
+	case r.Phase < Holding && r.Waited >= resignAfter+grace && doubted(r, now) && !r.Filling:
 		// A node that is heard may have no replica to answer with. The rival may have a
 		// majority all the same, but only with our vote, which a leader never gives.
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}

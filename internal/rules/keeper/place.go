@@ -70,10 +70,12 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 		switch there := Preference(r.Preferred, member.Region); {
 		case leaving:
 			reason = Leaving
-		case there < here && node.Work.Utilization(float64(r.Load)) > Busy && shortHanded(r, nodes, there):
+		case there < here && lacksRoom(r, nodes, member):
 			if stay.Reason == NoFitTarget {
 				stay.Reason = NoRoom
 			}
+			continue
+		case r.keptForSuitor(there, nodes, now):
 			continue
 		case there < here:
 			reason = GoingHome
@@ -92,10 +94,18 @@ func place(r *Range, nodes Nodes, now clock.Mono) Decision {
 			best = Decision{Action: Move, Reason: reason, Target: member, Next: now}
 		}
 	}
-	if best.Action == Wait {
-		return stay
+	if best.Action != Wait {
+		return best
 	}
-	return best
+	if sponsor, found := r.sponsor(nodes, now); found && stay.Reason == NoFitTarget {
+		return Decision{Action: Move, Reason: GoingHome, Target: sponsor, Next: now}
+	}
+	return stay
+}
+
+// lacksRoom reports whether a replica in a better region is too busy to be sent the lease.
+func lacksRoom(r *Range, nodes Nodes, member ranges.Replica) bool {
+	return nodes(member.Node).Work.Utilization(float64(r.Load)) > Busy && shortHanded(r, nodes, Preference(r.Preferred, member.Region))
 }
 
 // receptive reports whether a peer may be given leases. Every peer seems slow to a node that cannot

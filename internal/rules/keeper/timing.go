@@ -82,6 +82,11 @@ func StormTime(desc *ranges.Descriptor, holder health.Work) time.Duration {
 	return min(time.Duration(max(min(holder.Leases, holder.Load), 0))*stormShare, longestStorm)
 }
 
+// DistanceTime returns how much longer than ElectionTime a pre-vote and a vote take, with the given round trip and syncs.
+func DistanceTime(roundTrip, sync time.Duration) time.Duration {
+	return max(2*roundTrip+syncTime(sync)-ElectionTime, 0)
+}
+
 // MoveTime returns how long a holder waits for a target to take over before it
 // takes the lease back.
 func MoveTime(roundTrip time.Duration) time.Duration { return 4*roundTrip + 2*health.Tick }

@@ -133,6 +133,12 @@ func (m *Message) SetOutOfBand(index uint64, data []byte) { m.index, m.outOfBand
 // OutOfBand returns what SetOutOfBand was given.
 func (m *Message) OutOfBand() (index uint64, data []byte) { return m.index, m.outOfBand }
 
+// SetSuitor has a Doubt name a candidate that its sender would give the lease to.
+func (m *Message) SetSuitor(id ranges.ReplicaID) { m.index = uint64(id) }
+
+// Suitor returns what SetSuitor was given, or zero.
+func (m *Message) Suitor() ranges.ReplicaID { return ranges.ReplicaID(m.index) }
+
 // AwaitsAnswer reports whether m's sender should be told if its receiver is not there.
 func (m *Message) AwaitsAnswer() bool {
 	return m.Kind == Append || m.Kind == Ping || m.Kind == PreVote || m.Kind == Fetch

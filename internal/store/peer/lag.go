@@ -87,6 +87,9 @@ func (s *Set) crowded() bool {
 	return s.Hooks.ReceivingSnapshots() && s.Self.Lag.Latest > crowdedLag
 }
 
+// Distance is the round trip with no queue on the way.
+func (l *Link) Distance() time.Duration { return l.bestTrip }
+
 // Trip ignores small lags, so that all of a node's ranges count on the same few peers.
 func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(Soon) }
 

@@ -18,6 +18,9 @@ import (
 const (
 	maxSnapshotsOut    = 12
 	maxSnapshotsToPeer = 4
+	// A small one spends nearly all its time waiting for round trips and for a flush, which many can share.
+	// So those that a majority waits for go further. Two senders then fill what a receiver takes at once.
+	maxSmallToPeer, smallRange = 24, 1 << 20
 	// Until one has reached a peer quickly, they go there singly. Several on a slow link all finish
 	// late, and bury the urgent ones that come after them. A quick one takes less than
 	// quickSnapshot beyond the time for its bytes at quickRate a second.
@@ -139,6 +142,9 @@ func (s *Service) hasRoomFor(o *outgoing) bool {
 	}
 	// A range with no majority cannot wait for the end of a large one.
 	l := s.peers.Links.Find(o.to.Node)
+	if st := &o.replica.State; o.urgent() && !st.Unmeasured && st.Size <= smallRange && l != nil && l.QuickSnapshots && toPeer < maxSmallToPeer {
+		return true
+	}
 	return desc.System() || len(s.snapshots.sending) < maxSnapshotsOut && toPeer < maxSnapshotsToPeer &&
 		(awaited == 0 || o.urgent() || l != nil && l.QuickSnapshots)
 }

@@ -129,12 +129,25 @@ func (r *Replica) noteRival(m *consensus.Message) {
 
 // electionExtension is added to the time that an election is given.
 func (r *Replica) electionExtension() time.Duration {
-	extension := r.Set.Peers.Self.Lag.TimeoutExtension()
+	extension := max(r.Set.Peers.Self.Lag.TimeoutExtension(), keeper.DistanceTime(r.farthestTrip(), r.usualSync()))
 	if holder := r.Set.Peers.Node(r.Subject().Node); keeper.Suspected(holder.Quiet) {
 		return max(extension, keeper.StormTime(r.State.Desc, holder.Work))
 	}
 	return extension
 }
+
+// farthestTrip returns the longest round trip to a voter that is heard. It leaves out queues, which have their own allowance.
+func (r *Replica) farthestTrip() (longest time.Duration) {
+	for _, member := range r.State.Desc.Replicas {
+		if l := r.Set.Peers.Links.Find(member.Node); l != nil && member.Votes() && l.Condition() != health.Silent {
+			longest = max(longest, l.Distance())
+		}
+	}
+	return longest
+}
+
+// usualSync stands for the voters' syncs, which they report only once they are slow.
+func (r *Replica) usualSync() time.Duration { return r.Set.Peers.Self.Disk.Usual() }
 
 // HoldBack gives an election that is under way time to finish.
 func (r *Replica) HoldBack() {

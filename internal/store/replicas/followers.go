@@ -145,6 +145,14 @@ func (r *Replica) hastenSnapshot(id ranges.ReplicaID) {
 	}
 }
 
+// filling reports whether a follower waits for a snapshot, and its node is taking others. A new leader would go to the back of that queue.
+func (r *Replica) filling() bool {
+	return slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
+		l := r.Set.Peers.Links.Find(member.Node)
+		return l != nil && l.QuickSnapshots && l.Condition() != health.Silent && member.Votes() && r.Upkeep.SnapshotWanted(member.ID)
+	})
+}
+
 // noteAbsent follows a report that a follower's node has no such replica.
 func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 	if r.LeaderState == nil {

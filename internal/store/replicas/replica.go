@@ -70,6 +70,7 @@ type Replica struct {
 	Takeover  Takeover
 	proving   proving
 	holdup    holdup
+	detour    keeper.Detour
 	fetching  fetching
 	Keeping   Keeping
 	Upkeep    Upkeep
@@ -122,8 +123,10 @@ func (r *Replica) Send(m *consensus.Message) bool {
 }
 
 // notify sends a notice to another replica.
-func (r *Replica) notify(to ranges.ReplicaID, kind consensus.Kind) {
-	r.Send(&consensus.Message{Range: r.State.Desc.ID, Kind: kind, From: r.Self, To: to, Term: r.Group.Standing().Term, Priority: consensus.Urgent})
+func (r *Replica) notify(to ranges.ReplicaID, kind consensus.Kind) { r.Send(r.notice(to, kind)) }
+
+func (r *Replica) notice(to ranges.ReplicaID, kind consensus.Kind) *consensus.Message {
+	return &consensus.Message{Range: r.State.Desc.ID, Kind: kind, From: r.Self, To: to, Term: r.Group.Standing().Term, Priority: consensus.Urgent}
 }
 
 // Receive takes a message for this replica from the given node.
@@ -174,7 +177,7 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	case m.Kind == consensus.TakeOver && (!r.HearsQuorum() || r.Damaged()):
 		// Its campaign would depose the holder to no purpose. The holder will call the move off.
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.Loop.Now.Mono):
-		r.doubtLeader()
+		r.doubtLeader(m.From)
 		// A ping ends the campaign, so a leader that cannot serve must not send one.
 		if r.Serving() {
 			r.Group.Ping(m.From) // The candidate has only lost track of its leader.

@@ -229,7 +229,7 @@ func (r *Replica) facts() *keeper.Range {
 	*facts = keeper.Range{
 		Desc: r.State.Desc, Self: r.Member(r.Self), Preferred: s.placement.Preferred(r.State.Desc), Load: r.load(),
 		Leader: r.Leader(), Since: r.Since, BackoffUntil: r.Keeping.BackoffUntil, Damaged: r.Damaged(),
-		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt,
+		Doubts: r.Doubts(), Pace: r.pace(), HeldBackAt: r.Keeping.heldBackAt, Detour: r.detour,
 	}
 	t := r.LeaderState
 	if t == nil {
@@ -237,6 +237,9 @@ func (r *Replica) facts() *keeper.Range {
 		facts.Promised, facts.Outdated = max(logged.until, r.carriedUntil()), r.Group.Outdated()
 		facts.Heir, facts.Heirs = logged.target, logged.Heirs
 		facts.Load, facts.Awaited = max(facts.Load, int(logged.Load), len(r.parked)), len(r.parked) > 0
+		if facts.Leader.ID == 0 || !s.Peers.Hears(facts.Leader) {
+			facts.Reach = r.farthestTrip()/2 + r.usualSync()
+		}
 		if r.Keeping.reclaiming {
 			facts.Heir = r.Self
 		}
@@ -244,6 +247,7 @@ func (r *Replica) facts() *keeper.Range {
 	}
 	facts.Phase, facts.RenewAt, facts.DoubtedAt = t.Phase, t.renewAt, r.Takeover.doubtedAt
 	facts.Waited = s.Loop.Now.Mono.Sub(max(r.Since, t.phaseSetAt))
+	facts.Filling = t.Phase < keeper.Holding && r.filling()
 	released := false
 	if t.Phase == keeper.Elected {
 		if inherited, plain := r.inherit(); plain {

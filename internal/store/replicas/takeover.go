@@ -108,6 +108,7 @@ func (r *Replica) receiveTakeover(m *consensus.Message) {
 		resigned.Priority = consensus.Urgent
 		r.Send(&resigned)
 	case m.Kind == consensus.Doubt:
+		r.hearOfSuitor(m)
 		r.doubt()
 	case m.About != support.Subject{}:
 		q.Asker = m.From
@@ -167,11 +168,13 @@ func (r *Replica) namedBy(node ranges.NodeID) bool {
 
 // doubtLeader follows a pre-vote that this replica refuses for its leader's sake. That leader
 // may have lost its majority, and the candidate may be unable to tell it so.
-func (r *Replica) doubtLeader() {
+func (r *Replica) doubtLeader(candidate ranges.ReplicaID) {
 	if r.LeaderState != nil {
 		r.doubt()
 	} else {
-		r.notify(r.Group.Standing().Leader, consensus.Doubt)
+		m := r.notice(r.Group.Standing().Leader, consensus.Doubt)
+		m.SetSuitor(r.sponsor(candidate))
+		r.Send(m)
 	}
 }
 
