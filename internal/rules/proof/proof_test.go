@@ -92,7 +92,7 @@ func TestWhoCountsAndWhoNeedsAName(t *testing.T) {
 		{"it reboots meanwhile", upgraded, Claim{Incarnation: third}, []Name{{1, second}}, Unproved, true},
 		{"a node whose claim is not known", strict, Claim{}, nil, Unproved, false},
 	} {
-		if got, lacks := c.roll.Weigh(1, c.claim, c.pending), c.roll.Lacks(1, c.claim.Incarnation, c.pending); got != c.want || lacks != c.lacks {
+		if got, lacks := c.roll.Weigh(1, c.claim, c.pending), c.roll.Lacks(ranges.Replica{ID: 1}, c.claim.Incarnation, c.pending); got != c.want || lacks != c.lacks {
 			t.Errorf("%s: its weight is %d, and Lacks says %t", c.name, got, lacks)
 		}
 	}

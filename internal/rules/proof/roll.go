@@ -142,9 +142,12 @@ func (r Roll) OnceFinal(c Claim) Roll {
 
 // Lacks reports whether the range has yet to log a name for a replica in the given
 // incarnation. pending has the names that are in the log and have not been applied.
-func (r Roll) Lacks(id ranges.ReplicaID, i Incarnation, pending []Name) bool {
-	named := r.latest(id, pending)
-	return i != 0 && i != named && (named != 0 || !r.Strict || !i.First())
+//
+// A range's first voters need none in their first incarnations. A learner does, since its node may have joined
+// later, and two histories of the list of nodes can give one ID to two new directories.
+func (r Roll) Lacks(member ranges.Replica, i Incarnation, pending []Name) bool {
+	named := r.latest(member.ID, pending)
+	return i != 0 && i != named && (named != 0 || !r.Strict || !i.First() || !member.Votes())
 }
 
 // Weigh says what a replica's word is worth, when its node makes the given claim.

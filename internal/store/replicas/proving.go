@@ -142,7 +142,7 @@ func (r *Replica) ProvedCurrent() bool {
 // come to depend on it.
 func (r *Replica) enrolled(member ranges.Replica) bool {
 	claims := &r.Set.Peers.Claims
-	return r.proved(member) && (!claims.Naming || !r.State.Roll.Lacks(member.ID, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil))
+	return r.proved(member) && (!claims.Naming || !r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil))
 }
 
 // considerOverride runs before each campaign. An operator's word counts only as a last resort,
@@ -196,7 +196,7 @@ func (r *Replica) missingNames() (names []proof.Name) {
 	}
 	for _, member := range r.State.Desc.Replicas {
 		i := s.Peers.ClaimOf(member.Node).Incarnation
-		if !r.State.Roll.Lacks(member.ID, i, r.proving.pending) {
+		if !r.State.Roll.Lacks(member, i, r.proving.pending) {
 			continue
 		}
 		if l := s.Peers.Links.Find(member.Node); l == nil || l.Condition() != health.Silent && l.Latest.Flags&health.Unproved == 0 {

@@ -98,3 +98,20 @@ func TestANameThatHasCommittedCountsThoughItsHolderDiesAtOnce(t *testing.T) {
 		s.close()
 	}
 }
+
+// Two histories of the list of nodes can give one ID to two directories, each in its first incarnation.
+func TestAnotherNewNodeWithTheSameIDDoesNotCount(t *testing.T) {
+	t.Parallel()
+	s := &script{world: newWorld(*firstSeed), names: make(map[string]*machine)}
+	defer s.close()
+	v := attempt(func() {
+		s.run("repeat 1: cluster ranges=1; name H holder east/{00}; name E replica east/{00} east; name W replica east/{00} west; " +
+			"name S spare east/{00} west; step east/{00} add S; advance 2s; step east/{00} swap S W; advance 1s; step east/{00} leave; " +
+			"advance 6s; kill H,E,S; advance 2s")
+		s.one("S").newMarker(true)
+		s.run("repeat 1: start S; advance 10s; waiting east/{00}")
+	})
+	if said := strings.Join(s.said, "\n"); v != nil || said != "east/{00} waits: E,H silent, S unproved" {
+		t.Errorf("%v\n%s", v, said)
+	}
+}
