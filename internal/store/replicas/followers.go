@@ -17,9 +17,9 @@ const (
 	// absentGrace lets a follower apply the split that makes its replica, before it
 	// is sent a snapshot for lack of one.
 	absentGrace = 300 * time.Millisecond
-	// maxTakeOverLag is what 5,000 posts a second put in flight to the farthest
-	// follower, whose appends and replies each wait for a tick.
-	maxTakeOverLag = 2500
+	// leastTakeOverLag is what 5,000 posts a second put in flight to a far follower. It covers
+	// a burst that the range's measured rate does not show yet.
+	leastTakeOverLag = 2500
 )
 
 // watch says that by the time due, followers should have the entries through index, which the leader had at since.
@@ -187,9 +187,19 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 // CaughtUp reports whether f has nearly all of a leader's log, is keeping up, is proved, and is not damaged.
 func (r *Replica) CaughtUp(f consensus.Follower) bool {
 	t := r.LeaderState
-	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= maxTakeOverLag &&
+	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= r.takeOverLag(f.Replica) &&
 		r.Set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.enrolled(r.Member(f.Replica)) &&
 		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.Node(r.Member(f.Replica).Node).Condition >= health.Healthy
+}
+
+// takeOverLag returns how many entries a follower may lack and still be keeping up.
+func (r *Replica) takeOverLag(follower ranges.ReplicaID) uint64 {
+	return entriesInFlight(r.rate(), r.Set.Peers.Links.Find(r.Member(follower).Node).Distance())
+}
+
+// entriesInFlight allows for appends and replies that each wait for a tick, and for one more tick of syncs and bursts.
+func entriesInFlight(rate float64, trip time.Duration) uint64 {
+	return max(leastTakeOverLag, uint64(rate*(trip+3*health.Tick).Seconds()))
 }
 
 // MayTakeOver reports whether a lease sent to the follower would be served at once.
