@@ -99,6 +99,8 @@ func TestLeader(t *testing.T) {
 		{"may not know the latest lease", func(s *scene) { s.Phase = Elected }, Wait, Committing, 0},
 		{"the last holder may still serve", func(s *scene) { s.Phase, s.Free = Vacant, now+1 }, Ask, WaitingOut, 0},
 		{"it has stopped", func(s *scene) { s.Phase, s.Free = Vacant, now }, Acquire, Committing, 0},
+		{"commits nothing, and has a rival", func(s *scene) { s.Phase, s.Waited, s.DoubtedAt = Elected, time.Minute, now }, StepDown, Stuck, 0},
+		{"but waits its turn to send a snapshot", func(s *scene) { s.Phase, s.Waited, s.DoubtedAt, s.Filling = Elected, time.Minute, now, true }, Wait, Committing, 0},
 		{"acquires only once", func(s *scene) { s.Phase = Acquiring }, Wait, Committing, 0},
 		{"a renewal is nearly due", func(s *scene) { s.RenewAt = now + 1 }, Wait, AtHome, 0},
 		{"it is due", func(s *scene) { s.RenewAt = now }, Renew, Renewing, 0},

@@ -42,6 +42,9 @@ func (c *Command) logged() Kind {
 // Least returns the lowest version of a cluster whose logs may hold c.
 // Kinds are numbered in the order of the releases that added them.
 func (c *Command) Least() version.Cluster {
+	if c.SavedFirst {
+		return version.V4
+	}
 	if c.logged() > Outbid || c.Time != 0 || c.Succession != (lease.Succession{}) {
 		return version.V3
 	}

@@ -10,7 +10,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
-	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
 const (
@@ -49,7 +48,7 @@ func (s *Session) survey(now clock.Mono) error {
 			switch grant := r.Shared.Grant.Load(); {
 			case !grant.Valid(s.service.loop.Clock.Now()) || !grant.Desc.Span.Covers(p.Span):
 				progress.Closed = 0
-			case s.closeThrough == 0 && !s.confirmLease(r, grant, &p.State):
+			case s.closeThrough == 0 && !confirmLease(r, &p.State):
 				// The consumer has yet to choose its time, and a machine that was frozen passes Valid.
 				s.surveyAt = now.Add(urgentSurveyEvery)
 				continue
@@ -78,11 +77,11 @@ type leaseCheck struct{ held, failed atomic.Bool }
 
 // confirmLease reports whether this node is known to have held the lease at some moment since sub
 // arrived. If not, it starts to find out, unless it is doing so already.
-func (s *Session) confirmLease(r *replicas.Replica, grant *serve.Grant, sub *subscription) bool {
+func confirmLease(r *replicas.Replica, sub *subscription) bool {
 	if sub.check == nil || sub.check.failed.Load() {
 		check := new(leaseCheck)
 		sub.check = check
-		s.service.server.ConfirmLease(&r.Shared, grant, func(held bool) {
+		r.ConfirmLease(func(held bool) {
 			check.held.Store(held)
 			check.failed.Store(!held)
 		})

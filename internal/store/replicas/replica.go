@@ -65,17 +65,18 @@ type Replica struct {
 	// waiting means that it is in parking.waiting.
 	waiting bool
 
-	progress  sharedProgress
-	departure departure
-	Takeover  Takeover
-	proving   proving
-	holdup    holdup
-	detour    keeper.Detour
-	fetching  fetching
-	Keeping   Keeping
-	Upkeep    Upkeep
-	gap       gap
-	history   history
+	progress    sharedProgress
+	departure   departure
+	Takeover    Takeover
+	proving     proving
+	holdup      holdup
+	leaseChecks leaseChecks
+	detour      keeper.Detour
+	fetching    fetching
+	Keeping     Keeping
+	Upkeep      Upkeep
+	gap         gap
+	history     history
 	// Cause explains the next change of lease, if this node is behind it.
 	Cause string
 }

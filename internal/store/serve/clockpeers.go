@@ -222,10 +222,10 @@ func (s *Server) keepDoubted(reads []heldRead) {
 func (s *Server) restartLapsed(reads []heldRead) []heldRead {
 	now := s.loop.Clock.Now()
 	return slices.DeleteFunc(reads, func(h heldRead) bool {
-		switch lapsed := !h.shared.confirms(h.before, now, stamp.Stamp{}); {
-		case lapsed && !h.leaseOnly:
+		switch {
+		case !h.shared.confirms(h.before, now, stamp.Stamp{}):
 			s.reroute(h.Request)
-		case lapsed, now.Mono >= h.deadline:
+		case now.Mono >= h.deadline:
 			h.Done(Refusal(api.Code_CODE_UNAVAILABLE, h.before.Desc, "no peer's clock has confirmed that this node still holds the lease"))
 		default:
 			return false

@@ -89,8 +89,6 @@ type finishedRead struct {
 	shared *SharedState
 	before *Grant
 	watch  Stopwatch
-	// leaseOnly means that it is from ConfirmLease, so there is no request to count or to route afresh.
-	leaseOnly bool
 }
 
 // read reports whether this node has taken q on. It then answers q or routes it afresh,
@@ -148,26 +146,7 @@ func (s *Server) read(q *Request) bool {
 	return true
 }
 
-// ConfirmLease finds out whether no other node had taken over from grant when it was called, even
-// if this machine has been frozen. It is an unstamped read of nothing. It calls done once, from any
-// goroutine and perhaps before it returns, and done must not block.
-func (s *Server) ConfirmLease(shared *SharedState, grant *Grant, done func(held bool)) {
-	switch {
-	case !shared.confirms(grant, s.loop.Clock.Now(), stamp.Stamp{}):
-		done(false)
-	case grant.Supporters.Alone(grant.Desc):
-		done(true)
-	default:
-		q := Request{Done: func(resp *api.Response) { done(resp.Error == nil) }}
-		s.hold(finishedRead{Request: q, resp: new(api.Response), shared: shared, before: grant, leaseOnly: true})
-	}
-}
-
 func (s *Server) answerRead(read *finishedRead) {
-	if read.leaseOnly {
-		read.Done(read.resp)
-		return
-	}
 	desc, resp := read.before.Desc, read.resp
 	read.shared.Requests.Add(1)
 	s.noteRead(read.watch, desc.ID, read.Shape.Key)

@@ -26,6 +26,14 @@ func TestFirstMarkIsNotFromAThawedLeader(t *testing.T) {
 	}
 }
 
+// Its neighbour was frozen with it, so that the nearest clock agrees with its own.
+func TestFirstMarkIsNotFromAThawedRegion(t *testing.T) {
+	t.Parallel()
+	if err := firstMarkAfter(t, "cut east <-> others", "freeze-machine east", "put east/{00} 7", "lift"); err != nil {
+		t.Error(err)
+	}
+}
+
 // firstMarkAfter runs commands that replace H, the holder of east/{00}, and write to that group.
 // It then starts a feed at H, and returns an error if the first mark is from before the write.
 func firstMarkAfter(t *testing.T, lines ...string) (err error) {
