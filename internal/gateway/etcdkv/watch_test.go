@@ -50,7 +50,7 @@ func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver fu
 		from, _ = feed.ParseCursor(req.Cursor)
 	}
 	if from.Time < present.Add(-r.kept) {
-		return follow.Status(&feed.GapError{Err: feed.ErrCompacted, KeptAfter: present.Add(-r.kept)})
+		return follow.Status(&feed.GapError{KeptAfter: present.Add(-r.kept)})
 	}
 	if from.Time < present.Add(-r.written) {
 		resp.Changes = []*api.Change{{Revision: lastRevision, Puts: []*api.KeyValue{{Key: req.Start}}}}

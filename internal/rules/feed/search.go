@@ -130,17 +130,17 @@ func (t *Tracker) endRound(piece *Piece[progress], now clock.Mono) error {
 
 // GapError is an ErrCompacted that may say where the history goes on.
 type GapError struct {
-	Err error
+	detail string
 	// KeptAfter is the earliest time from which a feed of the same keys would pass this gap, or zero if no later change is kept.
 	KeptAfter clock.Timestamp
 }
 
-func (e *GapError) Error() string { return e.Err.Error() }
+func (e *GapError) Error() string { return ErrCompacted.Error() + ": " + e.detail }
 
-func (e *GapError) Unwrap() error { return e.Err }
+func (e *GapError) Unwrap() error { return ErrCompacted }
 
 func compacted(piece *Piece[progress], nobodyHas string) error {
 	since := time.UnixMicro(int64(piece.State.after)).UTC().Format(time.RFC3339)
-	err := fmt.Errorf("%w: %s the changes to the keys in %v since %s: start with no cursor, and read the keys afresh", ErrCompacted, nobodyHas, piece.Span, since)
-	return &GapError{err, piece.State.search.keptAfter}
+	detail := fmt.Sprintf("%s the changes to the keys in %v since %s: start with no cursor, and read the keys afresh", nobodyHas, piece.Span, since)
+	return &GapError{detail, piece.State.search.keptAfter}
 }
