@@ -8,7 +8,7 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 | A watch from a list's revision skipped writes, if the list crossed ranges | The list had the highest of its ranges' revisions, which the other range had yet to reach | A list, delete or `Txn` has the least |
 | A revision from 10 s ago was "compacted" with 45 s of history, or just after a restore | The search tried six fixed ages, and gave up at the first that was too old | Nodes say where their history goes on after a gap, and the search starts again from there |
 | After a node's restart, npm's `etcd3` lost all its watches but the first, silently | It resumes a watch across groups by revision, which is refused. Its queue of watches to create moves on only after a success | A caller on grpc-js gets a second answer, which says "created" |
-| While one range was down, a reconnected client's watches of healthy ranges did not resume | A watch was answered only after its first mark, and clients create watches one at a time | One that names its revision is answered at once. A new one is refused after 15 s |
+| While one range was down, a reconnected client's watches of healthy ranges did not resume | A watch was answered only after its first mark, and clients create watches one at a time | One that names its revision is answered within 2 s. A new one is refused after 15 s |
 | A watch that asked for fragments got one message of 5 MB | The option was ignored | A change's events are split at 2 MiB. Its fragments are sent together, since Go's client drops one that another watch's response follows |
 
 ## Wrong turns
@@ -17,6 +17,7 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 - The first version kept the least revision of every page read. `TestARewrittenKeyIsNeverShownBesideOlderOnes` caught that a range which is read again must have its later revision. The same goes for a delete of several steps in one range.
 - The comparison with etcd required that no key be newer than its answer's header. Across ranges no number can satisfy that and also skip no event, so it now compares each key with its own group's revision, and the header with all of them. A header above every revision, which watches would decode, was dropped: a program that ignores events up to its list's revision would have ignored them all.
 - A `Txn` first had the least revision of all its groups. An independent test of the fix, by a model, showed that a client which keeps the header for its next comparison then fails with no other writer. So only the groups that it changed count. The same test showed the price for lists: beside an idle range, a watch from the list's header can be compacted every time, where 0.3 served the busiest range and silently failed the others.
+- A watch that names its revision was first answered at once. A test of that fix showed that a watch of lost keys then ended its whole stream for good, and that the answer lacked the present revision, which etcd gives. It now tries a read first. `etcd3` still gets the earlier revision, since it would resume after the present one.
 - For `etcd3`, an answer that suits every client was wanted. "Created" and then "compacted" would make Go's users list and watch again for ever. "Created" with the ID -1 and then "cancelled" suits Go, but fulfils `etcd3`'s promise, so a program with no listener for errors would lose a refusal that it gets today. So the node goes by the user agent.
 - A new watch of a quiet key still dies at its first reconnection, since Go's client resumes at the revision of its creation and not the next. Serving that without history was dropped, because the write at that revision may have deleted a watched key. A report of progress after each creation was dropped too, because programs would see it as an empty first response.
 

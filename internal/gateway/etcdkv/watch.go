@@ -23,6 +23,9 @@ const progressEvery = time.Minute
 // createTimeout outlasts the 10 s in which a range with a majority has a lease again.
 const createTimeout = 15 * time.Second
 
+// resumeTimeout is how long a watch that names a revision waits to be answered with the present one.
+const resumeTimeout = 2 * time.Second
+
 // compactedError means that a watch cannot list some events. Clients then read the keys again.
 type compactedError struct {
 	// next is a revision from which it could.
@@ -91,7 +94,7 @@ func (w *watch) run(ctx context.Context) error {
 }
 
 // begin returns the first mark. Clients create watches one at a time, so a range that is down must not
-// delay the answer for long. A watch that names its revision needs nothing from the range for that.
+// delay the answer for long. A watch that names its revision can be answered without the range.
 func (w *watch) begin(ctx context.Context) (*api.FeedMark, error) {
 	if w.request.StartRevision == 0 {
 		limited, cancel := context.WithTimeout(ctx, createTimeout)
@@ -108,7 +111,16 @@ func (w *watch) begin(ctx context.Context) (*api.FeedMark, error) {
 	if _, err := w.firstMark(over); err != nil && status.Code(err) != codes.Canceled {
 		return nil, err
 	}
-	w.confirm(w.request.StartRevision - 1)
+	limited, cancel := context.WithTimeout(ctx, resumeTimeout)
+	defer cancel()
+	switch now, err := w.readRevision(limited); {
+	case status.Code(err) == codes.FailedPrecondition:
+		return nil, err
+	case err == nil && !isFromNode(ctx):
+		w.confirm(now.Revision)
+	default:
+		w.confirm(w.request.StartRevision - 1)
+	}
 	return w.firstMark(ctx)
 }
 

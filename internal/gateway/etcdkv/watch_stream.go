@@ -158,7 +158,8 @@ func (w *watch) finish(ctx context.Context, err error) {
 		defer close(w.answered)
 		resp.WatchId, resp.Created = noWatchID, true
 	}
-	if w.created && status.Code(err) == codes.ResourceExhausted {
+	if code := status.Code(err); w.created && (code == codes.ResourceExhausted || code == codes.FailedPrecondition) {
+		// The client then resumes its watches, and only this one is refused.
 		err = unavailable(status.Convert(err).Message())
 	}
 	missed, compacted := errors.AsType[compactedError](err)

@@ -35,7 +35,14 @@ type quietRange struct {
 	broken chan error
 }
 
-func (quietRange) Do(context.Context, *api.Request) (*api.Response, error) {
+func (quietRange) Do(ctx context.Context, req *api.Request) (*api.Response, error) {
+	switch string(req.Batch.ThenOps[0].GetGet().Key) {
+	case "down":
+		<-ctx.Done()
+		return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+	case "lost":
+		return &api.Response{Error: &api.Error{Code: api.Code_CODE_KEYS_LOST, Message: "the keys are lost"}}, nil
+	}
 	return &api.Response{Revision: lastRevision, Timestamp: int64(present)}, nil
 }
 
@@ -95,7 +102,7 @@ func (c *watchCall) Recv() (*pb.WatchRequest, error) {
 func (r quietRange) watch(ctx context.Context, creates ...*pb.WatchCreateRequest) *watchCall {
 	call := &watchCall{ctx: ctx, creates: creates}
 	go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(call) }()
-	time.Sleep(time.Second)
+	time.Sleep(5 * time.Second)
 	synctest.Wait()
 	return call
 }
@@ -154,8 +161,7 @@ func TestAWatchOfARangeThatIsDownHoldsNoOtherUp(t *testing.T) {
 		down, healthy := []byte("down"), &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: lastRevision}
 		r := quietRange{written: time.Second, kept: time.Hour}
 		got := r.watch(t.Context(), &pb.WatchCreateRequest{Key: down, StartRevision: 3}, healthy).responses
-		// A client that is cut off now resumes after the header's revision.
-		if len(got) != 3 || got[1].Header.Revision != lastRevision-1 || len(got[2].Events) != 1 {
+		if len(got) != 3 || got[1].Header.Revision != lastRevision || len(got[2].Events) != 1 {
 			t.Errorf("beside a resumed watch, the stream gave %v", got)
 		}
 		call := r.watch(t.Context(), &pb.WatchCreateRequest{Key: down}, healthy)
@@ -204,4 +210,22 @@ func TestAWatchAcrossGroupsReportsProgress(t *testing.T) {
 		bug = errors.New("a mark gave no report of progress")
 	}
 	known.Failure(t, "no-progress-across-groups", bug)
+}
+
+func TestAWatchOfLostKeysIsRefusedAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := quietRange{kept: time.Hour}.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("lost"), StartRevision: 3})
+		if call.ended != nil || call.responses[0].CancelReason == "" {
+			t.Errorf("the stream gave %v, and ended with %v", call.responses, call.ended)
+		}
+	})
+}
+
+func TestEtcd3CannotResumePastEventsThatItHasYetToGet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-node-js/1.14.0"))
+		if got := (quietRange{kept: time.Hour}).watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 3}).responses[0]; got.Header.Revision != 2 {
+			t.Errorf("a watch from revision 3 was answered with %v", got)
+		}
+	})
 }
