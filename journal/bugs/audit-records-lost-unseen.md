@@ -9,7 +9,7 @@ With one node paused, another took 16,000 span deletes, and as few as 8,506 ever
 The log now remembers the time of the first record that did not fit, and reads the rest back from its files. A node that has just failed is asked last. A receiver whose own queue is full refuses a page, where it used to take the page and drop it.
 Making deletes wait for their copies was dropped, because `recover` must work with no peer. Always copying from the files would need no queue, but would parse up to 24 MiB for each command.
 
-A restart still loses the knowledge of which records have no copy yet.
+A test of this fix showed that a restart still forgot the queue. The file `audit/copied` now says how far copying has come, and a start goes on from there.
 
 **Test.** `TestRecordsThatOverflowTheQueueAreStillCopied`.
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strconv"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/disk"
 )
 
 // maxUncopied bounds the records that wait in memory to be sent to other nodes. Further ones are read back from the files.
@@ -17,6 +19,30 @@ type uncopied struct {
 	records []*api.AuditRecord
 	// overflow is the time of the earliest that did not fit in records, or zero.
 	overflow int64
+	// takenThrough is the time up to which Uncopied has returned every record.
+	takenThrough int64
+}
+
+// copiedFile has the time up to which the node's records have been copied, in decimal.
+const copiedFile = "copied"
+
+// ResumeCopying makes Uncopied start with the records that an earlier run left without copies.
+func (l *Log) ResumeCopying() {
+	// If the file cannot be read, every record is copied again, which does no harm.
+	text, _ := disk.ReadFile(l.cfg.FS, l.cfg.FS.PathJoin(l.cfg.Dir, copiedFile))
+	through, _ := strconv.ParseInt(string(text), 10, 64)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.uncopied.missFrom(min(through, l.now()) + 1)
+	signal(l.copyable)
+}
+
+// Copied notes that all that Uncopied has returned has its copies.
+func (l *Log) Copied() error {
+	l.mu.Lock()
+	through := l.uncopied.takenThrough
+	l.mu.Unlock()
+	return disk.WriteFile(l.cfg.FS, l.cfg.FS.PathJoin(l.cfg.Dir, copiedFile), strconv.AppendInt(nil, through, 10))
 }
 
 // offerCopy needs the lock.
@@ -44,19 +70,19 @@ func (l *Log) Uncopied(ctx context.Context) ([]*api.AuditRecord, error) {
 	}
 	l.mu.Lock()
 	taken := l.uncopied
-	l.uncopied = uncopied{}
+	l.uncopied = uncopied{takenThrough: l.latest}
 	l.mu.Unlock()
 	if taken.overflow == 0 {
 		return taken.records, nil
 	}
-	page, err := l.Read(&api.AuditRequest{AfterUnixNano: taken.overflow - 1, Limit: math.MaxInt32})
+	page, err := l.Read(&api.AuditRequest{AfterUnixNano: taken.overflow - 1, Kinds: []string{string(Command), string(SpanDelete)}, Limit: math.MaxInt32})
 	if err != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.uncopied.missFrom(taken.overflow)
 		signal(l.copyable)
 	}
-	return append(taken.records, slices.DeleteFunc(page.GetRecords(), func(r *api.AuditRecord) bool { return r.Node != l.cfg.Node || !Kind(r.Kind).Copied() })...), err
+	return append(taken.records, slices.DeleteFunc(page.GetRecords(), func(r *api.AuditRecord) bool { return r.Node != l.cfg.Node })...), err
 }
 
 // KeepCopy adds a record of another node's. It fails while too many wait for the disk.

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"testing"
@@ -22,5 +23,14 @@ func TestRecordsThatOverflowTheQueueAreStillCopied(t *testing.T) {
 	}
 	if got, err := log.Uncopied(ctx); err != nil || len(got) != burst {
 		t.Errorf("%d of %d records are to be copied: %v", len(got), burst, err)
+	}
+
+	if err := errors.Join(log.Commit(ctx, deleted), log.Copied()); err != nil {
+		t.Fatal(err)
+	}
+	restarted := New(log.cfg)
+	restarted.ResumeCopying()
+	if got, err := restarted.Uncopied(ctx); err != nil || len(got) != 1 {
+		t.Errorf("after a restart with one record left to copy, %d are to be copied: %v", len(got), err)
 	}
 }

@@ -263,7 +263,10 @@ func (l *Log) Read(req *api.AuditRequest) (*api.AuditPage, error) {
 			page.Records = append(page.Records, r.Proto())
 		}
 	}
-	for _, k := range l.kinds {
+	for kind, k := range l.kinds {
+		if len(req.Kinds) > 0 && !slices.Contains(req.Kinds, string(kind)) {
+			continue
+		}
 		// Memory comes first, so a record that is written meanwhile is seen twice and not missed.
 		for _, r := range l.unwritten(k) {
 			visit(r)

@@ -8,7 +8,6 @@ package audit
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"tallybrook.example/leasekeeper/api"
@@ -81,8 +80,7 @@ func (r Record) clipped() Record {
 }
 
 func (r Record) matches(req *api.AuditRequest) bool {
-	return r.UnixNano > req.GetAfterUnixNano() && (req.GetWho() == "" || req.Who == r.Who || req.Who == r.Key || r.Action == damaged) &&
-		(len(req.GetKinds()) == 0 || slices.Contains(req.Kinds, string(r.Kind)))
+	return r.UnixNano > req.GetAfterUnixNano() && (req.GetWho() == "" || req.Who == r.Who || req.Who == r.Key || r.Action == damaged)
 }
 
 // Proto returns r as it is sent.

@@ -21,12 +21,10 @@ const (
 
 // CopyRecords gives other nodes the records that must outlast this node's disk, until ctx ends.
 func (s *Service) CopyRecords(ctx context.Context) {
+	s.cfg.Local.Log.ResumeCopying()
 	silentAt := map[ranges.NodeID]time.Time{}
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		records, err := s.cfg.Local.Log.Uncopied(ctx)
-		if pause = 0; err != nil {
-			pause = time.Second
-		}
 		for page := range slices.Chunk(records, maxCopied) {
 			takers := map[ranges.NodeID]bool{}
 			for !s.cfg.Version.Allows(version.AuditCopies) || !s.copyPage(ctx, page, takers, silentAt) {
@@ -34,6 +32,11 @@ func (s *Service) CopyRecords(ctx context.Context) {
 					return
 				}
 			}
+		}
+		if pause = 0; err != nil {
+			pause = time.Second
+		} else if len(records) > 0 {
+			_ = s.cfg.Local.Log.Copied() // A restart would only copy them again.
 		}
 	}
 }
