@@ -284,7 +284,9 @@ type ShareRevokedResponse struct {
 	// The key of the node's own certificate.
 	OwnKey []byte `protobuf:"bytes,2,opt,name=own_key,json=ownKey,proto3" json:"own_key,omitempty"`
 	// The node has caught up with the list since it started.
-	Informed      bool `protobuf:"varint,3,opt,name=informed,proto3" json:"informed,omitempty"`
+	Informed bool `protobuf:"varint,3,opt,name=informed,proto3" json:"informed,omitempty"`
+	// Its disk has the list. That is false of a node that has never had one, or has lost its file.
+	Saved         bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -336,6 +338,13 @@ func (x *ShareRevokedResponse) GetOwnKey() []byte {
 func (x *ShareRevokedResponse) GetInformed() bool {
 	if x != nil {
 		return x.Informed
+	}
+	return false
+}
+
+func (x *ShareRevokedResponse) GetSaved() bool {
+	if x != nil {
+		return x.Saved
 	}
 	return false
 }
@@ -831,11 +840,12 @@ const file_leasekeeper_v1_security_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"\x14\n" +
-	"\x12ListRevokedRequest\"\x82\x01\n" +
+	"\x12ListRevokedRequest\"\x98\x01\n" +
 	"\x14ShareRevokedResponse\x125\n" +
 	"\arevoked\x18\x01 \x01(\v2\x1b.leasekeeper.v1.RevokedKeysR\arevoked\x12\x17\n" +
 	"\aown_key\x18\x02 \x01(\fR\x06ownKey\x12\x1a\n" +
-	"\binformed\x18\x03 \x01(\bR\binformed\"t\n" +
+	"\binformed\x18\x03 \x01(\bR\binformed\x12\x14\n" +
+	"\x05saved\x18\x04 \x01(\bR\x05saved\"t\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x0fafter_unix_nano\x18\x01 \x01(\x03R\rafterUnixNano\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x14\n" +

@@ -79,7 +79,7 @@ func (p *process) saveRevoked(ctx context.Context) {
 			return
 		}
 		for failures := 0; ; failures++ {
-			err := p.dir.Write(datadir.RevokedFile, revoked.Encode())
+			err := revoked.Save(func(list []byte) error { return p.dir.Write(datadir.RevokedFile, list) })
 			if err != nil && failures == 0 {
 				p.log.Warn("cannot save the list of revoked certificates, and will retry", "error", err)
 			}

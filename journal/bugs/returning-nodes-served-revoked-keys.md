@@ -10,14 +10,14 @@ Independent tests of the clients and of earlier suspicions found these, by a mod
 
 ## The fix
 
-A starting node is informed once it has read the placement range, or has the lists of more than half of the nodes, counting only informed ones. A revocation is confirmed only once more than half have heard of it, so the two sets share a node.
-Until then the node refuses clients and admins alike, also while it waits for a new ID. Each connection to the HTTP port is reviewed every second, which replaces the watch on streaming pages.
+A starting node is informed once it has read the placement range, or has the lists of more than half of the nodes. A node counts if it is informed or still has its file. A revocation is confirmed only once more than half have synced it, so the two sets share a node.
+Until then the node refuses clients and admins alike, also while it waits for a new ID. A backup passes over such a node, which it did not at first. Each connection to the HTTP port is reviewed every second, which replaces the watch on streaming pages.
 
 | Other rule for catching up | Why not |
 |---|---|
 | One informed peer will do | This was the obvious patch, and leaves a narrower bug: the peer may have been running, but cut off, during the revocation |
 | Only the placement range will do | With that range down, every restart would close one more node, and users' keys must not depend on it |
-| Count uninformed nodes too, from their files | The file is written after the answer, and a disk can be put back |
+| Count only informed nodes, so that no file need be synced | This was the first fix. An independent test of it, by a model, restarted six nodes of nine while the placement range was down. None could ever be informed, so 17 ranges that had majorities served nothing |
 
 | Way in for `recover` and `node confirm` | Why not, or why |
 |---|---|
@@ -28,7 +28,7 @@ Until then the node refuses clients and admins alike, also while it waits for a 
 
 ## What it costs, and what is left
 
-A restarted node waits for one read of the placement range, where it waited for its nearest peer. If the whole cluster restarts without that range's majority, no client is served until the range is back or recovered.
+A restarted node waits for one read of the placement range, where it waited for its nearest peer. With that range down it waits 1.5 s, and serves no client unless most nodes answer. The proof fails only if every one of those that had saved a revocation has had its disk put back.
 
 A node's own key that was revoked still works at a node that missed that. The node must talk to peers in order to catch up, so it cannot refuse them. A node that keeps running while it is cut off also keeps its old list,
 and `/metrics` stays open so that alerts can say why a node is not ready.

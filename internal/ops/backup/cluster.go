@@ -69,7 +69,7 @@ func (c *cluster) try(ctx context.Context, round func(n int) ([]string, error), 
 			failing += time.Since(began)
 			failure = fmt.Errorf("%s: %s", addr, s.Message())
 			switch s.Code() {
-			case codes.DeadlineExceeded:
+			case codes.DeadlineExceeded, codes.Unauthenticated: // The second is from a node that may have missed a revocation.
 				c.shun(addr)
 			case codes.Unavailable, codes.Canceled, codes.Internal:
 			default:

@@ -90,7 +90,7 @@ func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.St
 func (g *Guard) operate(ctx context.Context, method, detail string, run func() error) error {
 	who, class, action := auth.CallerOf(ctx), auth.ClassOf(method), actionOf(method)
 	if err := g.awaitInformed(ctx, who); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
+		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	if err := g.checkCall(who, method); err != nil {
 		return status.Error(codes.PermissionDenied, err.Error())

@@ -47,8 +47,9 @@ func (s *Service) Follow(ctx context.Context) {
 		case !s.readRange(ctx):
 			s.askPeers(ctx)
 		}
-		if pause = followEvery; !informed.Load() {
-			pause = hurryEvery
+		if pause = hurryEvery; informed.Load() {
+			pause = followEvery
+			s.cfg.Local.Revocations.askToSave() // Even an empty file lets the node count after a restart.
 		}
 	}
 }
@@ -56,8 +57,8 @@ func (s *Service) Follow(ctx context.Context) {
 // catchUp reports whether the node has learned every revocation that was confirmed before the call.
 //
 // The placement range has them all. So do most of the nodes between them, since a revocation is confirmed
-// only once most have heard of it. A node counts only if it is informed, as a restart can lose what it heard.
-// Asking every node is costly, so that waits until the range has failed, and some peer is known to be informed.
+// only once most have saved it. A node counts if it is informed, or still has the list that it saved.
+// Asking every node is costly, so that waits until the range has failed, and some peer is known to count.
 func (s *Service) catchUp(ctx context.Context) bool {
 	reading, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
@@ -72,13 +73,13 @@ func (s *Service) catchUp(ctx context.Context) bool {
 	asking, enough := context.WithCancel(ctx)
 	defer enough()
 	nodes := s.members()
-	informed := newMajority(nodes)
+	heard := newMajority(nodes)
 	s.exchange(asking, nodes, func(node membership.Node) {
-		if informed.count(node); informed.reached() {
+		if heard.count(node); heard.reached() {
 			enough()
 		}
 	})
-	return informed.reached()
+	return heard.reached()
 }
 
 func (s *Service) readRange(ctx context.Context) bool {
@@ -87,20 +88,20 @@ func (s *Service) readRange(ctx context.Context) bool {
 	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do) == nil
 }
 
-// askPeers exchanges lists with a few other nodes, and reports whether any of them is informed.
-func (s *Service) askPeers(ctx context.Context) (informed bool) {
+// askPeers exchanges lists with a few other nodes, and reports whether any of them counts.
+func (s *Service) askPeers(ctx context.Context) (counts bool) {
 	peers := neighbours(s.members(), s.cfg.Node)
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	s.exchange(ctx, peers[:min(len(peers), peersAsked)], func(membership.Node) { informed = true })
-	return informed
+	s.exchange(ctx, peers[:min(len(peers), peersAsked)], func(membership.Node) { counts = true })
+	return counts
 }
 
-// exchange shares lists with the nodes, and passes on each that is informed, one at a time.
-func (s *Service) exchange(ctx context.Context, nodes []membership.Node, informed func(membership.Node)) {
+// exchange shares lists with the nodes, and passes on each that counts for catchUp, one at a time.
+func (s *Service) exchange(ctx context.Context, nodes []membership.Node, counts func(membership.Node)) {
 	shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, resp *api.ShareRevokedResponse) {
 		s.cfg.Local.Revocations.Learn(resp.GetRevoked().GetKeys())
-		if resp.Informed {
-			informed(node)
+		if resp.Informed || resp.Saved {
+			counts(node)
 		}
 	})
 }

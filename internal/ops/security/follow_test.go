@@ -57,12 +57,17 @@ var leaked = list{{Key: slices.Repeat([]byte{7}, len(auth.KeyID{}))}}
 func TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes(t *testing.T) {
 	down := func(context.Context, *api.Request) (*api.Response, error) { return nil, errors.New("no majority") }
 	for _, test := range []struct {
-		informed, starting int
-		want               bool
-	}{{0, 8, false}, {1, 1, false}, {4, 4, false}, {5, 0, true}} {
+		informed, starting, withFiles int
+		want                          bool
+	}{{0, 8, 0, false}, {1, 1, 0, false}, {4, 4, 0, false}, {5, 0, 0, true}, {0, 8, 4, false}, {0, 5, 5, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			s, peers := firstOfNine(down, test.informed, test.starting)
 			peers[0].Revocations.Learn(leaked)
+			for _, p := range peers[:test.withFiles] {
+				if err := p.Revocations.Load(leaked.encode()); err != nil {
+					t.Fatal(err)
+				}
+			}
 			if got := s.catchUp(t.Context()); got != test.want || got && len(s.Known()) != 1 {
 				t.Errorf("with %+v, catching up gave %t and the list %v", test, got, s.Known())
 			}
@@ -71,10 +76,18 @@ func TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes(t *testing.T) {
 }
 
 func TestARevocationIsConfirmedOnlyOnceMostNodesHaveIt(t *testing.T) {
-	for others, want := range map[int]bool{3: false, 4: true} {
-		s, _ := firstOfNine((&placementRange{values: map[string][]byte{}}).do, others, 0)
-		if _, err := s.revoke(t.Context(), leaked); (err == nil) != want {
-			t.Errorf("with %d other nodes of nine, revoking gave %v", others, err)
-		}
+	for saving, want := range map[int]bool{4: false, 5: true} {
+		synctest.Test(t, func(t *testing.T) {
+			s, peers := firstOfNine((&placementRange{values: map[string][]byte{}}).do, 8, 0)
+			for _, p := range peers[:saving] {
+				go func() {
+					<-p.Revocations.Grown()
+					_ = p.Revocations.Save(func([]byte) error { return nil })
+				}()
+			}
+			if _, err := s.revoke(t.Context(), leaked); (err == nil) != want {
+				t.Errorf("with %d nodes of nine able to save, revoking gave %v", saving, err)
+			}
+		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/ops/traffic"
@@ -41,10 +42,17 @@ func NewLocal(keyring *certs.Keyring, log *audit.Log) *Local {
 }
 
 // ShareRevoked learns the keys, and returns all that the node then knows.
-func (l *Local) ShareRevoked(_ context.Context, news *api.RevokedKeys) (*api.ShareRevokedResponse, error) {
+func (l *Local) ShareRevoked(ctx context.Context, news *api.RevokedKeys) (*api.ShareRevokedResponse, error) {
 	informed := l.informed.Load()
 	l.Revocations.Learn(news.Keys)
-	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: l.Revocations.Known()}, Informed: informed}
+	known := l.Revocations.Known()
+	// A stalled disk must not keep the answer from a caller that only wants the list.
+	saving, cancel := context.WithTimeout(ctx, askWithin/2)
+	defer cancel()
+	for waiting := len(news.Keys) > 0; waiting && !l.Revocations.saved(known); {
+		waiting = system.Pause(saving, hurryEvery)
+	}
+	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: known}, Informed: informed, Saved: l.Revocations.saved(known)}
 	if l.keyring != nil {
 		own := l.keyring.Key()
 		resp.OwnKey = own[:]

@@ -71,11 +71,15 @@ type Revocations struct {
 	mu     sync.Mutex
 	known  list
 	digest []byte
+	// onDisk is how many keys the node's file has, or noFile.
+	onDisk int
 }
+
+const noFile = -1
 
 // NewRevocations returns an empty list, whose keys will be passed to enforce.
 func NewRevocations(enforce func(map[auth.KeyID]bool)) *Revocations {
-	return &Revocations{enforce: enforce, grown: make(chan struct{}, 1), digest: list(nil).digest()}
+	return &Revocations{enforce: enforce, grown: make(chan struct{}, 1), digest: list(nil).digest(), onDisk: noFile}
 }
 
 // Known returns the revoked keys. The caller must not change them.
@@ -104,21 +108,51 @@ func (r *Revocations) Learn(keys []*api.RevokedKey) {
 		set[auth.KeyID(k.Key)] = true
 	}
 	r.enforce(set)
+	r.askToSave()
+}
+
+func (r *Revocations) askToSave() {
 	select {
 	case r.grown <- struct{}{}:
 	default:
 	}
 }
 
-// Grown yields after the list has gained keys, and should be saved again.
+// Grown yields when the list should be saved again.
 func (r *Revocations) Grown() <-chan struct{} { return r.grown }
 
-// Encode returns the list as a node saves it.
-func (r *Revocations) Encode() []byte { return list(r.Known()).encode() }
+// Save gives the list to write, which must make it durable. Calls must not overlap.
+func (r *Revocations) Save(write func([]byte) error) error {
+	known := list(r.Known())
+	if r.saved(known) {
+		return nil
+	}
+	err := write(known.encode())
+	if err == nil {
+		r.noteSaved(known)
+	}
+	return err
+}
 
-// Load learns what Encode returned.
+func (r *Revocations) noteSaved(keys list) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.onDisk = len(keys)
+}
+
+// saved reports whether the disk has a list that Known once returned. Lists only grow, so their lengths tell.
+func (r *Revocations) saved(known list) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.onDisk >= len(known)
+}
+
+// Load learns what Save wrote.
 func (r *Revocations) Load(data []byte) error {
 	saved, err := decodeList(data)
+	if err == nil {
+		r.noteSaved(saved)
+	}
 	r.Learn(saved)
 	return err
 }

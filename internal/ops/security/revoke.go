@@ -91,9 +91,14 @@ func (s *Service) revoke(ctx context.Context, keys list) (*api.RevokeResponse, e
 	}
 	nodes := s.members()
 	told := newMajority(nodes)
-	resp.Silent = shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, _ *api.ShareRevokedResponse) { told.count(node) })
+	resp.Silent = shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, answer *api.ShareRevokedResponse) {
+		// A node of release 0.3 saves the list too, but does not say when it has.
+		if answer.Saved || s.cfg.Version.Active() < version.V4 {
+			told.count(node)
+		}
+	})
 	if !told.reached() {
-		return nil, status.Error(codes.Aborted, "the revocation is stored, but too few nodes have heard of it to be sure that the rest will: repeat it once most nodes answer")
+		return nil, status.Error(codes.Aborted, "the revocation is stored, but too few nodes have saved it to be sure that the rest will hear of it: repeat it once most nodes are healthy")
 	}
 	return resp, nil
 }
