@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A change of leader makes a snapshot urgent too, so only a range that is short of replicas is believed.
+// A change of leader makes a snapshot urgent too, so only a range that is short of replicas is believed at once.
 func TestAFullDiskTakesAnUrgentSnapshotOnlyOfARangeThatIsShortOfReplicas(t *testing.T) {
 	for replicas, taken := range map[int]bool{3: true, 5: false} {
 		c, holder := newSite(t, voters(replicas)...)
@@ -21,6 +21,23 @@ func TestAFullDiskTakesAnUrgentSnapshotOnlyOfARangeThatIsShortOfReplicas(t *test
 		if got := full.Replicas.Get(theRange).State.Applied.Index == later.Applied.Index; got != taken {
 			t.Errorf("with %d replicas, taking the snapshot is %t: %v", replicas, got, err)
 		}
+	}
+}
+
+func TestAFullDiskTakesASnapshotThatStaysUrgent(t *testing.T) {
+	c, holder := newSite(t, voters(5)...)
+	full := c.other(holder)
+	full.Peers.SetDiskFull(true)
+	c.advance(time.Second)
+	later := holder.Replicas.Get(theRange).State
+	later.Applied.Index += 20
+	c.halt(c.around(full)...)
+	if c.offer(full, holder.urgentSnapshot(later, full)) == nil {
+		t.Fatal("the first offer was taken")
+	}
+	c.advance(2 * time.Second)
+	if err := c.offer(full, holder.urgentSnapshot(later, full)); err != nil {
+		t.Errorf("the range has had no majority for 2 s: %v", err)
 	}
 }
 

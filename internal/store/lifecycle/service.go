@@ -39,6 +39,7 @@ type Service struct {
 	shelves    shelves
 	present    map[ranges.NodeID]presence
 	incoming   []*Incoming
+	pleas      pleas
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor
 	// garbage lists destroyed replicas. Their logs go once the tombstones are durable.

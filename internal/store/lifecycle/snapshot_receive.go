@@ -207,11 +207,13 @@ func (in *Incoming) shrinks() bool {
 	return !in.State.Unmeasured && in.State.Size < replaced
 }
 
-// revives reports whether a rebuilt range may need the snapshot for a majority. Without one it takes no deletes, which may
-// be the only way to make room. A range with all its replicas is urgent after any change of leader, and can do without this one.
+// revives reports whether the range needs the snapshot for a majority. Without one it serves nothing, not even the deletes
+// that may be the only way to make room. A range that has been rebuilt, and so is short of replicas, is believed at once.
 func (in *Incoming) revives() bool {
-	member, _ := in.State.Desc.On(in.service.loop.Node)
-	return in.Urgent && member.Votes() && len(in.State.Desc.Replicas) < placement.Replicas
+	s, desc := in.service, in.State.Desc
+	member, _ := desc.On(s.loop.Node)
+	urgent := in.Urgent && member.Votes()
+	return urgent && len(desc.Replicas) < placement.Replicas || s.pleas.lasts(desc.ID, urgent, s.loop.Now.Mono)
 }
 
 // StartInstall replaces the keys with what has been staged, if that is still allowed, and then calls Finish.
