@@ -46,7 +46,16 @@ func (r *Replica) leaderless(m *consensus.Message) bool {
 
 func (r *Replica) answerFetch(m *consensus.Message) {
 	s, f, asker := r.Set, &r.fetching, m.From
-	if slices.Contains(f.loading, asker) || !r.leaderless(m) {
+	if standing := r.Group.Standing(); standing.Leader == asker && standing.Term <= m.Term {
+		r.Group.ForgetLeader() // It has been deposed out of this replica's hearing, and cannot campaign to say so.
+	}
+	if !r.leaderless(m) {
+		if !r.Closed {
+			r.doubtLeader(0)
+		}
+		return
+	}
+	if slices.Contains(f.loading, asker) {
 		return
 	}
 	load, needsSnapshot := r.Group.AnswerFetch(m)
