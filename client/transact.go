@@ -40,7 +40,7 @@ type TransactionResult struct {
 	// part's is filled in, and it has the results of that part's Else.
 	Parts []Result
 	// CommitTime is by the cluster's clock. It is later than that of every transaction whose
-	// writes this one saw.
+	// writes this one saw, except that the sum which a commuting part returns can include later ones.
 	CommitTime time.Time
 }
 

@@ -28,7 +28,7 @@ The rehearsal must not commit one group's writes if they now succeed. So two ope
 
 A condition that meets a value which is no integer is confirmed in the same way, against the conditions before it. A refusal for a limit now names its part, which the router used to drop.
 
-**Cost.** A decline from another group than the conditions' takes one more round trip, and one from an `Else` takes one more transaction. A group with over 1,022 operations has no room for the two, so its decline comes as a refusal for that limit.
+**Cost.** A decline from another group than the conditions' takes one more round trip, and one from an `Else` takes one more transaction. I first accepted that a group with over 1,022 operations had no room for the two. An independent test showed that this refused a valid batch even when its condition failed, so they now count toward no limit.
 
 **What is left.** A node of 0.3 ignores the flag when it drives a rehearsal, so the race remains until the last one is restarted. Two limits, a part's share of the results and the size of its writes, are judged only when the part runs to its end. They are reported once they have been met both before and after a moment at which the conditions held.
 

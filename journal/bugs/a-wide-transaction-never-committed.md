@@ -8,7 +8,16 @@
 
 **What failed.** More patience for large or repeated transactions would break the promise that a dead driver's locks go within a second. So the driver of a transaction of over 64 KiB now tells the holders every 150 ms that it is alive, until its prepares are answered. I expected that to be enough, and the case still failed. A trace showed about 13 prepares arriving each second, so most ran into the limit of 3 s on a step, and the client's detours started more drivers that sent the 40 MB again.
 
-**Fix.** That word from the driver, and a stated limit: the names of the groups, times the number of parts, may have 4 MiB. Both are needed. The largest transaction within the limits, with 100 names of 418 bytes and 1.5 MB in all, had not committed after 30 s on 0.3, and now took 1.8 and 1.9 s.
+**Fix.** That word from the driver, and a stated limit: the names of the groups, times the number of parts, may have 5 MiB. Both are needed. A transaction with 100 names of 418 bytes and 1.5 MB in all had not committed after 30 s on 0.3, and now took 1.8 and 1.9 s.
+
+The limit was first 4 MiB, and an independent test showed transactions a little past that which 0.3 had committed on one machine. So I tried higher ones, on three busy cores, with 100 parts and 1.5 MB:
+
+| Names times parts | Farthest round trip | Committed after |
+|---|---|---|
+| 8 MiB | 200 ms | 2.8, 3.3 and 4.3 s |
+| 8 MiB | 300 ms | Not in 30 s |
+| 5 MiB | 300 ms | 6.3 s |
+| 5 MiB | 400 ms | 11.8 s |
 
 Storing the names only with the first part would need no limit. But then no other holder could finish a transaction without that range, and a recovery of it would lose the list.
 

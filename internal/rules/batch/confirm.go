@@ -3,6 +3,8 @@ package batch
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tallybrook.example/leasekeeper/api"
 )
 
@@ -76,11 +78,39 @@ func rehearsal(ops []*api.Op, expected api.Code) (_ []*api.Op, harmless api.Code
 	if key == nil {
 		return ops, api.Code_CODE_UNSPECIFIED
 	}
-	undo, harmless := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: key, KeepValue: true}}}, api.Code_CODE_KEY_NOT_FOUND
-	if expected == harmless {
-		undo, harmless = &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: key, Min: new(int64(1))}}}, api.Code_CODE_OUT_OF_BOUNDS
+	if harmless = api.Code_CODE_KEY_NOT_FOUND; expected == harmless {
+		harmless = api.Code_CODE_OUT_OF_BOUNDS
 	}
-	return append(slices.Clip(ops), &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: key}}}, undo), harmless
+	return slices.Concat(ops, undoing(key, harmless)), harmless
+}
+
+// undoing returns operations that always undo their batch, with one of the two harmless codes.
+func undoing(key []byte, code api.Code) []*api.Op {
+	last := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: key, KeepValue: true}}}
+	if code == api.Code_CODE_OUT_OF_BOUNDS {
+		last.Op = &api.Op_Add{Add: &api.Add{Key: key, Min: new(int64(1))}}
+	}
+	return []*api.Op{{Op: &api.Op_Delete{Delete: &api.Delete{Key: key}}}, last}
+}
+
+// unrehearsed returns p without any operations that rehearsal has added, which count toward no
+// limit. A part that has them cannot vote yes, so it is never stored.
+func unrehearsed(p *api.Part) *api.Part {
+	ops := p.GetBatch().GetThenOps()
+	n := len(ops) - 2
+	if n <= 0 || ops[n].GetDelete() == nil || p.Commuting || p.Otherwise {
+		return p
+	}
+	key := writtenKey(ops[:n])
+	added := func(code api.Code) bool {
+		return slices.EqualFunc(ops[n:], undoing(key, code), func(a, b *api.Op) bool { return proto.Equal(a, b) })
+	}
+	if key == nil || !added(api.Code_CODE_KEY_NOT_FOUND) && !added(api.Code_CODE_OUT_OF_BOUNDS) {
+		return p
+	}
+	plain := proto.CloneOf(p)
+	plain.Batch.ThenOps = plain.Batch.ThenOps[:n]
+	return plain
 }
 
 // writtenKey returns a key that whoever may run ops may write, or nil if they only read.

@@ -82,3 +82,20 @@ func TestADividedBatchFailsOnlyAsItWouldInSomeOneState(t *testing.T) {
 		})
 	}
 }
+
+func TestABatchAtTheLimitsCanBeRehearsed(t *testing.T) {
+	broken := &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Min: new(int64(1))}}}
+	fill := func(size int) *api.Op {
+		return &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte("k"), Value: make([]byte, size)}}}
+	}
+	conditions := []*api.Condition{{Key: []byte("flag")}}
+	large := []*api.Op{broken, fill(MaxValueBytes), fill(1 << 18)}
+	size := (&api.Part{Batch: &api.Batch{ThenOps: large}}).SizeVT() + (&api.Part{Batch: &api.Batch{Conditions: conditions}}).SizeVT()
+	large[2] = fill(1<<18 + MaxTransactionBytes - size)
+	for _, ops := range [][]*api.Op{slices.Repeat([]*api.Op{broken}, MaxOps), large} {
+		divided, _ := Divide(&api.Batch{Conditions: conditions, ThenOps: ops})
+		if got := divided.Run(unsplit{}.transact); got.Error.GetCode() != api.Code_CODE_OUT_OF_BOUNDS {
+			t.Errorf("%d operations gave %v", len(ops), got.Error)
+		}
+	}
+}

@@ -33,8 +33,8 @@ const (
 	// part together with the names of all the groups.
 	MaxTransactionBytes = MaxRequestBytes - 512<<10
 	// MaxNamesBytes bounds the names of a transaction's key groups, times its parts, since each part is
-	// sent and stores them all. It allows 100 names of 400 bytes, or 32 of the longest.
-	MaxNamesBytes = 4 << 20
+	// sent and stores them all. It allows 100 names of 524 bytes, or 35 of the longest.
+	MaxNamesBytes = 5 << 20
 	// NonceBytes is the length of a request ID's nonce.
 	NonceBytes = 16
 	// MaxIDMilli, in the year 10889, is above the time of every request ID.

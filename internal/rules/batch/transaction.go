@@ -40,6 +40,7 @@ func Groups(t *api.Transaction) ([][]byte, error) {
 	}
 	groups, size, names := make([][]byte, 0, len(t.Parts)), 0, 0
 	for i, p := range t.Parts {
+		p = unrehearsed(p)
 		group, err := new(checker).part(p)
 		if err != nil {
 			return nil, fmt.Errorf("part %d: %w", i, err)
@@ -79,7 +80,7 @@ func (c *checker) step(step *api.Step) error {
 		return checkGroup(step.Group)
 	}
 	var part checker
-	group, err := part.part(step.Part)
+	group, err := part.part(unrehearsed(step.Part))
 	c.shape.Grows = part.shape.Grows
 	named := func(g []byte) bool { return bytes.Equal(g, group) }
 	if err == nil && (!named(step.Group) || !slices.ContainsFunc(step.Groups, named)) {
