@@ -107,5 +107,5 @@ func (w *Writer) loseTargets(req oldRequest) error {
 	}
 	whole := dataExtent(extent{}, desc.Space, span)
 	w.givenUp.add(whole)
-	return w.engine.losses.add(loss{extent: whole})
+	return w.engine.Condemn(desc.Space, span)
 }

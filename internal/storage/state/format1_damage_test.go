@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func (s *shop) replay(i int, req *api.Request) {
@@ -135,6 +136,17 @@ func TestOldEntriesListWholeGroupsOnceTheyHaveListedManyKeys(t *testing.T) {
 			t.Errorf("after a put of %s, the losses are %v", key, c.Losses())
 		}
 	}
+}
+
+func TestAKeyThatNoFailedOldEntryTouchesIsNeverLost(t *testing.T) {
+	c := upgraded(t, loseOwnKey)[0]
+	c.w.targetsLost = maxTargetsLost
+	c.replay(request(nil, add(groupKey(0), 1), put("g}over", "")))
+	var wrong error
+	if c.lost(groupKey(1)) {
+		wrong = errors.New("a sound key of the same group is lost")
+	}
+	known.Failure(t, "damaged-first-release-loses-more", wrong)
 }
 
 // replayUntilStopped returns the rest of the log, from the entry before which c has stopped.

@@ -99,6 +99,21 @@ func (l *lossList) covers(x extent) bool {
 	return len(rest) == 0
 }
 
+// condemns reports whether a range with the given keys is wrong as a whole, since l was the latest. A bad block
+// can also cover all the keys of a small range, but leaves its request IDs and transactions sound.
+func (l *lossList) condemns(data extent) bool {
+	rest := []loss{{extent: data}}
+	for version := l; version != nil; version = version.next.Load() {
+		for _, lost := range version.lost {
+			// Release 0.3 condemned a range by listing exactly its keys.
+			if lost.forIDs || bytes.Equal(lost.lo, data.lo) && bytes.Equal(lost.hi, data.hi) {
+				rest = without(rest, lost.extent, anyLoss)
+			}
+		}
+	}
+	return len(rest) == 0 && l.covers(data)
+}
+
 // ofContent yields the extents that may have read wrongly at any time since l was the latest.
 func (l *lossList) ofContent() iter.Seq[extent] {
 	return func(yield func(extent) bool) {
@@ -212,6 +227,12 @@ func (e *Engine) MendingRecords() (mend func() error) {
 // after a restart too, until a snapshot replaces it. NoteLost waits for the disk.
 func (e *Engine) NoteLost(space api.Space, span keys.Span) error {
 	return e.losses.add(loss{extent: dataExtent(extent{}, space, span)})
+}
+
+// Condemn is NoteLost for keys whose request IDs and transactions may be wrong too.
+func (e *Engine) Condemn(space api.Space, span keys.Span) error {
+	x := dataExtent(extent{}, space, span)
+	return e.losses.add(loss{extent: x}, loss{extent: x, forIDs: true})
 }
 
 // badRecordError is the damage of a record that fails its own checks, in a block that is sound.

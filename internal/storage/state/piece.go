@@ -62,7 +62,7 @@ func (p *Piece) readRange(c *cursor, st *replica.State) error {
 
 // shortOfLosses returns the part of p before any loss since l was the latest list.
 func (p Piece) shortOfLosses(l *lossList, data extent) Piece {
-	if l.covers(data) {
+	if l.condemns(data) {
 		return Piece{} // The replica is wrong as a whole, and so may lack request IDs too.
 	}
 	// A loss of request IDs stays listed for good, but counts only until their groups' keys

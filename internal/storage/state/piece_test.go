@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -36,6 +37,12 @@ func (c copyOf) change(key string) copyOf {
 
 func (c copyOf) lose(key string) copyOf {
 	must(c.t, c.change(key).NoteLost(0, keys.Span{Start: []byte(key), End: keys.Next([]byte(key))}))
+	return c
+}
+
+// loseAll notes the loss of more than all the range's keys, by a bad block or before a split.
+func (c copyOf) loseAll(note func(*Engine, api.Space, keys.Span) error) copyOf {
+	must(c.t, note(c.Engine, 0, keys.Span{Start: []byte("a"), End: []byte("z")}))
 	return c
 }
 
@@ -113,6 +120,8 @@ func TestPiecesAddUpToTheRange(t *testing.T) {
 			"two that were once refilled for the same IDs": {[]copyOf{refilled().lose("k0"), refilled().lose("k1")}, true},
 			"one without a key's IDs, one without the key": {[]copyOf{sound().loseIDs("k3"), sound().lose("k3")}, true},
 			"two that agree against a third":               {[]copyOf{sound().change("k3"), sound(), sound()}, true},
+			"one without any key, one without a key's IDs": {[]copyOf{sound().loseAll((*Engine).NoteLost), sound().loseIDs("k3")}, true},
+			"a condemned one, one without a key's IDs":     {[]copyOf{sound().loseAll((*Engine).Condemn), sound().loseIDs("k3")}, false},
 			"two that differ":                              {[]copyOf{sound().change("k3"), sound()}, false},
 			"two that have lost the same value":            {[]copyOf{sound().lose("k3"), sound().rot("k3")}, false},
 		} {

@@ -79,7 +79,7 @@ func (in *Incoming) skipDamage(s *Snapshot, p *Piece, dispensable []keys.Span, n
 
 // damageAt returns the extent that cannot be read from the given key on.
 func (s *Snapshot) damageAt(key []byte, data extent) (extent, error) {
-	if s.losses.covers(data) {
+	if s.losses.condemns(data) {
 		return data, nil // Its request IDs go too, but no write keeps an effect that a retry could repeat.
 	}
 	for lost := range s.losses.ofContent() {

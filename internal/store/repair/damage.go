@@ -71,7 +71,7 @@ func (s *Service) reportDamage(space api.Space, span keys.Span, cause error) {
 	note()
 	if errors.Is(cause, ErrUntrusted) {
 		s.unnoted++
-		s.loop.Work(loop.ChoreLane, func() error { return s.loop.Engine.NoteLost(space, span) }, func() {
+		s.loop.Work(loop.ChoreLane, func() error { return s.loop.Engine.Condemn(space, span) }, func() {
 			s.unnoted--
 			note() // A refill that finished first has left the engine's note standing.
 		})
