@@ -3,6 +3,7 @@ package cli
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/ops/recovery"
@@ -23,5 +24,11 @@ func TestAPlanAdvisesNoLostNodesWhileOneMayYetAnswer(t *testing.T) {
 	recoveryResult{Ranges: []lostRange{{}}, Silent: []silentNode{{Node: 3}}, Obstacle: "it is loading"}.write(&out)
 	if got := out.String(); strings.Contains(got, "--lost") || !strings.Contains(got, "it is loading") {
 		t.Errorf("the plan is:\n%s", got)
+	}
+}
+
+func TestAPlanDoesNotDateALossInTheFuture(t *testing.T) {
+	if got := (lostRange{Newest: &survivor{Heard: time.Now().Add(time.Hour)}}).loss(); got != "any write" {
+		t.Errorf("the range may lose %q", got)
 	}
 }

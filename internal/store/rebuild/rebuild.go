@@ -211,8 +211,13 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 		staged.State.Mark = s.peers.Now().Add(batch.IDLifetime)
 	}
 	// The cluster's own records are made again from the nodes' caches.
-	if !b.Desc.System() && (b.MarkLost || s.loop.Version.Allows(version.LostKeys)) {
+	switch {
+	case b.Desc.System():
+	case b.MarkLost || s.loop.Version.Allows(version.LostKeys):
 		staged.MarkLost(leftOut)
+	case len(leftOut) > 0:
+		staged.Discard()
+		return fmt.Errorf("range %d would lose keys, which cannot be marked until 'leasekeeper upgrade finalize': use the recover command of release %s", b.Desc.ID, version.Release)
 	}
 	return s.loop.OnLoop(ctx, func(done func(error)) {
 		in := s.lifecycle.TrackCopy(staged, done)
