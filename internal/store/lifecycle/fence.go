@@ -38,7 +38,8 @@ const epochsFormat = 1
 // and only a snapshot from the higher epoch brings it back. Nothing is deleted until
 // discard has compared it with that epoch's history.
 type Fences struct {
-	Known ranges.Epochs
+	Known   ranges.Epochs
+	highest ranges.RecoveryEpoch
 	// unchecked has the replicas that may have been superseded since they were last looked at.
 	unchecked []*replicas.Replica
 	// Unsaved means that known has news that is not in the file, nor on its way there.
@@ -51,7 +52,7 @@ func (s *Service) LearnEpoch(news ranges.EpochSpan) {
 	if !f.Known.Raise(news) {
 		return
 	}
-	f.Unsaved = true
+	f.Unsaved, f.highest = true, max(f.highest, news.Epoch)
 	s.server.SomeEpochs.Store(true)
 	for _, e := range s.replicas.Overlapping(&ranges.Descriptor{Space: news.Space, Span: news.Span}) {
 		f.unchecked = append(f.unchecked, e.Replica)
@@ -313,10 +314,8 @@ func readEpoch(r *wire.Reader) (e ranges.EpochSpan) {
 	return e
 }
 
-// HighestEpoch returns the highest that is known for any of desc's keys.
-func (s *Service) HighestEpoch(desc *ranges.Descriptor) ranges.RecoveryEpoch {
-	return s.Fences.Known.Highest(desc.Space, desc.Span).Epoch
-}
+// HighestEpoch returns the highest that is known for any key.
+func (s *Service) HighestEpoch() ranges.RecoveryEpoch { return s.Fences.highest }
 
 // KnownEpochs lists the keys that are known to be in a recovery epoch.
 func (s *Service) KnownEpochs() []ranges.EpochSpan { return s.Fences.Known.All() }

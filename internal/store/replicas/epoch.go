@@ -1,6 +1,8 @@
 package replicas
 
 import (
+	"time"
+
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -12,8 +14,15 @@ import (
 // it before any write of its own. done may be nil.
 func (r *Replica) ProposeEpoch(forked bool, done func(error)) {
 	final := r.Outlook().Final
-	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision), uint64(r.Set.Lifecycle.HighestEpoch(final.Desc)))
-	c := replica.Command{Kind: replica.NewEpoch, Recovery: ranges.NextRecoveryEpoch(r.Set.Loop.Now.Wall.Time(), seen), Forked: forked}
+	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision))
+	now := r.Set.Loop.Now.Wall.Time()
+	// Feeds and the ledger compare the epochs of different ranges, so this one must pass every other, and the leases that followed.
+	// While the clock does that, a leap for each of a thousand ranges would only take them all ahead of it.
+	if highest := r.Set.Lifecycle.HighestEpoch(); highest >= ranges.NextRecoveryEpoch(now.Add(time.Second), 0) {
+		seen = max(seen, uint64(highest))
+	}
+	epoch := max(ranges.NextRecoveryEpoch(now, seen), r.Set.Lifecycle.HighestEpoch()+1)
+	c := replica.Command{Kind: replica.NewEpoch, Recovery: epoch, Forked: forked}
 	r.addProposal(Proposal{position: r.append(&c, consensus.Announced), Done: done})
 }
 

@@ -28,8 +28,8 @@ type Lifecycle interface {
 
 	// NoteEpoch follows anything after which r may be in another recovery epoch, or have other keys.
 	NoteEpoch(r *Replica)
-	// HighestEpoch returns the highest that is known for any of desc's keys.
-	HighestEpoch(desc *ranges.Descriptor) ranges.RecoveryEpoch
+	// HighestEpoch returns the highest that is known for any key.
+	HighestEpoch() ranges.RecoveryEpoch
 	// HeedCallersEpoch returns the refusal of a request whose caller knows of a higher epoch, or nil.
 	HeedCallersEpoch(q *serve.Request) *api.Response
 }
