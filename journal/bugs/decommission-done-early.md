@@ -8,9 +8,9 @@
 
 **Fix.** A holder reads the list once it has added a learner, and adds or promotes no node that the latest list marks. Either that read shows the mark, or the learner was there before it, and the command waits.
 
-**Left.** The read is skipped while the list is out of reach, and given up after a second, so that repairs go on without the system ranges. Nor does a holder that takes over a learner read again.
-In those cases the window remains.
+**Left.** The read is skipped while the list is out of reach, and given up after a second, so that repairs go on without the system ranges. The window then remains, as `vote-after-a-decommission`.
+In 0.3 a holder that took over a learner did not read the list either, which a later case of the test showed. The read now comes just before the promotion.
 
-**Cost.** One small read for each move, while the learner gets its snapshot.
+**Cost.** One small read for each promotion.
 
 **Test.** `TestAHolderThatMissedADecommissionGivesThatNodeNoVote` in `internal/cluster/allocator`. The finder's script had no such voter in 30 trials.

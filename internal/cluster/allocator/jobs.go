@@ -69,14 +69,13 @@ func (cfg *Config) stepJob(desc *ranges.Descriptor, p plan, pause time.Duration)
 // takeStep gives no vote to a node whose decommission may have been reported as done. The list of nodes is read
 // once the learner is in the range, so either that shows the mark, or the decommission sees the learner.
 func (cfg *Config) takeStep(ctx context.Context, desc *ranges.Descriptor, step ranges.Step) error {
+	if step.Kind == ranges.EnterJoint && step.Node != 0 {
+		cfg.RefreshView(ctx)
+	}
 	if node, _ := cfg.View().Node(step.Node); node.Decommissioning && step.Kind != ranges.RemoveLearner {
 		return errNoUse
 	}
-	err := await(func(done func(error)) { cfg.Store.Reconfigure(desc.ID, desc.Generation, step, done) })
-	if err == nil && step.Kind == ranges.AddLearner {
-		cfg.RefreshView(ctx)
-	}
-	return err
+	return await(func(done func(error)) { cfg.Store.Reconfigure(desc.ID, desc.Generation, step, done) })
 }
 
 func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job {

@@ -2,6 +2,8 @@ package allocator
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,10 +11,20 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // Node 7 is to take the place of node 4, and this holder has yet to hear that it has been decommissioned too.
 func TestAHolderThatMissedADecommissionGivesThatNodeNoVote(t *testing.T) {
+	if err := errors.Join(missDecommission(t, false, true), missDecommission(t, true, true)); err != nil {
+		t.Error(err)
+	}
+	known.Failure(t, "vote-after-a-decommission", missDecommission(t, false, false))
+}
+
+// missDecommission has a holder replace a replica, while its list of nodes lacks the mark of the best
+// target. An earlier holder may have made that node a learner already.
+func missDecommission(t *testing.T, inherited, listReadable bool) (wrong error) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFake(newWorld(7))
 		f.node(4).Decommissioning = true
@@ -24,11 +36,15 @@ func TestAHolderThatMissedADecommissionGivesThatNodeNoVote(t *testing.T) {
 		cached.Store(f.view)
 		cfg := f.config()
 		cfg.View, cfg.RefreshView = cached.Load, func(context.Context) { cached.Store(stored) }
-		id := f.acquire("1 4 2 5 3")
+		if !listReadable {
+			cfg.RefreshView = func(context.Context) {}
+		}
+		id := f.acquire(map[bool]string{false: "1 4 2 5 3", true: "1 4 2 5 3 7L"}[inherited])
 		f.run(t, cfg)
 		time.Sleep(time.Minute)
 		if got, want := f.nodes(id), "[1 2 5 3 6]"; got != want {
-			t.Errorf("the range is on %s, want %s", got, want)
+			wrong = fmt.Errorf("with an inherited learner %t, the range is on %s, want %s", inherited, got, want)
 		}
 	})
+	return wrong
 }
