@@ -62,11 +62,11 @@ func (m *member) party(peer ranges.NodeID) health.Party {
 func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", loop.ErrOldDisk, proof)) }
 
 func (m *member) misledBy(peer ranges.NodeID) {
+	m.store.Lifecycle.Doubt(peer)
 	if !m.store.Lifecycle.MayFork() {
 		return // The old disk did not count, or else its ranges began a new recovery epoch.
 	}
 	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
-	m.store.Lifecycle.Doubt(peer)
 	m.misleaders.Store(peer, true)
 }
 

@@ -163,3 +163,15 @@ func TestALastWriteIsReportedThoughNoNodeCanRefuseTheRestoredDisk(t *testing.T) 
 	}
 	known.Failure(t, "restore-from-the-last-moment", first.lacksAlarm())
 }
+
+func TestAMajorityOfOldDisksMakesAForkPossibleAgain(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+	c.stopTrusting(c.nodes...)
+	c.halt(c.around(holder)...)
+	for i, old := range c.around(holder) {
+		holder.Lifecycle.Doubt(old.loop.Node)
+		if c.advance(5 * time.Second); holder.Lifecycle.MayFork() != (i == 1) {
+			t.Errorf("with %d old disks of three, a fork is possible: %t", i+1, holder.Lifecycle.MayFork())
+		}
+	}
+}

@@ -30,6 +30,8 @@ type forks struct {
 	leaving map[*replicas.Replica]func(*replicas.Replica)
 	// oldDisks has the peers that are known to have been trusted after losing writes.
 	oldDisks []ranges.NodeID
+	// untrusted has those that lost writes while this node knew of no trusted disk.
+	untrusted []ranges.NodeID
 }
 
 // Doubt says that a peer has taken part under its ID after losing what it acknowledged.
@@ -37,8 +39,19 @@ func (s *Service) Doubt(remote ranges.NodeID) { s.loop.Post(func() { s.NoteOldDi
 
 // NoteOldDisk is Doubt for the loop.
 func (s *Service) NoteOldDisk(remote ranges.NodeID) {
-	if s.MayFork() && !slices.Contains(s.forks.oldDisks, remote) {
-		s.forks.oldDisks = append(s.forks.oldDisks, remote)
+	switch f := &s.forks; {
+	case s.MayFork() && !slices.Contains(f.oldDisks, remote):
+		f.oldDisks = append(f.oldDisks, remote)
+	case !s.MayFork() && !slices.Contains(f.untrusted, remote):
+		f.untrusted = append(f.untrusted, remote)
+		// Disks from before an upgrade from 0.2 was final trust each other, whatever this node has heard since.
+		if slices.ContainsFunc(s.replicas.All(), func(e replicas.Entry) bool {
+			once := !e.Replica.Lineage.Empty() || !e.Replica.State.Roll.Strict
+			return once && e.Desc.Majority(func(member ranges.Replica) bool { return slices.Contains(f.untrusted, member.Node) })
+		}) {
+			s.trust.missedAt = s.loop.Now.Mono
+			s.trust.open.Store(true)
+		}
 	}
 }
 
@@ -69,18 +82,15 @@ func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
 	// Only a term's leader acquires in it, so this is a second leader of that term.
 	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
 		m.Term >= r.Group.Standing().Term
-	// A write may have been acknowledged although its commit is not known here. A leader that
-	// is starting a recovery epoch may lack it, unless its log was as late before the override.
+	// A write may have been acknowledged although its commit is not known here.
 	var lastWrite uint64
-	if m.Kind == consensus.Append && (s.Doubted(r) || m.Overrides.Index != 0) {
-		if last := r.Outlook().State.Applied; s.Doubted(r) || m.Overrides.Before(last) {
-			lastWrite = last.Index
-		}
+	if m.Kind == consensus.Append && s.Doubted(r) {
+		lastWrite = r.Outlook().State.Applied.Index
 	}
 	if rival || r.Group.Contradicts(m, lastWrite) || bringsForeignEntries(r, m) {
 		s.StopForked(r)
 	}
-	return s.leaving(r) || !s.mayCutLog(r, m)
+	return s.leaving(r) || s.resistsOverride(r, m) || !s.mayCutLog(r, m)
 }
 
 // mayCutLog reports false while the writes that m would cut off the log are being saved. The leader will send it again.

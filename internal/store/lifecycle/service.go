@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
@@ -38,8 +39,10 @@ type Service struct {
 	tails      tails
 	shelves    shelves
 	present    map[ranges.NodeID]presence
-	incoming   []*Incoming
 	pleas      pleas
+	// resisting has, for each replica that ignores an overriding leader, when it will stop.
+	resisting map[*replicas.Replica]clock.Mono
+	incoming  []*Incoming
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor
 	// garbage lists destroyed replicas. Their logs go once the tombstones are durable.
@@ -52,7 +55,7 @@ type Service struct {
 
 // New takes the parts of the store that it is built on.
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
-	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set, present: map[ranges.NodeID]presence{}}
+	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set, present: map[ranges.NodeID]presence{}, resisting: map[*replicas.Replica]clock.Mono{}}
 }
 
 // Stored is what a starting node has found on its disk.
@@ -130,6 +133,7 @@ func (s *Service) Tick() {
 	s.saveNext()
 	s.flushTails()
 	s.quieten()
+	s.forgetOverrides()
 }
 
 // checkBothKept notices a log or an engine that has lost all its files, and so has

@@ -284,6 +284,9 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 	finish := func(error) {
 		p.release()
 		s.pieceReads--
+		if !piece.Empty() {
+			s.lifecycle.NoteLent(r.Replica)
+		}
 		reply()
 	}
 	p = r.PinAt(r.State.Applied.Index, func(err error) {

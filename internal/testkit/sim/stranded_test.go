@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // E has the only sound copy that is up to date, and also a write that never committed. The damaged N is elected on
-// an operator's word without that write, so E stops when it returns. W and M are further behind than N's log reaches.
+// an operator's word without that write, so E cannot follow it. W and M are further behind than N's log reaches.
 func TestAConfirmedRangeIsRepairedFromACopyWithALaterWrite(t *testing.T) {
 	t.Parallel()
 	const story = `cluster machines=5 log=40
@@ -47,9 +44,7 @@ advance 10s`
 	}); v != nil || len(s.said) > 0 {
 		t.Fatal(v, s.said)
 	}
-	var err error
 	if s.leases.holder(groupNamed("east/{01}")) == nil {
-		err = errors.New("the range has no holder, 10 s after a sound copy returned")
+		t.Error("the range has no holder, 10 s after a sound copy returned")
 	}
-	known.Failure(t, "confirm-stops-the-sound-copies", err)
 }
