@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,8 +53,13 @@ func (n *node) changeLoss(start, end string, lost bool, restored ...string) **ap
 
 // rebuildAlone makes the node the only voter of a range that is rebuilt from its first copy.
 func (c *site) rebuildAlone(n *node, markLost bool) {
+	c.call(c.rebuildingAlone(n, markLost))
+	c.await("the lease", n.serving)
+}
+
+func (c *site) rebuildingAlone(n *node, markLost bool) func(context.Context) error {
 	const self = 100
-	c.call(func(ctx context.Context) error {
+	return func(ctx context.Context) error {
 		found, err := n.Rebuilder.Inventory(ctx)
 		if err != nil {
 			return err
@@ -66,13 +72,13 @@ func (c *site) rebuildAlone(n *node, markLost bool) {
 		}
 		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.loop.Node, Role: api.Role_ROLE_VOTER}}
 		return errors.Join(n.Rebuilder.Prepare(ctx, []rebuild.Range{b}), n.Rebuilder.Rebuild(ctx, n.Rebuilder, b))
-	})
-	n.cluster.await("the lease", n.serving)
+	}
 }
 
 const keysLost = "CODE_KEYS_LOST"
 
 func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
+	const refused = "upgrade finalize"
 	for name, tc := range map[string]struct {
 		gate version.Cluster
 		told bool
@@ -80,7 +86,7 @@ func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
 	}{
 		"at version 3":                         {gate: version.V3, want: keysLost},
 		"when only other nodes know of that":   {gate: version.V2, told: true, want: keysLost},
-		"before the upgrade from 0.2 is final": {gate: version.V2, want: "absent"},
+		"before the upgrade from 0.2 is final": {gate: version.V2, want: refused},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, survivor := newSite(t, voters(3)...)
@@ -91,6 +97,15 @@ func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
 			c.advance(15 * time.Second)
 			c.must(survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
 			survivor.loop.Version = version.NewGate(tc.gate)
+			if tc.want == refused {
+				c.call(func(ctx context.Context) error {
+					if err := c.rebuildingAlone(survivor, tc.told)(ctx); err == nil || !strings.Contains(err.Error(), refused) {
+						t.Errorf("the rebuild ended with %v", err)
+					}
+					return nil
+				})
+				return
+			}
 			c.rebuildAlone(survivor, tc.told)
 			want := map[string]string{"a": "kept", "aa": "absent", "c": tc.want, "x": tc.want, "z": "kept"}
 			survivor.expectReads(want)

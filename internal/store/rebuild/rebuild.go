@@ -212,7 +212,7 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 	}
 	// The cluster's own records are made again from the nodes' caches.
 	switch {
-	case b.Desc.System():
+	case b.Desc.System(), len(b.Spares) > 0:
 	case b.MarkLost || s.loop.Version.Allows(version.LostKeys):
 		staged.MarkLost(leftOut)
 	case len(leftOut) > 0:
