@@ -59,6 +59,7 @@ const (
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
+//	denied            PERMISSION_DENIED     the certificate lacks a right to an account
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
 //	rewritten         OUT_OF_RANGE          entries before the bookmark or cursor may have been lost
@@ -335,6 +336,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
+//	denied            PERMISSION_DENIED     the certificate lacks a right to an account
 //	damaged           DATA_LOSS             do not repeat
 //	keys-lost         DATA_LOSS             repeat once an operator has restored the keys
 //	rewritten         OUT_OF_RANGE          entries before the bookmark or cursor may have been lost

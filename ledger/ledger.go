@@ -5,7 +5,7 @@
 // post is repeated, and every read reflects all posts acknowledged before it began.
 // If a post's error matches client.ErrOutcomeUnknown, repeat it with the same ID
 // and content until it gets a receipt, ErrDeclined, ErrConflict or ErrClosed. Any other error
-// means that this call made no entry, and says nothing of an earlier call.
+// means that this post made no entry, and says nothing of an earlier call. PostAll can stop part of the way.
 //
 // Only this package, or a client that follows docs/formats.md, may write a
 // merchant's keys. Posts keep a merchant's key group small, by moving its history

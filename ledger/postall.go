@@ -45,7 +45,8 @@ type Answer struct {
 // The new entries are in the order of posts, and other callers' may come between them.
 // A decline or a conflict does not stop the posts after it. A new post to a closed account ends the call with ErrClosed.
 //
-// It is not atomic. After an error, any first part of posts may have been posted.
+// It is not atomic. After an error, any first part of posts may have been posted. The error then
+// matches client.ErrOutcomeUnknown too, unless it is ErrClosed or damage, which no repeat cures.
 // Repeat the call to post the rest, in order. A recovery of m's key group during the
 // call may have lost its earlier posts, and so ends it with client.ErrUnavailable.
 func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]Answer, error) {
@@ -61,27 +62,35 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 		open[i] = &openPost{attempt: a, into: &answers[i]}
 	}
 	in := &importer{history: l.history(m)}
-	if err := in.begin(ctx); err != nil {
+	switch err := in.postAll(ctx, open); {
+	case err == nil:
+		return answers, nil
+	case in.mayHavePosted && !isDamage(err) && !errors.Is(err, ErrClosed) && !errors.Is(err, client.ErrOutcomeUnknown):
+		return nil, fmt.Errorf("%w, after some posts: %w", client.ErrOutcomeUnknown, err)
+	default:
 		return nil, err
+	}
+}
+
+func (in *importer) postAll(ctx context.Context, open []*openPost) error {
+	if err := in.begin(ctx); err != nil {
+		return err
 	}
 	for fruitless := 0; len(open) > 0; {
 		wave := nextWave(open)
 		if err := in.postWave(ctx, wave); err != nil {
-			return nil, err
+			return err
 		}
 		left := unanswered(wave)
 		if len(left) < len(wave) {
 			fruitless = 0
 		} else if fruitless++; fruitless == postAttempts {
-			return nil, m.archiveKeptMoving()
+			return in.m.archiveKeptMoving()
 		}
 		open = open[len(wave)-len(left):]
 		copy(open, left)
 	}
-	if err := in.lasts(ctx); err != nil {
-		return nil, err
-	}
-	return answers, nil
+	return in.lasts(ctx)
 }
 
 // openPost is a post of PostAll, with the place for its answer.
@@ -108,6 +117,8 @@ type importer struct {
 	upgraded bool
 	// touched means that the call has made a write, after which reads see every hold from before the call.
 	touched bool
+	// mayHavePosted means that a batch has applied, or has an unknown outcome.
+	mayHavePosted bool
 }
 
 func (in *importer) releaseExpired(ctx context.Context) error {
@@ -174,6 +185,9 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 		batches, done = append(batches, s), done+len(s.posts)
 	}
 	pending.Wait()
+	for _, s := range batches {
+		in.mayHavePosted = in.mayHavePosted || s.result.Succeeded || errors.Is(s.err, client.ErrOutcomeUnknown)
+	}
 	for _, s := range batches {
 		if s.err == nil {
 			s.err = in.saw(s.result)

@@ -24,6 +24,8 @@ type kind struct {
 	code codes.Code
 }
 
+var outcomeUnknown = kind{"outcome-unknown", codes.Unavailable}
+
 // kinds is searched in order. The lookup of a declined ID also matches ErrNotFound.
 var kinds = []struct {
 	err error
@@ -44,6 +46,7 @@ var kinds = []struct {
 	{client.ErrOtherCluster, kind{"other-cluster", codes.FailedPrecondition}},
 	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
+	{client.ErrOutcomeUnknown, outcomeUnknown},
 	{client.ErrUnavailable, kind{"unavailable", codes.Unavailable}},
 	{client.ErrAborted, kind{"unavailable", codes.Unavailable}},
 	{client.ErrOverloaded, kind{"overloaded", codes.ResourceExhausted}},
@@ -62,7 +65,7 @@ func kindOf(err error) kind {
 			return known.kind
 		}
 	}
-	return kind{"outcome-unknown", codes.Unavailable}
+	return outcomeUnknown
 }
 
 // IsFinal reports whether every copy of a call that has had the named error gets it too.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"mime"
 	"net"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -84,11 +86,11 @@ func (m *jsonMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	call.memory = m.arrive(ctx)
 	defer call.memory.End()
-	if err := call.admit(ctx, r.ContentLength); err != nil {
+	r = r.Clone(ctx)
+	if err := call.admit(ctx, r); err != nil {
 		_ = connect.NewErrorWriter().Write(w, r, call.failure(err)) // It fails only once the caller has gone.
 		return
 	}
-	r = r.Clone(ctx)
 	r.Header.Set("Content-Type", "application/json") // With a charset, Connect would choose its own codec.
 	m.protocol.ServeHTTP(w, r)
 }
@@ -125,17 +127,25 @@ func (c *jsonCall) SetTrailer(trailer metadata.MD) error {
 	return nil
 }
 
-// admit finds room for a request before it is read. A negative size means that it is unknown.
-func (c *jsonCall) admit(ctx context.Context, size int64) error {
+// admit finds room for a request before it is read. It reads one of unknown size itself, since Connect's refusal would have no name.
+func (c *jsonCall) admit(ctx context.Context, r *http.Request) error {
 	_ = c.connection.SetReadDeadline(time.Now().Add(slowBody)) // It fails only once the caller has gone.
+	size := r.ContentLength
 	if size < 0 {
 		size = maxJSONBytes
 	}
-	switch {
-	case size > maxJSONBytes:
-		return named(ctx, fmt.Errorf("%w: the request has %d bytes, and the limit for JSON is %d", ledger.ErrInvalid, size, maxJSONBytes))
-	case !c.memory.Claim(int(size)):
+	if size <= maxJSONBytes && !c.memory.Claim(int(size)) {
 		return Overloaded(ctx, admission.NoRoomToArrive)
+	}
+	if r.ContentLength < 0 {
+		body, err := io.ReadAll(io.LimitReader(r.Body, maxJSONBytes+1))
+		if err != nil {
+			return named(ctx, fmt.Errorf("%w: reading the request: %w", client.ErrUnavailable, err))
+		}
+		r.Body, size = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+	}
+	if size > maxJSONBytes {
+		return named(ctx, fmt.Errorf("%w: the request has at least %d bytes, and the limit for JSON is %d", ledger.ErrInvalid, size, maxJSONBytes))
 	}
 	return nil
 }

@@ -1,0 +1,22 @@
+package ledger
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+)
+
+func TestPostAllHasAnUnknownOutcomeOnlyIfItFailsAfterPosting(t *testing.T) {
+	for room := range int64(2) {
+		s := newMarket(t)
+		var writes atomic.Int64
+		s.intercept.Store(new(func(*api.Request) bool { return writes.Add(1) > room }))
+		_, err := New(unhurried{s.ledger(nil).transactor}).PostAll(t.Context(), shop, firstPosts(300))
+		if !errors.Is(err, client.ErrDiskFull) || errors.Is(err, client.ErrOutcomeUnknown) != (room > 0) {
+			t.Errorf("with room for %d batches, got %v", room, err)
+		}
+	}
+}
