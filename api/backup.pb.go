@@ -24,10 +24,7 @@ const (
 type DescribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If the placement range does not answer, the node's last copy will do.
-	AllowCached bool `protobuf:"varint,1,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
-	// The latest cluster version that the caller knows. Releases before 0.4 leave it out, and
-	// a cluster at version 4 refuses them allow_cached, with which each of their backups begins.
-	CallerVersion uint32 `protobuf:"varint,2,opt,name=caller_version,json=callerVersion,proto3" json:"caller_version,omitempty"`
+	AllowCached   bool `protobuf:"varint,1,opt,name=allow_cached,json=allowCached,proto3" json:"allow_cached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,13 +64,6 @@ func (x *DescribeRequest) GetAllowCached() bool {
 		return x.AllowCached
 	}
 	return false
-}
-
-func (x *DescribeRequest) GetCallerVersion() uint32 {
-	if x != nil {
-		return x.CallerVersion
-	}
-	return 0
 }
 
 type DescribeResponse struct {
@@ -1538,10 +1528,9 @@ var File_leasekeeper_v1_backup_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"[\n" +
+	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"4\n" +
 	"\x0fDescribeRequest\x12!\n" +
-	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\x12%\n" +
-	"\x0ecaller_version\x18\x02 \x01(\rR\rcallerVersion\"\x82\x03\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\x82\x03\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +

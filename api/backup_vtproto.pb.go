@@ -49,11 +49,6 @@ func (m *DescribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CallerVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallerVersion))
-		i--
-		dAtA[i] = 0x10
-	}
 	if m.AllowCached {
 		i--
 		if m.AllowCached {
@@ -1396,9 +1391,6 @@ func (m *DescribeRequest) SizeVT() (n int) {
 	if m.AllowCached {
 		n += 2
 	}
-	if m.CallerVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallerVersion))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1924,25 +1916,6 @@ func (m *DescribeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllowCached = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerVersion", wireType)
-			}
-			m.CallerVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CallerVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4862,25 +4835,6 @@ func (m *DescribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AllowCached = bool(v != 0)
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CallerVersion", wireType)
-			}
-			m.CallerVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CallerVersion |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

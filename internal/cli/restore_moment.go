@@ -71,7 +71,9 @@ func warnIfEarlier(cmd *cobra.Command, moment time.Time, at momentFlag) {
 // checkContinuous reads all of a continuous backup, and prints the times that it can restore.
 func checkContinuous(cmd *cobra.Command, from *backup.Continuous, opts backup.Options) error {
 	windows, err := showCopying(cmd, "checked", func(p *backup.Progress) ([]backup.Window, error) { return from.Check(cmd.Context(), opts, p) })
-	if err != nil {
+	if err != nil && len(windows) > 0 {
+		return fmt.Errorf("an earlier part of the backup is damaged: %w\nIts later bases are undamaged, and can restore any time\n  %s", err, join(windows, "\n  ", backup.Window.String))
+	} else if err != nil {
 		return err
 	}
 	return printResult(cmd, struct {

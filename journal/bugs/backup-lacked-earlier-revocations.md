@@ -8,11 +8,18 @@ That program also never ended while transfers ran, since it cannot read their re
 **Cause.** The command took the first description that it got, even from a cache. A restarted follower could likewise save a shorter list after a longer one. And 0.2 drops the list unread.
 
 **Fix.** A node reads the list from the placement range for each description. After a cached answer the command asks every node, and joins their lists. With TLS it fails unless some answer is fresh, or `--partial` is given.
-A restore joins all of a continuous backup's lists, and a follower saves the list once more as it stops. A cluster at version 4 refuses a command that names no version.
+A restore joins all of a continuous backup's lists, and a follower saves the list once more as it stops. A cluster at version 4 exports nothing to a command that names no release.
 
 The plan was to refuse only 0.2. But its requests are the same as 0.3's, down to the version of gRPC. So both are refused, and only once the upgrade is final, which lets 0.3's follower run through the rolling restart.
 Until then 0.2's command is still served.
 
-**Test.** `TestABackupLooksBeyondANodeThatIsCutOff`, `TestOnlyAPartialBackupMayLackRevocations`, `TestAShorterListOfRevocationsDoesNotReplaceALongerOne`, and the old request in `TestARestoreThatIsInterruptedAndRepeated`.
+**What failed.** A second independent test, by a model, broke the first fix in four ways.
+
+- It refused the old commands at `Describe`. That is the call by which a running follower of 0.3 learns of revocations, so that follower saved its log without them. They are now refused exports, refills and reports of their age, and the last makes the alert fire.
+- The list was read before the instant, which can be minutes later. It is now read after each instant.
+- A lost list went unnoticed. A follower now reads its last list every 30 s and at a stop, and saves it again if need be.
+- To join all the lists made a damaged old one fatal for good. Only the last must now be sound.
+
+**Test.** `TestRevocationsAreReadAfterTheInstant`, `TestAListOfRevocationsThatIsLostIsSavedAgain`, `TestABackupLooksBeyondANodeThatIsCutOff`, `TestOnlyAPartialBackupMayLackRevocations`, `TestAShorterListOfRevocationsDoesNotReplaceALongerOne`, and the old requests in `TestARestoreThatIsInterruptedAndRepeated`.
 
 **Cost.** With TLS, a continuous backup takes no base while the placement range is down. Its log goes on.

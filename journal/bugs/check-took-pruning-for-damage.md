@@ -11,4 +11,6 @@ a base that finished after the log was listed could seem to lack its anchor. It 
 
 A restore with no shards also turns from a base that really is damaged to another that reaches the same moment. Shards cannot, since only one of them may read the damage.
 
-**Test.** `TestABackupThatIsPrunedAtAnyPointOfItsCheckIsSound` prunes before each read in turn. `TestAnEarlierBaseStandsInForADamagedOne`.
+A later test found that a check also said "cannot be restored", and gave no times, once a follower had mended a loss with a new base. It still fails, but goes on and prints what the later bases restore.
+
+**Test.** `TestACheckGivesTheTimesAfterALoss`. `TestABackupThatIsPrunedAtAnyPointOfItsCheckIsSound` prunes before each read in turn. `TestAnEarlierBaseStandsInForADamagedOne`.

@@ -67,16 +67,28 @@ func once(t *testing.T, ready func() bool, act func()) {
 	}()
 }
 
+// expectOldCommandsRefused calls as the commands of 0.2 and 0.3 do, with no release.
+func (c cluster) expectOldCommandsRefused(t *testing.T) {
+	ctx, conn := t.Context(), must(rpc.Dial(c.addrs[0], nil))(t)
+	defer conn.Close()
+	node := api.NewBackupClient(conn)
+	// A follower that is still running needs this to learn of revocations.
+	must(node.Describe(ctx, &api.DescribeRequest{AllowCached: true}))(t)
+	_, export := must(node.Export(ctx, &api.ExportRequest{}))(t).Recv()
+	_, note := node.NoteBackup(ctx, &api.NoteBackupRequest{})
+	_, refill := node.ChangeLoss(ctx, &api.Import{Loss: &api.LossChange{}})
+	for i, err := range []error{export, note, refill} {
+		if !strings.Contains(fmt.Sprint(err), "older than the cluster") {
+			t.Errorf("call %d of an earlier release got %v", i, err)
+		}
+	}
+}
+
 func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	ctx, old, dir, other := t.Context(), startNodes(t, "east", ""), t.TempDir(), t.TempDir()
 	old.create(layout)
 	old.expect(0, "", "backup", other)
-	// This is how the commands of 0.2 and 0.3 begin a backup.
-	oldConn := must(rpc.Dial(old.addrs[0], nil))(t)
-	defer oldConn.Close()
-	if _, err := api.NewBackupClient(oldConn).Describe(ctx, &api.DescribeRequest{AllowCached: true}); !strings.Contains(fmt.Sprint(err), "older than the cluster") {
-		t.Errorf("an earlier release's backup got %v", err)
-	}
+	old.expectOldCommandsRefused(t)
 	oldKV := old.dial()
 	fill(t, oldKV)
 	want := everything(t, oldKV)

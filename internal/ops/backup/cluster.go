@@ -41,7 +41,8 @@ type cluster struct {
 }
 
 func newCluster(opts Options) *cluster {
-	return &cluster{opts: opts, id: opts.cluster, conns: rpc.NewPool(opts.Security), addrs: map[uint32]string{}, silent: map[string]time.Time{}}
+	conns := rpc.NewPool(opts.Security, grpc.WithPerRPCCredentials(ownRelease{}))
+	return &cluster{opts: opts, id: opts.cluster, conns: conns, addrs: map[uint32]string{}, silent: map[string]time.Time{}}
 }
 
 // attempt is one try at one node. Only a gRPC status can make it be tried again.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -18,7 +17,7 @@ var ErrRevocationsUnknown = errors.New("no node can read the list of revoked cer
 
 // anyDescription asks for what a node knows, even if it cannot reach the placement range.
 func anyDescription() *api.DescribeRequest {
-	return &api.DescribeRequest{AllowCached: true, CallerVersion: uint32(version.Latest)}
+	return &api.DescribeRequest{AllowCached: true}
 }
 
 // describe binds c to the cluster that answers.
@@ -57,7 +56,7 @@ func (c *cluster) freshen(ctx context.Context, about *api.DescribeResponse) *api
 // describeForBackup waits for a fresh answer if the cluster has certificates, since any cache may lack a revocation.
 func (c *cluster) describeForBackup(ctx context.Context) (*api.DescribeResponse, error) {
 	deadline := time.Now().Add(c.opts.Patience)
-	about, err := c.describe(ctx, anyDescription())
+	about, err := call(ctx, c, c.anywhere, api.BackupClient.Describe, anyDescription())
 	if err != nil {
 		return nil, err
 	}

@@ -6,10 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -26,7 +30,9 @@ func (d describer) Describe(context.Context, *api.DescribeRequest) (*api.Describ
 	return &api.DescribeResponse{Cached: d.cached, Members: d.members, Revoked: []*api.RevokedKey{{Key: []byte(d.revoked)}}}, nil
 }
 
-func (d describer) serve(t *testing.T) (addr string) {
+func (d describer) serve(t *testing.T) (addr string) { return serve(t, d) }
+
+func serve(t *testing.T, d api.BackupServer) (addr string) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -44,7 +50,8 @@ func TestABackupLooksBeyondANodeThatIsCutOff(t *testing.T) {
 		opts.Addrs = []string{describer{cached: true, revoked: "a", members: map[uint32]string{2: other}}.serve(t)}
 		c := &coordinator{cluster: newCluster(opts), members: map[string]bool{}}
 		defer c.conns.Close()
-		if m, err := c.newManifest(t.Context()); err != nil || m.PlacementCached != allCached || len(m.Revoked) != 2 {
+		m := new(Manifest)
+		if err := c.addSettings(t.Context(), m); err != nil || m.PlacementCached != allCached || len(m.Revoked) != 2 {
 			t.Errorf("if the other node's answer is cached (%v), it got %+v: %v", allCached, m, err)
 		}
 	}
@@ -66,10 +73,73 @@ func TestAShorterListOfRevocationsDoesNotReplaceALongerOne(t *testing.T) {
 	for i, list := range [][]Revoked{{{Key: []byte("a")}, {Key: []byte("b")}}, {{Key: []byte("a")}}} {
 		s.check(putDocument(t.Context(), s.events(), fmt.Sprintf(revokedFormat, i+1), list))
 	}
+	s.check(s.events().Put(t.Context(), fmt.Sprintf(revokedFormat, 0), []byte("damaged")))
 	v, err := s.VerifyAt(t.Context(), time.Unix(80, 0), patient, new(Progress))
 	s.check(err)
 	defer v.Close()
 	if len(v.Revoked) != 2 {
 		t.Errorf("it revokes %v", v.Revoked)
+	}
+}
+
+func TestAListOfRevocationsThatIsLostIsSavedAgain(t *testing.T) {
+	s, opts := newSketch(t), patient
+	opts.Addrs = []string{describer{revoked: "a"}.serve(t)}
+	saver := &revokedSaver{follower: s.follower()}
+	saver.cluster = newCluster(opts)
+	defer saver.cluster.conns.Close()
+	s.check(saver.save(t.Context()))
+	for _, harm := range []func(string) error{os.Remove, func(path string) error { return os.Truncate(path, 30) }} {
+		s.check(harm(s.events().Path(fmt.Sprintf(revokedFormat, 1))))
+		s.check(saver.saveLast(t.Context()))
+		v, err := s.VerifyAt(t.Context(), time.Unix(80, 0), patient, new(Progress))
+		s.check(err)
+		if s.check(v.Close()); len(v.Revoked) != 1 {
+			t.Fatalf("it revokes %v", v.Revoked)
+		}
+	}
+}
+
+// lateRevoker is a cluster of one node, in which a key is revoked just before a backup's instant. It exports nothing.
+type lateRevoker struct {
+	api.UnimplementedBackupServer
+	held atomic.Bool
+}
+
+func (n *lateRevoker) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
+	if !n.held.Load() {
+		return new(api.DescribeResponse), nil
+	}
+	return &api.DescribeResponse{Revoked: []*api.RevokedKey{{}}}, nil
+}
+
+func (*lateRevoker) Identify(context.Context, *api.IdentifyRequest) (*api.IdentifyResponse, error) {
+	return &api.IdentifyResponse{NodeId: 1, Process: 1}, nil
+}
+
+func (n *lateRevoker) Hold(context.Context, *api.HoldRequest) (*api.HoldResponse, error) {
+	n.held.Store(true)
+	return new(api.HoldResponse), nil
+}
+
+func (*lateRevoker) Resume(context.Context, *api.ResumeRequest) (*api.ResumeResponse, error) {
+	return new(api.ResumeResponse), nil
+}
+
+func (*lateRevoker) ListPins(_ context.Context, req *api.ListPinsRequest) (*api.ListPinsResponse, error) {
+	return &api.ListPinsResponse{Pins: []*api.PinnedRange{{RangeId: 1, Index: 1, HolderNodeId: 1, HolderProcess: 1}}[req.Skip:]}, nil
+}
+
+func (*lateRevoker) Export(*api.ExportRequest, api.Backup_ExportServer) error {
+	return status.Error(codes.NotFound, "no")
+}
+
+func TestRevocationsAreReadAfterTheInstant(t *testing.T) {
+	opts, m := patient, new(Manifest)
+	opts.Addrs = []string{serve(t, new(lateRevoker))}
+	c := &coordinator{cluster: newCluster(opts), progress: new(Progress), members: map[string]bool{opts.Addrs[0]: true}}
+	defer c.conns.Close()
+	if err := c.copyInstant(t.Context(), m, &fileSet{ctx: t.Context(), store: storeAt(t, t.TempDir())}); len(m.Revoked) != 1 {
+		t.Errorf("it revokes %v: %v", m.Revoked, err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -15,12 +16,17 @@ import (
 // revokedSaver keeps the backup's list of revoked certificates up to date, since the feed has only users' keys.
 type revokedSaver struct {
 	*follower
-	// mu guards listed, since a stop saves the list too.
-	mu     sync.Mutex
+	// mu guards the rest, since a stop saves the list too.
+	mu sync.Mutex
+	// listed is the backup's last list, which was last read from there at readAt.
 	listed []Revoked
+	readAt time.Time
 }
 
-func (r *revokedSaver) save(ctx context.Context) error {
+func (r *revokedSaver) save(ctx context.Context) error { return r.update(ctx, inventoryEvery) }
+
+// update reads the backup's list again unless it has within trustFor, since that file too can be lost.
+func (r *revokedSaver) update(ctx context.Context, trustFor time.Duration) error {
 	about, err := call(ctx, r.cluster, r.cluster.anywhere, api.BackupClient.Describe, anyDescription())
 	if err != nil {
 		return err
@@ -29,6 +35,13 @@ func (r *revokedSaver) save(ctx context.Context) error {
 	about = r.cluster.freshen(ctx, about)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if time.Since(r.readAt) >= trustFor {
+		stored, err := r.lastRevoked(ctx)
+		if err != nil {
+			return err
+		}
+		r.listed, r.readAt = stored, time.Now()
+	}
 	revoked := joinRevoked(r.listed, revokedFromProto(about.Revoked))
 	if len(revoked) == len(r.listed) {
 		return nil
@@ -45,10 +58,23 @@ func (r *revokedSaver) save(ctx context.Context) error {
 
 // saveLast is save for a stop, which may have interrupted a save whose list was stored all the same.
 func (r *revokedSaver) saveLast(ctx context.Context) error {
-	if err := r.save(ctx); !errors.Is(err, fs.ErrExist) {
+	if err := r.update(ctx, 0); !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return r.save(ctx)
+	return r.update(ctx, 0)
+}
+
+// lastRevoked returns the backup's last list, or none if that is damaged.
+func (c *Continuous) lastRevoked(ctx context.Context) ([]Revoked, error) {
+	events, err := c.readCatalog(ctx)
+	if err != nil || len(events.revoked) == 0 {
+		return nil, err
+	}
+	listed, err := getDocument[[]Revoked](ctx, c.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)))
+	if isLoss(err) {
+		return nil, nil
+	}
+	return listed, err
 }
 
 // joinRevoked returns the certificates that are in either list.

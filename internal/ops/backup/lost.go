@@ -33,6 +33,9 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 	if err := rpc.CheckCluster(ctx, s.node.Cluster); err != nil {
 		return nil, err
 	}
+	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil && !req.GetLoss().GetLost() {
+		return nil, err
+	}
 	switch rules, early := s.node.Members.View().Rules, s.node.Version.Require(version.LostKeys); {
 	case early != nil && req.GetLoss().GetLost():
 		return nil, status.Error(codes.FailedPrecondition, early.Error())

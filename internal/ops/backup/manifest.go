@@ -66,7 +66,7 @@ type Manifest struct {
 	// Pieces and Missing are each in key order, and together cover every key once.
 	Pieces  []Piece `json:"ranges"`
 	Missing []Gap   `json:"missing,omitempty"`
-	// Revoked has the certificates that were revoked when the backup began.
+	// Revoked has the certificates that were revoked by the backup's instant.
 	Revoked []Revoked `json:"revoked,omitempty"`
 }
 

@@ -17,18 +17,20 @@ import (
 )
 
 // Check reads every base and all the log that follows one, or the share of opts.Shard. It returns the times
-// that can be restored, of which there are some. Unless ctx has ended, its error is ErrUnusable.
+// that can be restored. With an error it returns those of the bases after the last that failed. If there
+// are none, the error is ErrUnusable, unless ctx has ended.
 func (c *Continuous) Check(ctx context.Context, opts Options, progress *Progress) ([]Window, error) {
 	s, err := c.survey(ctx)
-	if err == nil {
-		err = s.checkAll(ctx, opts, progress)
-	}
-	if errors.Is(err, errPruned) {
-		return c.Check(ctx, opts, progress)
-	} else if err != nil {
+	if err != nil {
 		return nil, unusable(ctx, err)
 	}
-	return s.windows(), nil
+	switch err = s.checkAll(ctx, opts, progress); {
+	case errors.Is(err, errPruned):
+		return c.Check(ctx, opts, progress)
+	case len(s.windows()) == 0:
+		return nil, unusable(ctx, err)
+	}
+	return s.windows(), err
 }
 
 // errPruned means that a follower has deleted what a survey found, since later bases have taken its place.
@@ -47,19 +49,32 @@ func (s *survey) unlessPruned(ctx context.Context, b base, failure error) error 
 }
 
 func (s *survey) checkAll(ctx context.Context, opts Options, progress *Progress) error {
+	var failure error
 	nothing := errNoWindow
 	for i, r := range s.reaches {
-		if err := s.unlessPruned(ctx, r.base, s.checkReach(ctx, i, opts, progress)); errors.Is(err, errPruned) {
-			clear(s.reaches[:i+1])
+		switch err := s.unlessPruned(ctx, r.base, s.checkReach(ctx, i, opts, progress)); {
+		case err == nil:
+			continue
+		case errors.Is(err, errPruned):
 			nothing = err
-		} else if err != nil {
+		case ctx.Err() != nil || mayPass(err):
+			clear(s.reaches)
 			return err
+		default:
+			failure = cmp.Or(failure, err)
 		}
+		clear(s.reaches[:i+1]) // The earlier bases' windows go through this one's log.
 	}
 	if len(s.windows()) == 0 {
-		return nothing
+		return cmp.Or(failure, nothing)
 	}
-	return nil
+	return failure
+}
+
+// mayPass reports whether err is a failure to read the storage, and says nothing of what that has.
+func mayPass(err error) bool {
+	_, unread := errors.AsType[*fs.PathError](err)
+	return unread && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *Progress) error {
@@ -110,8 +125,7 @@ func (s *survey) verifyAt(ctx context.Context, at time.Time, opts Options, progr
 		err = s.unlessPruned(ctx, r.base, err)
 		// Every shard of a restore, and every repeat, must choose the same base. Neither a failure that may
 		// pass, nor damage that only one shard reads, would lead them all to it.
-		_, unread := errors.AsType[*fs.PathError](err)
-		if err == nil || ctx.Err() != nil || errors.Is(err, errPruned) || unread && !errors.Is(err, fs.ErrNotExist) || opts.Shard.count() > 1 {
+		if err == nil || ctx.Err() != nil || errors.Is(err, errPruned) || mayPass(err) || opts.Shard.count() > 1 {
 			return v, err
 		}
 		first, r.Window = cmp.Or(first, err), Window{}
@@ -170,7 +184,7 @@ func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, 
 	// A follower that started again through a node that was cut off may have saved a shorter list last.
 	for _, number := range s.catalog.revoked {
 		listed, err := getDocument[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, number))
-		if err != nil {
+		if err != nil && (number == lastOf(s.catalog.revoked) || !isLoss(err)) {
 			return nil, err
 		}
 		v.Revoked = joinRevoked(v.Revoked, listed)

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -72,5 +73,14 @@ func TestAnEarlierBaseStandsInForADamagedOne(t *testing.T) {
 	s.check(s.log(0).Remove(t.Context(), backuplog.Name(4)))
 	if _, err := s.VerifyAt(t.Context(), time.Unix(500, 0), patient, new(Progress)); !strings.Contains(fmt.Sprint(err), dataName(0)) {
 		t.Errorf("when the earlier base does not reach that moment, it got %v", err)
+	}
+}
+
+func TestACheckGivesTheTimesAfterALoss(t *testing.T) {
+	s := newSketch(t)
+	s.check(s.log(0).Remove(t.Context(), backuplog.Name(4)))
+	windows, err := s.Check(t.Context(), patient, new(Progress))
+	if !errors.Is(err, errMissing) || errors.Is(err, ErrUnusable) || len(windows) != 1 || windows[0].From.Unix() != 65 {
+		t.Errorf("it has %v: %v", windows, err)
 	}
 }

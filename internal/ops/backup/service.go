@@ -75,11 +75,6 @@ func (s *Service) rules(ctx context.Context) (placement.Rules, error) {
 // Describe returns what a backup keeps besides keys, and how the cluster began.
 func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.DescribeResponse, error) {
 	if req.AllowCached {
-		// The commands of 0.2 and 0.3 send the very same requests, so neither can be refused alone.
-		if req.CallerVersion == 0 && s.node.Version.Active() >= version.V4 {
-			return nil, status.Errorf(codes.FailedPrecondition,
-				"this command is older than the cluster, and could leave out revoked certificates or unfinished transactions: use the program of release %s", version.Release)
-		}
 		limit := freshRulesWait
 		if deadline, ok := ctx.Deadline(); ok {
 			limit = min(limit, time.Until(deadline)/2)

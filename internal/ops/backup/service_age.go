@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/codes"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -18,6 +20,10 @@ const reachKey = system.Placement + "{backup}/reach"
 // NoteBackup never moves the record back, so a cluster that has several backups reports the most recent.
 func (s *Service) NoteBackup(ctx context.Context, req *api.NoteBackupRequest) (*api.NoteBackupResponse, error) {
 	if err := rpc.CheckCluster(ctx, s.node.Cluster); err != nil {
+		return nil, err
+	}
+	// Such a follower can take no more bases, of which the alert must tell.
+	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil {
 		return nil, err
 	}
 	reach, err := ReadReach(ctx, s.node.Do)

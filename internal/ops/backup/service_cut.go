@@ -132,6 +132,10 @@ func (s *Service) Release(ctx context.Context, req *api.ReleaseRequest) (*api.Re
 
 // Export compresses a pinned range, at the session's pace.
 func (s *Service) Export(req *api.ExportRequest, stream api.Backup_ExportServer) error {
+	// After most codes those commands would ask again for minutes.
+	if err := s.refuseOldCommand(stream.Context(), codes.NotFound); err != nil {
+		return err
+	}
 	return s.readPin(stream.Context(), req, func(pin *cuts.Pin, write func(io.Writer) error) error {
 		idsBefore, err := pin.IDsBefore()
 		if err != nil {

@@ -93,6 +93,9 @@ func (c *coordinator) leadTeam(ctx context.Context, t *team, files *fileSet) (*M
 		return nil, err
 	}
 	defer in.release(ctx)
+	if err := c.addSettings(ctx, m); err != nil {
+		return nil, err
+	}
 	p := in.plan(m.ID, t.shard.Count)
 	if err := cmp.Or(putDocument(ctx, t.folder, planName, p), in.keepOnly(p.Ranges[0])); err != nil {
 		return nil, err

@@ -75,10 +75,10 @@ func (c *coordinator) takeAlone(ctx context.Context, files *fileSet) (*Manifest,
 	return m, m.save(ctx, files.store)
 }
 
-// newManifest returns all that a backup keeps besides its ranges.
+// newManifest checks that the cluster can be backed up, and learns of its nodes.
 func (c *coordinator) newManifest(ctx context.Context) (*Manifest, error) {
 	began := time.Now().UTC()
-	about, err := c.describeForBackup(ctx)
+	about, err := c.describe(ctx, anyDescription())
 	switch {
 	case err != nil:
 		return nil, err
@@ -88,11 +88,19 @@ func (c *coordinator) newManifest(ctx context.Context) (*Manifest, error) {
 		return nil, errors.New("the nodes run an earlier version, which cannot make a backup of one instant: upgrade them, or use that version's command")
 	}
 	c.learn(about.Members)
+	c.learnAddrs(about.Members)
+	return &Manifest{ID: rand.Text(), Cluster: c.id, Began: began}, nil
+}
+
+// addSettings gives m all that a backup keeps besides its ranges. It follows the choice of the instant, which can take minutes.
+func (c *coordinator) addSettings(ctx context.Context, m *Manifest) error {
+	about, err := c.describeForBackup(ctx)
+	if err != nil {
+		return err
+	}
 	layout := bootstrap.LayoutFromProto(about.Placement)
-	return &Manifest{
-		ID: rand.Text(), Cluster: c.id, Began: began, Revoked: revokedFromProto(about.Revoked),
-		Policies: layout.Policies, Nearness: layout.Nearness, PlacementCached: about.Cached,
-	}, nil
+	m.Policies, m.Nearness, m.PlacementCached, m.Revoked = layout.Policies, layout.Nearness, about.Cached, revokedFromProto(about.Revoked)
+	return nil
 }
 
 var errRestoring = errors.New("the cluster holds only part of another backup: finish that restore first")
@@ -107,6 +115,9 @@ func (c *coordinator) copyInstant(ctx context.Context, m *Manifest, files *fileS
 		return err
 	}
 	defer in.release(ctx)
+	if err := c.addSettings(ctx, m); err != nil {
+		return err
+	}
 	m.Instant, m.Missing = in.at, in.missing
 	m.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress))
 	m.IDsBefore = in.idsBefore
