@@ -48,6 +48,8 @@ It becomes the better design once version 2 is no longer supported, since lineag
 - That hearing every voter now means that they run together. In one test the old disk had stopped just before its witness started, and had not yet fallen silent. The voters must now all have been heard for one common second.
 - That `discard` could also replace the early saving of a fenced copy. No write was destroyed, but the model of overrides found a copy that nothing replaced, and so nothing reported.
 - That lost voters could be waited for like any others. After a recovery at version 2, each survivor then raised an alarm for good. A file whose keys a snapshot replaces with the very same is now quiet.
+- That every set-aside copy should be written out while disks are trusted. An independent test filled a disk that way, since saved copies are not compressed. Unless a recovery gave their node up, the files now stay where they are, and the node never deletes them.
+- That a copy which is too old for a lineage should always be saved. With lineages kept for good, the same test got a false alarm long after an upgrade was final.
 
 ## What it costs
 
@@ -62,4 +64,6 @@ A cluster that never trusted a disk stores and sends nothing more. None of the f
 
 - A witness records a peer's position with its next sync, so a disk that is restored from the last 100 ms before all its witnesses crashed is refused by nobody. Its lost writes are saved, with no alarm. That is `restore-from-the-last-moment`.
   Closing it takes a second sync before each answer, or the automatic confirm.
-- From reading only: a node that never saw a trusted disk keeps no guard. If others are given the flag while it is away, their snapshots and notices still show a fork, but a removal that it reads in the directory does not. The manual has the flag on all nodes or none.
+- "For ever" is too strong. A node shows only its last 32 starts, so a restored disk that restarts more often before it meets a witness is not refused either. An independent test, by a model, showed that on real processes.
+- The same test showed that the record is on the wrong side if the flag is first given while the nodes that have a write are down. They keep no guard, so an append cuts their last writes, and their set-aside files are released. That is `trust-given-after-the-crash`.
+  No fix was tried. Word of the old disk can come after the append, so the likely one is for a node to say in its frames, and a range in the directory, that it has trusted a disk.

@@ -83,7 +83,7 @@ func TestCommandsReportWhatCameOfThem(t *testing.T) {
 		"untraced files are kept": {
 			args: "node decommission 8",
 			out: "node 8 is decommissioned: no range needs it, so it can be stopped. " +
-				"If any disk was restored while it was trusted, keep the 3 files in its untraced/ when you delete its directory\n",
+				"If any disk was restored while it was trusted, keep its untraced/ and set-aside/ when you delete its directory\n",
 		},
 		"nothing is kept":   {args: "node decommission 7", out: "node 7 is decommissioned: no range needs it, so it can be stopped and its directory deleted\n"},
 		"still drained":     {args: "node recommission 3", out: "node 3 keeps its replicas, and stays drained until 'leasekeeper node undrain'\n"},

@@ -49,6 +49,8 @@ type examination struct {
 	open []*api.RangeCopy
 	// compared means that each has been compared once.
 	compared bool
+	// untraced means that some copy has that fate.
+	untraced bool
 	// unreadable is why the files cannot be opened. Damage is a usual reason for setting them aside.
 	unreadable error
 }
@@ -60,14 +62,18 @@ func (m *member) examineSetAside(ctx context.Context) {
 	// An attempt has as long as it needs, since it may copy large ranges.
 	system.Repeat(ctx, m.log, "looking for writes that only data set aside has", examineEvery, func(context.Context) error {
 		stores, err := m.dir.SetAside()
-		open := 0
+		open, untraced := 0, int64(0)
 		for _, s := range stores {
 			if begun[s] == nil {
 				begun[s] = &examination{}
 			}
 			err = errors.Join(err, m.examine(ctx, s, begun[s]))
 			open += len(begun[s].open)
+			if begun[s].untraced {
+				untraced++
+			}
 		}
+		m.store.Lifecycle.UntracedAside.Store(untraced)
 		m.store.Lifecycle.Unexamined.Store(open > 0 || err != nil)
 		return err
 	})
@@ -100,7 +106,10 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 	}
 	fates, err := m.fatesOf(ctx, s.Node, e, &known)
 	err = errors.Join(err, m.keepCopies(ctx, s, e.open, fates))
-	e.open, e.compared = slices.DeleteFunc(e.open, func(held *api.RangeCopy) bool { return fates[held] == unneeded }), err == nil
+	e.open, e.compared = slices.DeleteFunc(e.open, func(held *api.RangeCopy) bool {
+		e.untraced = e.untraced || fates[held] == untraced
+		return fates[held] == unneeded || fates[held] == untraced
+	}), err == nil
 	return err
 }
 
@@ -142,7 +151,7 @@ type fate int
 
 const (
 	unneeded fate = iota + 1
-	// untraced is saved with no alarm. The other voters that have its acknowledged writes raise that, if it is due.
+	// untraced stays where it is, since copying a whole node could fill the disk. The other voters that have its acknowledged writes raise any alarm.
 	untraced
 	undecided
 	suspect
@@ -150,7 +159,7 @@ const (
 )
 
 // fateOf takes the ranges that now have the keys of a copy in the files of node. Nothing
-// can prove that those descend from it, so it is saved whenever a second history is possible.
+// can prove that those descend from it, so it is kept whenever a second history is possible.
 func (e *examination) fateOf(held *api.RangeCopy, current []*ranges.Descriptor, node ranges.NodeID) (worst fate) {
 	mayFork := e.mayFork && (held.GetHead().GetIndex() != 0 || held.GetRevision() > 1)
 	for _, desc := range current {
@@ -172,14 +181,14 @@ func (e *examination) fateOf(held *api.RangeCopy, current []*ranges.Descriptor, 
 
 // keepCopies saves the copies whose fates call for that, and makes each unneeded once it has.
 func (m *member) keepCopies(ctx context.Context, s datadir.Store, copies []*api.RangeCopy, fates map[*api.RangeCopy]fate) error {
-	reasons := map[fate]lifecycle.Reason{untraced: lifecycle.OfAnUntracedHistory, suspect: lifecycle.OfAnUntracedHistory, lacking: lifecycle.OfAnOlderEpoch}
+	reasons := map[fate]lifecycle.Reason{suspect: lifecycle.OfAnUntracedHistory, lacking: lifecycle.OfAnOlderEpoch}
 	copies = slices.DeleteFunc(slices.Clone(copies), func(held *api.RangeCopy) bool { return reasons[fates[held]] == "" })
 	if len(copies) == 0 {
 		return nil
 	}
 	return m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) (failure error) {
 		for _, held := range copies {
-			if err := m.store.Rebuilder.KeepCopy(ctx, old, held, reasons[fates[held]], lifecycle.Shelf{Quiet: fates[held] == untraced}); err != nil {
+			if err := m.store.Rebuilder.KeepCopy(ctx, old, held, reasons[fates[held]]); err != nil {
 				failure = err // The others may be smaller, or sound.
 				continue
 			}
@@ -251,10 +260,21 @@ func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 // preserve returns nil once deleting s would lose no write.
 func (m *member) preserve(ctx context.Context, s datadir.Store) error {
 	var e examination
-	if err := m.examine(ctx, s, &e); err != nil || len(e.open) == 0 {
-		return errors.Join(err, e.unreadable)
+	if err := m.examine(ctx, s, &e); err != nil {
+		return err
 	}
-	return fmt.Errorf("the directory still names node %d in some ranges", s.Node)
+	return e.obstacle(s)
+}
+
+// obstacle says why the node must not delete s.
+func (e *examination) obstacle(s datadir.Store) error {
+	switch {
+	case len(e.open) > 0:
+		return fmt.Errorf("the directory still names node %d in some ranges", s.Node)
+	case e.untraced:
+		return fmt.Errorf("if a trusted disk was restored, %s may have writes that the cluster lacks: move or delete it yourself", s.State)
+	}
+	return e.unreadable
 }
 
 func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error),

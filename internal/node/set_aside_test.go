@@ -68,3 +68,12 @@ func TestACopyThatWasSetAsideIsSavedUnlessItsRangeMustHaveItsWrites(t *testing.T
 		}
 	}
 }
+
+func TestUntracedFilesThatWereSetAsideAreNeitherCopiedNorDeleted(t *testing.T) {
+	// This member has no files, so any attempt to copy would panic.
+	held := &api.RangeCopy{}
+	must(t, new(member).keepCopies(t.Context(), datadir.Store{}, []*api.RangeCopy{held}, map[*api.RangeCopy]fate{held: untraced}))
+	if (&examination{untraced: true}).obstacle(datadir.Store{}) == nil {
+		t.Error("the node may delete them")
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
@@ -173,5 +174,22 @@ func TestAMajorityOfOldDisksMakesAForkPossibleAgain(t *testing.T) {
 		if c.advance(5 * time.Second); holder.Lifecycle.MayFork() != (i == 1) {
 			t.Errorf("with %d old disks of three, a fork is possible: %t", i+1, holder.Lifecycle.MayFork())
 		}
+	}
+}
+
+func TestACopyThatIsTooOldToTraceIsNotSavedOnceAForkIsRuledOut(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+	c.result(holder.write("z", "early"))
+	c.stopTrusting(c.nodes...)
+	holder = c.holderAmong(c.nodes...)
+	behind, other := c.around(holder)[0], c.around(holder)[1]
+	c.halt(behind)
+	c.result(holder.write("z", "late"))
+	c.passLeases(replica.MaxLineage+1, holder, other)
+	c.halt(holder, other)
+	c.boot(behind, c.image(behind))
+	c.advance(2 * peer.WitnessWait)
+	if c.must(c.offerRange(theRange, holder, behind)); len(behind.keptFiles()) > 0 {
+		t.Errorf("the node keeps %v", behind.keptFiles())
 	}
 }

@@ -16,7 +16,7 @@ The files were examined in the background, and no report said whether that had f
 
 ## Fix
 
-One examination serves both. It saves a copy if a recovery may have gone on without its writes, or if the files' own `log/trust` says that a fork was possible. A copy stays open until it has been saved or its ranges have removed the old node.
+One examination serves both. It saves a copy if a recovery may have gone on without its writes, which any recovery may if the files' own `log/trust` says that a fork was possible. A copy stays open until it has been saved or its ranges have removed the old node.
 The node reports that from before its first answer, and `status --check` and `node decommission` wait for it. Earlier releases' commands wait too, because the answer also says that it is incomplete.
 
 Files that cannot be opened hold those commands up only if a recovery gave their node up. Damage is a usual reason for setting files aside, and must need no operator.

@@ -179,7 +179,7 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 	}
 	if node.Gone() && !successor.Decommissioning {
 		heir := c.report(successor.ID)
-		resp.Successor, resp.Unsaved = uint32(successor.ID), heir == nil || heir.GetUnsaved()
+		resp.Successor, resp.Untraced, resp.Unsaved = uint32(successor.ID), heir.GetUntraced(), heir == nil || heir.GetUnsaved()
 	}
 	resp.Unknown = resp.Unknown || resp.Unsaved // So that the commands of earlier releases wait too.
 	return resp, nil

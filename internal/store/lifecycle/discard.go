@@ -61,7 +61,7 @@ func (s *Service) reasonToKeep(m *state.Remnant, next successor) Reason {
 		return OfAnotherHistory
 	case descent == replica.Descends, m.State.Desc.System(): // As in Lacks, the system's own records do not count.
 		return ""
-	case descent == replica.Unrecorded && !s.mayFork(&m.State):
+	case !s.mayFork(&m.State):
 		return "" // There is only one history.
 	}
 	return OfAnUntracedHistory

@@ -49,8 +49,10 @@ type Service struct {
 	garbage []raftlog.Key
 	// gcCount counts the checkpoints that have had any.
 	gcCount uint64
-	// Unexamined is for the node to set, from any goroutine, and is only passed on to Status.
-	Unexamined atomic.Bool
+	// These are for the node to set, from any goroutine, and are only passed on to Status.
+	// UntracedAside counts the stores that it has set aside, and that stand in for untraced files.
+	Unexamined    atomic.Bool
+	UntracedAside atomic.Int64
 }
 
 // New takes the parts of the store that it is built on.
@@ -154,6 +156,7 @@ func checkBothKept(log *raftlog.Log, states []replica.State, hadOthers bool) err
 // Describe fills in what status says of kept copies, forks and leftovers.
 func (s *Service) Describe(status *stats.Status) {
 	status.Conflicts, status.Untraced = s.countFiles()
+	status.Untraced += int(s.UntracedAside.Load())
 	status.Unsaved, status.Unexamined = s.unsaved(), s.Unexamined.Load()
 	for i := range s.Leftovers.Remnants {
 		if stopped(&s.Leftovers.Remnants[i]) {

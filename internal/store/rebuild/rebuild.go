@@ -252,7 +252,7 @@ func (b *Range) restart(st replica.State) replica.State {
 }
 
 // KeepCopy saves one of the copies in old, a store of old files, in this store's directory.
-func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy, why lifecycle.Reason, on lifecycle.Shelf) error {
+func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy, why lifecycle.Reason) error {
 	b := Range{Desc: ranges.FromProto(held.GetRange()), Source: held}
 	b.Desc.Span = keys.Span{Start: held.GetSpan().GetStart(), End: held.GetSpan().GetEnd()}
 	b.Desc.Generation++ // Only an earlier replica than the descriptor's applies its log.
@@ -268,6 +268,6 @@ func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCop
 	if err != nil {
 		return err
 	}
-	_, err = s.lifecycle.KeepHistory(old.loop.Engine, lifecycle.Keep{Remnant: state.Remnant{State: st, Span: b.Desc.Span}, Why: why, Shelf: on})
+	_, err = s.lifecycle.KeepHistory(old.loop.Engine, lifecycle.Keep{Remnant: state.Remnant{State: st, Span: b.Desc.Span}, Why: why})
 	return err
 }
