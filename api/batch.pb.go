@@ -1876,7 +1876,7 @@ type Splice struct {
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// Pad with zeros to this many digits, so that keys sort by number while they
 	// have no more. A negative one would not sort, so in the key of a Put, with any
-	// width, it undoes the batch with CODE_OUT_OF_BOUNDS.
+	// width but 0, it undoes the batch with CODE_OUT_OF_BOUNDS.
 	Width         uint32 `protobuf:"varint,3,opt,name=width,proto3" json:"width,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

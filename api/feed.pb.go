@@ -260,7 +260,7 @@ type Change struct {
 	TransactionId []byte      `protobuf:"bytes,4,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Puts          []*KeyValue `protobuf:"bytes,5,rep,name=puts,proto3" json:"puts,omitempty"`
 	Deletes       [][]byte    `protobuf:"bytes,6,rep,name=deletes,proto3" json:"deletes,omitempty"`
-	// A delete of over 256 keys does not list them. No key is left in these spans.
+	// A delete of over 256 keys may come as a span and not as a list. No key is left in these spans.
 	DeletedSpans []*KeySpan    `protobuf:"bytes,7,rep,name=deleted_spans,json=deletedSpans,proto3" json:"deleted_spans,omitempty"`
 	Parts        []*PartChange `protobuf:"bytes,8,rep,name=parts,proto3" json:"parts,omitempty"`
 	// An operator has restored or released lost keys of the range, or marked some as lost.

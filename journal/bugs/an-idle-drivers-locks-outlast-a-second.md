@@ -1,0 +1,11 @@
+# The locks of an idle driver outlast a second (open)
+
+**Found by** an independent test of transactions, by a model.
+
+**How it showed.** In a quiet cluster with regions 100 to 200 ms apart, a key in a healthy range stayed locked for 1.4 to 1.6 s after the driving node was killed.
+
+**Cause.** The driver is also the first part's holder. Whether the transaction committed depends on that part's vote, which only its range can tell. An idle node is replaced after 750 ms of silence and two round trips, and the inquiry and the resolution take two more.
+
+**Not fixed.** Less patience in the other holders would not help, since they already ask before the range has a new holder. No fix has been tried. One would have a node that drives a transaction send heartbeats as often as a busy one before its first prepare, at the cost of a round trip.
+
+**Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked as expected to fail.
