@@ -25,7 +25,7 @@ Raft would refuse such an append from a term that the replica has left. Taking i
 ## How it was checked
 
 The simulation plays every set of cuts among five replicas, with each having stayed up, fallen behind, restarted or rebooted. Of those 1,048,576 patterns, 9,324 differ by more than numbering and have a replica that reaches a quorum. Each must regain every lease within the promised time.
-The seed decides which machine takes which place, and whether a cut is one way. CI plays one pattern in 11.
+The seed decides which machine takes which place, and whether a cut is one way. All passed with the first seed, and CI plays one pattern in 11.
 
 `proofmodel` has the step too. It found no violation in 2.8 million states with a supply, a rollback and two campaigns.
 

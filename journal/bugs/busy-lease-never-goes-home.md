@@ -16,4 +16,4 @@ It may also lack what the range's rate puts in flight during its round trip and 
 
 ## Test
 
-`TestAFarFollowerOfABusyRangeIsKeepingUp` in `internal/store/replicas` checks only the arithmetic.
+`TestAFarFollowerOfABusyRangeIsKeepingUp` in `internal/store/replicas` checks only the arithmetic. On real processes every lease was home after 4 s, in one run.
