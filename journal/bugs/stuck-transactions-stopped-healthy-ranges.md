@@ -20,7 +20,7 @@ A driver notes a range that has let a resolution time out. A prepare's timeout w
 
 A part is now compared with another by one lookup for each key, and its lists are sorted for the other searches. In the second test the put took 44 ms, measured before the first fix kept the parts from piling up.
 
-**What is left.** A put with a spliced key is still compared with each key of the other part.
+**What is left.** Each driver learns of an outage only from a transaction that gets stuck, so its first few seconds of them still lock their other groups, however old the outage is. I first wrote in the manual that none would, and an independent test showed that to be untrue. A put with a spliced key is still compared with each key of the other part.
 
 ## Tests
 
