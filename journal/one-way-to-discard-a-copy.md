@@ -50,6 +50,8 @@ It becomes the better design once version 2 is no longer supported, since lineag
 - That lost voters could be waited for like any others. After a recovery at version 2, each survivor then raised an alarm for good. A file whose keys a snapshot replaces with the very same is now quiet.
 - That every set-aside copy should be written out while disks are trusted. An independent test filled a disk that way, since saved copies are not compressed. Unless a recovery gave their node up, the files now stay where they are, and the node never deletes them.
 - That a copy which is too old for a lineage should always be saved. With lineages kept for good, the same test got a false alarm long after an upgrade was final.
+- That every voter of an upgrade returns. A run of random faults emptied one disk and killed another node, which then kept 44 files for good. A fork needs the restored disk in a bare majority on both sides, so `log/trust` now also lists
+  the peers that no range has needed in that way since all last met. A file need not await one of those, and is quiet at once if all its other voters are such. The price is that a fork by two restored disks, of which no node has word, may be saved with no alarm.
 
 ## What it costs
 
@@ -57,7 +59,7 @@ A cluster that never trusted a disk stores and sends nothing more. None of the f
 
 - A range that once trusted disks writes about 1 KB at each acquisition, for good.
 - While disks are trusted, a follower drops a new leader's append until the writes that it would cut are synced. That can add a sync and a resend to a failover.
-- If a voter never returns, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
+- If a voter that a bare majority needed never returns, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
 - `untraced/` is bounded only by the disk.
 
 ## What remains

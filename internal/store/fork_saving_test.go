@@ -193,3 +193,48 @@ func TestACopyThatIsTooOldToTraceIsNotSavedOnceAForkIsRuledOut(t *testing.T) {
 		t.Errorf("the node keeps %v", behind.keptFiles())
 	}
 }
+
+func TestAVoterThatHasGoneForGoodLeavesAnAlarmOnlyIfAMajorityNeededIt(t *testing.T) {
+	for _, needed := range []bool{false, true} {
+		c, holder := newTrustingSite(t, version.V2, voters(5)...)
+		others := c.around(holder)
+		behind, gone, rest := others[0], others[1], others[2:]
+		if c.advance(3 * time.Second); needed {
+			c.halt(rest...)
+		}
+		c.advance(3 * time.Second)
+		c.result(c.holderAmong(holder, behind, gone).write("z", "early"))
+		c.advance(10 * time.Second)
+		c.halt(c.nodes...)
+		for _, n := range c.around(gone) {
+			c.boot(n, c.image(n))
+		}
+		c.advance(5 * time.Second)
+		behind.Lifecycle.Forget(withoutNode(holder, behind))
+		if c.advance(3 * time.Second); (behind.lacksAlarm() == nil) != needed || len(behind.keptFiles())+len(behind.untracedFiles()) != 1 {
+			t.Errorf("with the voter needed %t, the alarm is for %v, and %v are quiet", needed, behind.keptFiles(), behind.untracedFiles())
+		}
+	}
+}
+
+// The node that has the write is down for all the time that any disk is trusted.
+func TestALastWriteIsSavedThoughItsNodeNeverSawATrustedDisk(t *testing.T) {
+	c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+	second, restored := c.around(first)[0], c.around(first)[1]
+	c.halt(second)
+	rolledBack, unflushed := c.image(restored), c.image(first)
+	c.advance(2 * time.Second)
+	c.result(first.write("z", "last"))
+	c.halt(first)
+	restored.loop.TrustDisk = true
+	c.boot(second, c.image(second))
+	c.boot(restored, rolledBack)
+	c.advance(5 * time.Second)
+	c.result(c.holderAmong(second, restored).write("a", "second"))
+	c.halt(restored, second)
+	c.boot(first, c.withLogOf(first, unflushed))
+	c.advance(time.Second)
+	first.Lifecycle.Forget(withoutNode(second, first))
+	c.advance(time.Second)
+	known.Failure(t, "trust-given-after-the-crash", first.lacksAlarm())
+}

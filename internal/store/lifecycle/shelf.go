@@ -30,6 +30,8 @@ const (
 	// TailsSuffix ends the name of a file of writes from the ends of logs.
 	TailsSuffix = ".jsonl"
 	awaitsMark  = ".awaits"
+	// butMark comes before the awaited nodes of which one may be missing.
+	butMark = ".but"
 )
 
 // Shelf says where a file is saved. The zero Shelf is ConflictsName, for good.
@@ -61,26 +63,52 @@ type listing struct {
 //
 // That is nearly always a copy that is only behind, or a write that was never acknowledged. It is of a second
 // history only if one of its voters has lost writes, and the others that had those refuse such a node for ever.
-// So the alarm lasts until all its voters run together.
+// So the alarm lasts until its voters run together. It need not wait for one that is cleared, which may have
+// gone for good, provided that the rest are more than a bare majority and so include some such witness.
 func (s *Service) shelfOfUntraced(desc *ranges.Descriptor) Shelf {
-	var voters []ranges.NodeID
+	var voters, cleared []ranges.NodeID
 	for _, member := range desc.Replicas {
 		if member.Votes() {
 			voters = append(voters, member.Node)
 		}
 	}
 	slices.Sort(voters)
-	var awaits []byte
 	for _, node := range voters {
-		awaits = fmt.Appendf(awaits, "-%d", node)
+		if slices.Contains(s.trust.cleared, node) && !slices.Contains(s.forks.oldDisks, node) {
+			cleared = append(cleared, node)
+		}
 	}
-	if _, met := s.runTogether(voters); met {
+	awaits := listOf(voters)
+	if bare := len(voters)/2 + 1; len(cleared) > 0 && len(voters)-1 > bare {
+		awaits += butMark + listOf(cleared)
+	}
+	if _, met := s.awaitedRun(awaits); met || len(cleared) == len(voters)-1 && slices.Contains(voters, s.loop.Node) && desc.Majority(s.isPresent) {
 		return Shelf{Quiet: true}
 	}
-	return Shelf{awaits: string(awaits)}
+	return Shelf{awaits: awaits}
 }
 
-// awaited reads a Shelf's list. It gives zero, which is no node's ID, for what is not a number.
+// awaitedRun is runTogether for a Shelf's nodes.
+func (s *Service) awaitedRun(awaits string) (seem, met bool) {
+	all, but, _ := strings.Cut(awaits, butMark)
+	nodes := awaited(all)
+	for _, spared := range awaited(but) {
+		if _, present := s.present[spared]; spared != 0 && !present && !slices.Contains(s.forks.oldDisks, spared) {
+			return s.runTogether(slices.DeleteFunc(nodes, func(node ranges.NodeID) bool { return node == spared }))
+		}
+	}
+	return s.runTogether(nodes)
+}
+
+func listOf(nodes []ranges.NodeID) string {
+	var list []byte
+	for _, node := range nodes {
+		list = fmt.Appendf(list, "-%d", node)
+	}
+	return string(list)
+}
+
+// awaited is the inverse of listOf. It gives zero, which is no node's ID, for what is not a number.
 func awaited(awaits string) (nodes []ranges.NodeID) {
 	for text := range strings.SplitSeq(strings.TrimPrefix(awaits, "-"), "-") {
 		id, _ := strconv.ParseUint(text, 10, 32)
@@ -97,7 +125,7 @@ func (s *Service) countFiles() (conflicts, untraced int) {
 	}
 	passing := 0
 	for awaits, some := range listed.awaiting {
-		if seem, _ := s.runTogether(awaited(awaits)); seem {
+		if seem, _ := s.awaitedRun(awaits); seem {
 			passing += len(some)
 		}
 	}
@@ -112,7 +140,7 @@ func (s *Service) quieten() {
 	}
 	var names []string
 	for awaits, some := range listed.awaiting {
-		if _, met := s.runTogether(awaited(awaits)); met {
+		if _, met := s.awaitedRun(awaits); met {
 			names = append(names, some...)
 		}
 	}

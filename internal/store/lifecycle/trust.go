@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -21,7 +23,7 @@ const (
 	// trustName is the file that says whether the replicas may be of a second history. It is in
 	// the log's directory, so that it stays with them when they are set aside.
 	trustName = "trust"
-	// These are its contents. Any other counts as trustOpen.
+	// These are its contents, and any other counts as trustOpen. The list of cleared peers follows that.
 	trustOpen, trustSettled = "open\n", "settled\n"
 	// settleAfter is ample for peers that are all running to meet, and so to refuse an old disk among them.
 	settleAfter = 3 * peer.WitnessWait
@@ -43,6 +45,10 @@ type trust struct {
 	saveAt clock.Mono
 	// missedAt is when some peer was last silent, or some copy had no replica.
 	missedAt clock.Mono
+	// cleared has the peers that no range here has needed for its majority, since all last ran together. Each
+	// history of a fork needs the restored disk, so that is none of these, unless several were restored.
+	cleared []ranges.NodeID
+	lookAt  clock.Mono
 }
 
 // MayFork reports whether any of the node's ranges can have two histories. It is safe from any goroutine.
@@ -71,7 +77,11 @@ func (s *Service) loadTrust(found *Stored) {
 	may, recorded := StoredMayFork(s.loop.FS, s.loop.LogDir)
 	switch {
 	case may:
+		data, _ := disk.ReadFile(s.loop.FS, s.trustPath()) // With no list, no peer is cleared.
 		t.stored = trustOpen
+		if list, found := strings.CutPrefix(string(data), trustOpen); found && list != "" {
+			t.stored, t.cleared = string(data), awaited(list)
+		}
 	case recorded:
 		t.stored = trustSettled
 	default:
@@ -82,7 +92,7 @@ func (s *Service) loadTrust(found *Stored) {
 	t.missedAt = s.loop.Clock.Now().Mono
 	t.open.Store(may || s.someDiskIsTrusted())
 	// tendTrust reports a failure, and tries again.
-	if s.MayFork() && t.stored != trustOpen && disk.WriteFile(s.loop.FS, s.trustPath(), []byte(trustOpen)) == nil {
+	if s.MayFork() && !strings.HasPrefix(t.stored, trustOpen) && disk.WriteFile(s.loop.FS, s.trustPath(), []byte(trustOpen)) == nil {
 		t.stored = trustOpen
 	}
 }
@@ -95,7 +105,9 @@ func (s *Service) tendTrust() {
 	t.open.Store(s.someDiskIsTrusted() || s.MayFork() && now.Sub(t.missedAt) < settleAfter)
 	wanted := trustSettled
 	if s.MayFork() {
-		wanted = trustOpen
+		wanted = trustOpen + listOf(t.cleared)
+	} else {
+		t.cleared = nil
 	}
 	if wanted == t.stored || wanted == trustSettled && t.stored == "" || t.saving || now < t.saveAt {
 		return
