@@ -60,7 +60,7 @@ A cluster that never trusted a disk stores and sends nothing more. None of the f
 - A range that once trusted disks writes about 1 KB at each acquisition, for good.
 - While disks are trusted, a follower drops a new leader's append until the writes that it would cut are synced. That can add a sync and a resend to a failover.
 - If a voter that a bare majority needed never returns, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
-- `untraced/` is bounded only by the disk.
+- `untraced/` is bounded only by the disk, and is not compressed. In an independent test, a node with 79 MB of state wrote 191 MB there and then waited for room. That is `untraced-copies-fill-the-disk`.
 
 ## What remains
 

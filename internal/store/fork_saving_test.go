@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -237,4 +238,17 @@ func TestALastWriteIsSavedThoughItsNodeNeverSawATrustedDisk(t *testing.T) {
 	first.Lifecycle.Forget(withoutNode(second, first))
 	c.advance(time.Second)
 	known.Failure(t, "trust-given-after-the-crash", first.lacksAlarm())
+}
+
+func TestASavedCopyIsCompressed(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V2, false)
+	const size = 64 << 10
+	c.result(holder.write("z", strings.Repeat("x", size)))
+	holder.Lifecycle.StopForked(holder.Replicas.Get(theRange))
+	c.await("a copy", func() bool { return len(holder.keptFiles()) > 0 })
+	info, err := holder.loop.FS.Stat(holder.keptFiles()[0])
+	if c.must(err); info.Size() > size/2 {
+		err = fmt.Errorf("the copy takes %d bytes", info.Size())
+	}
+	known.Failure(t, "untraced-copies-fill-the-disk", err)
 }

@@ -167,7 +167,7 @@ func ailments(node ranges.NodeID, now stats.Status) (found []*api.RangeGroup) {
 	add(now.Forked > 0, "has stopped %d replicas that are in conflict with another history of their keys: run 'leasekeeper recover' to see which would go on", now.Forked)
 	add(now.Conflicts > 0, "keeps %d copies in conflicts/ that may have writes which the cluster lacks: 'leasekeeper recover' lists their files, "+
 		"'leasekeeper recover show' prints one, and deleting it discards it", now.Conflicts)
-	add(now.Unsaved > 0, "cannot save %d copies that may have writes which the cluster lacks, so their replicas wait: make room on its disk, or see its log", now.Unsaved)
+	add(now.Unsaved > 0, "cannot save %d copies that may have writes which the cluster lacks, so their replicas wait: make room on its disk, as by moving its untraced/ away, or see its log", now.Unsaved)
 	add(now.Unexamined, "has yet to save the writes that only its set-aside/ may have: keep those files, and see its log if this lasts")
 	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))
