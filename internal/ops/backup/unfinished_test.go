@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // withParts returns a continuous backup whose base is the backup in dir, and whose log adds the given records.
@@ -102,5 +103,15 @@ func TestBothKindsOfRestoreFinishTheSameTransactions(t *testing.T) {
 		defer source.Close()
 		must(source.Refill(ctx, keys.NewSet(keys.Span{Start: []byte("b")}), c.options(), new(backup.Progress)))(t)
 		expectWhole(t, c)
+
+		var unfenced, unrelated error
+		if resp := addFive(t, c, time.Unix(0, source.IDsBefore).Add(-time.Millisecond)); resp.Error.GetCode() != api.Code_CODE_ID_TOO_OLD {
+			unfenced = fmt.Errorf("an ID that the later backup may have got %v", resp)
+		}
+		known.Failure(t, "ids-of-a-later-backup", unfenced)
+		if code, out := command(ctx, "", append([]string{"lost"}, c.flags("restore", stored)...)...); code == 0 {
+			unrelated = fmt.Errorf("another cluster's backup gave: %s", out)
+		}
+		known.Failure(t, "any-backup-fits-a-restored-cluster", unrelated)
 	})
 }
