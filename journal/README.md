@@ -16,6 +16,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [short-promises](short-promises.md) | Heartbeats every 30 ms, a timeout that follows jitter, and the margin for slewed clocks |
 | [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
+| [fetching-without-a-leader](fetching-without-a-leader.md) | Replicas with no leader level their logs, so that any majority that can talk elects one |
 | [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |
 | [bad-nodes](bad-nodes.md) | Taking leases from a node that is throttled or keeps crashing |
 | [judged-by-work](judged-by-work.md) | Timing work in transit, since heartbeats pass links that requests cannot |
@@ -103,6 +104,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lost-majority](lost-majority.md) | Rebuilding a range from its newest surviving copy |
 | [old-disks](old-disks.md) | Noticing a directory that was put back from a copy |
 | [lineages](lineages.md) | A snapshot proves that it descends from the replica that it replaces |
+| [one-way-to-discard-a-copy](one-way-to-discard-a-copy.md) | A copy goes only on a proof or a saved file, and why a trusted disk is not an automatic confirm |
 | [reboot-marker](reboot-marker.md) | Telling a restart from a reboot with a file in tmpfs, and what `--moved` and `node confirm` say |
 | [proved-replicas](proved-replicas.md) | Counting a rebooted voter only once its range has named it, with Raft's library unchanged |
 | [recovery-epochs](recovery-epochs.md) | Fencing what an operator's override overlooked, keeping its writes, and why nothing arbitrates forks |
@@ -123,6 +125,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [rights](rights.md) | Rights in certificates, revoking by key, an audit log on each node, and what the check costs |
 | [ledger-accounts](ledger-accounts.md) | Closing accounts and dating entries in a format that 0.2 still reads; JSON and imports |
 | [ledger-transfers](ledger-transfers.md) | What a repeat must match, and the three collapses of a fee account |
+| [ledger-final-answers](ledger-final-answers.md) | Why a refusal is recorded in every account, and why `closed` and `hold-ended` leave the ID free |
 | [ledger-holds](ledger-holds.md) | Where the held amount goes, and expiry without timers |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
@@ -145,6 +148,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [buckets](buckets.md) | Backups in S3, and how several commands share a backup or a restore |
 | [restore-speed](restore-speed.md) | What limited the speed of a restore |
 | [continuous-backup](continuous-backup.md) | What a continuous backup saves, and how a time becomes a restored state |
+| [what-a-backup-calls-saved](what-a-backup-calls-saved.md) | What a backup checks of its location, its shards and its bucket before it says "saved" |
 | [slow-log](slow-log.md) | The log of slow requests |
 
 ## Checking it
