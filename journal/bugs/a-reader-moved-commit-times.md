@@ -13,3 +13,5 @@ Sealing timestamps would end the lead altogether, but 0.3's clients send theirs 
 **Cost.** After the cluster's clocks are stepped back by 0.5 to 10 s, a write can be retried until its holder has heard of the later timestamps, as was already so for larger steps. A caller can still move commit times by up to 0.5 s, and by more while the timestamps are ahead after such a step.
 
 **Test.** `TestBadFeedsAndTimestampsAreRefused` in `internal/node`.
+
+**Open.** The last 0.5 s is `reader-moves-commit-times`. `TestACallerCannotInventATimestamp` in `internal/base/clock` shows that such a timestamp is admitted.

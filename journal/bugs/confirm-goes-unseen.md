@@ -19,3 +19,5 @@ Nodes exchange epochs every second. From reading only, the order can still be wr
 ## Test
 
 `TestANewEpochPassesThoseOfOtherRanges` in `internal/store`.
+
+`TestANewEpochPassesOneThatOnlyTheFollowersKnow` has since shown the wrong order, though not what follows from it. It is open as `confirm-with-a-lower-epoch`.

@@ -42,3 +42,5 @@ Responses can take up to a quarter of the memory budget more before long request
 
 `TestADrainHasOnlyRewrittenValuesKeptForARetry` in `internal/gateway/etcdkv`, whose steps drew 50 MB without the fix, and
 `TestWhatIsGatheredDoesNotHoldUpTheRequestsThatFinishIt` in `internal/admission`.
+
+A deadline midway is open as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineLosesNoValue` shows.

@@ -22,3 +22,5 @@ The first read after 60,000 expiries took 8 s, with five nodes on three busy cor
 ## Tests
 
 `TestADebitThatHasEnoughMoneyWaitsForNoExpiredHold` and `TestAReadOfAnAccountWithAnExpiredHoldWaitsForNoTransfer`.
+
+What is left is open as `read-after-many-expiries`. `TestAReadWaitsForNoMoreWritesAfterMoreExpiries` shows it by counting the read's writes.

@@ -22,3 +22,5 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 - A new watch of a quiet key still dies at its first reconnection, since Go's client resumes at the revision of its creation and not the next. Serving that without history was dropped, because the write at that revision may have deleted a watched key. A report of progress after each creation was dropped too, because programs would see it as an empty first response.
 
 **Tests.** `TestOneFailingWatchCancelsNoOther`, `TestAListAcrossRangesHasARevisionThatSkipsNoEvent`, `TestAWatchFindsAnyRevisionThatIsKept`, `TestALargeChangeComesInFragmentsOnlyIfAsked`, `TestAWatchOfARangeThatIsDownHoldsNoOtherUp` and `TestOnlyEtcd3GetsASecondAnswerToARefusedWatch`.
+
+**Open.** The price for lists is `watch-from-a-wide-list`, which `TestAWatchCanStartFromAListAcrossRanges` shows with a scripted history.

@@ -1,0 +1,72 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
+)
+
+func TestTheOriginalsOfMovedNodesAreNoMajority(t *testing.T) {
+	c, _ := newSite(t, voters(5)...)
+	machine := func(i int) proof.Incarnation { return proof.NewIncarnation(uint64(i+1)<<8, false) }
+	for i, n := range c.nodes {
+		n.loop.Incarnation = machine(i)
+		c.boot(n, c.image(n))
+	}
+	c.result(c.holderAmong(c.nodes...).write("balance", "100"))
+	c.advance(5 * time.Second)
+
+	moved := c.nodes[:3]
+	c.halt(moved...)
+	var originals []vfs.FS
+	for i, n := range moved {
+		originals = append(originals, c.image(n))
+		n.loop.Copied, n.loop.Incarnation = true, machine(len(c.nodes)+i)
+		c.boot(n, c.image(n))
+	}
+	c.advance(time.Second)
+	for _, n := range moved {
+		n.Peers.Confirm()
+	}
+	c.advance(10 * time.Second)
+	c.result(c.holderAmong(c.nodes...).write("balance", "1000"))
+
+	c.halt(c.nodes...)
+	for i, n := range moved {
+		n.loop.Copied, n.loop.Incarnation = false, machine(i)
+		c.boot(n, originals[i])
+	}
+	var bug error
+	if c.advance(20 * time.Second); slices.ContainsFunc(moved, (*node).serving) {
+		if got := c.holderAmong(moved...).valueOf("balance"); got != "100" {
+			t.Fatalf("the balance reads %s", got)
+		}
+		bug = errors.New("the originals serve the balance from before the move")
+	}
+	known.Failure(t, "originals-still-count", bug)
+}
+
+func TestANewEpochPassesOneThatOnlyTheFollowersKnow(t *testing.T) {
+	c, holder := newSite(t, voters(3)...)
+	other := ranges.NextRecoveryEpoch(c.now.Wall.Time().Add(time.Hour), 0)
+	for _, n := range c.around(holder) {
+		n.Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_SYSTEM, []byte("k"), other))
+	}
+	var bug error
+	if got := c.choose(holder).RecoveryEpoch(); got == 0 {
+		t.Fatal("no epoch began")
+	} else if got <= other {
+		bug = fmt.Errorf("epoch %d is followed by %d", other, got)
+	}
+	known.Failure(t, "confirm-with-a-lower-epoch", bug)
+}
