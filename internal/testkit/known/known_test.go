@@ -27,7 +27,7 @@ func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 		}
 		return err
 	}
-	listed, marked := map[string]bool{}, map[string]bool{}
+	marked := map[string]bool{}
 	err := fs.WalkDir(root, ".", func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case (path == "bin" || path == ".git") && entry.IsDir():
@@ -37,10 +37,13 @@ func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 		}
 		return names(path, `known\.Failure\(\w+, "([^"]+)"`, marked)
 	})
-	if err := errors.Join(err, names("docs/known-issues.md", "(?m)^\\| `([a-z-]+)` \\|", listed)); err != nil {
-		t.Fatal(err)
-	}
-	if !maps.Equal(listed, marked) {
-		t.Errorf("the known issues are %q, and tests are marked for %q", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+	for page, pattern := range map[string]string{"docs/known-issues.md": "(?m)^\\| `([a-z-]+)` \\|", "README.md": "(?m)^- `([a-z-]+)`: "} {
+		listed := map[string]bool{}
+		if err := errors.Join(err, names(page, pattern, listed)); err != nil {
+			t.Fatal(err)
+		}
+		if !maps.Equal(listed, marked) {
+			t.Errorf("%s lists %q, and tests are marked for %q", page, slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
+		}
 	}
 }
