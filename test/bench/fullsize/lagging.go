@@ -37,9 +37,9 @@ type lagging struct {
 
 	mostQueued, mostResident int
 	// Each time counts from the node's start. systemAt is when it had the system
-	// ranges, and queuedThen how many snapshots were still to come.
+	// ranges, and toComeThen how many snapshots were still to come.
 	systemAt, caughtUpAt, homeAt time.Duration
-	queuedThen                   int
+	toComeThen                   int
 }
 
 func laggingCommand(opts *options) *cobra.Command {
@@ -106,7 +106,7 @@ func (l *lagging) run(ctx context.Context, c *cluster) error {
 	rise := func(m metric) int { return after.sum(m) - before.sum(m) }
 	var v verdict
 	v.claim(l.mostQueued >= l.ranges, "%d snapshots were queued at once", l.mostQueued)
-	v.claim(l.queuedThen > l.ranges/2, "the system ranges had caught up after %.1f s, with %d snapshots to come", l.systemAt.Seconds(), l.queuedThen)
+	v.claim(l.toComeThen > l.ranges/2, "the system ranges had caught up after %.1f s, with %d snapshots to come", l.systemAt.Seconds(), l.toComeThen)
 	v.claim(op.refused > 0 && op.early == 0, "%d transfers to a lagging replica were refused, and %d leases were sent to one", op.refused, op.early)
 	v.claim(rise(failedMoves) == 0, "%d moves were called off, of %d", rise(failedMoves), rise(moves))
 	v.claim(after.takeovers() <= before.takeovers(), "%d leases were lost", after.takeovers()-before.takeovers())
@@ -164,7 +164,9 @@ func (l *lagging) awaitSnapshots(ctx context.Context, op *operator, began time.T
 			return false, err
 		}
 		if hasSystem && l.systemAt == 0 {
-			l.systemAt, l.queuedThen = time.Since(began), r.sum(queued)
+			// The queue would not tell, since leaders may not yet have noticed that the node needs them.
+			needed := len(op.start[api.Space_SPACE_SYSTEM]) + len(op.start[api.Space_SPACE_USER])
+			l.systemAt, l.toComeThen = time.Since(began), needed-r.sum(installed)
 		}
 		someQueued, l.mostResident = someQueued || r.sum(queued) > 0, max(l.mostResident, r.most(resident))
 		l.caughtUpAt = time.Since(began)
