@@ -64,7 +64,8 @@ var errNoTransactor = fmt.Errorf("%w: this call needs a ledger that was given a 
 
 // run settles the transfer. mustRead says that too little is known to send it at once.
 func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) {
-	for range postAttempts {
+	// A transaction finds only one blocked leg, so each of those earns attempts of its own.
+	for tries := 0; tries < postAttempts*(1+s.countBlocked()); tries++ {
 		sent := len(s.unanswered())
 		if err := s.findAnswers(ctx, mustRead); err != nil {
 			return nil, err
@@ -93,6 +94,10 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 		mustRead = true
 	}
 	return nil, fmt.Errorf("%w: the accounts kept changing during one transfer", client.ErrOverloaded)
+}
+
+func (s *settlement) countBlocked() int {
+	return len(slices.DeleteFunc(slices.Clone(s.legs), func(g *leg) bool { return g.blocked == nil }))
 }
 
 // advance makes the write that the legs' state calls for, if there is one.

@@ -134,3 +134,25 @@ func TestALostLegIsNotPostedInAnotherCurrency(t *testing.T) {
 	}
 	s.wantBalances(900, 0, 30)
 }
+
+func TestAnyNumberOfBlockedLegsHoldUpNoOther(t *testing.T) {
+	ctx := t.Context()
+	l := newMarket(t).ledger(nil)
+	const payers = 2 * postAttempts
+	sweep := Transfer{ID: "sweep", Legs: []Leg{{Merchant: shop, Amount: payers - 1}, {Merchant: fees, Amount: 1}}}
+	for n := range uint32(payers) {
+		m := Merchant{Region: shop.Region, Number: 1000 + n}
+		check(t, errors.Join(errorOf(l.Open(ctx, m, "EUR")), errorOf(l.Post(ctx, m, Posting{ID: "sale", Amount: 1}))))
+		sweep.Legs = append(sweep.Legs, Leg{Merchant: m, Amount: -1, Floor: new(int64(0))})
+	}
+	check(t, errorOf(l.Transfer(ctx, sweep)))
+	for _, lost := range sweep.Legs[1:] {
+		check(t, errors.Join(errorOf(l.kv.DeleteRange(ctx, client.Prefix(lost.Merchant.String()))), errorOf(l.Open(ctx, lost.Merchant, "EUR"))))
+	}
+	if _, err := l.Transfer(ctx, sweep); !isDamage(err) {
+		t.Errorf("got %v", err)
+	}
+	if balance, err := l.Balance(ctx, fees); balance != 1 {
+		t.Errorf("the leg that could be posted left %d, %v", balance, err)
+	}
+}

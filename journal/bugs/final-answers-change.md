@@ -24,3 +24,5 @@ The same search found that a transfer which had lost a leg in a recovery got the
 
 An independent test of this change, by a model, found that one leg which could not be posted again kept the transfer's other lost legs from being posted, and that a lost leg was posted to an account which had been opened again in another currency.
 The other legs are now posted first, and the currencies are checked. It also showed that holds which are repeated with their floors decline each other, so the manual now says to leave floors out.
+
+A test of that change, by a model, found that a transfer with a dozen blocked legs was called overloaded, and its other legs stayed unposted. Each transaction finds one blocked leg, and the call had ten attempts in all. Each blocked leg now adds to them. `TestAnyNumberOfBlockedLegsHoldUpNoOther` shows it.
