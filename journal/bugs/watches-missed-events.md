@@ -17,7 +17,7 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 - The first version kept the least revision of every page read. `TestARewrittenKeyIsNeverShownBesideOlderOnes` caught that a range which is read again must have its later revision. The same goes for a delete of several steps in one range.
 - The comparison with etcd required that no key be newer than its answer's header. Across ranges no number can satisfy that and also skip no event, so it now compares each key with its own group's revision, and the header with all of them. A header above every revision, which watches would decode, was dropped: a program that ignores events up to its list's revision would have ignored them all.
 - A `Txn` first had the least revision of all its groups. An independent test of the fix, by a model, showed that a client which keeps the header for its next comparison then fails with no other writer. So only the groups that it changed count. The same test showed the price for lists: beside an idle range, a watch from the list's header can be compacted every time, where 0.3 served the busiest range and silently failed the others.
-- A watch that names its revision was first answered at once. A test of that fix showed that a watch of lost keys then ended its whole stream for good, and that the answer lacked the present revision, which etcd gives. It now tries a read first. `etcd3` still gets the earlier revision, since it would resume after the present one.
+- A watch that names its revision was first answered at once. A test of that fix showed that a watch of lost keys then ended its whole stream for good, and that the answer lacked the present revision, which etcd gives. It now tries a read first. One whose keys are lost later is cancelled as compacted, since ending the stream would end the client's watches across groups too. `etcd3` still gets the earlier revision, since it would resume after the present one.
 - For `etcd3`, an answer that suits every client was wanted. "Created" and then "compacted" would make Go's users list and watch again for ever. "Created" with the ID -1 and then "cancelled" suits Go, but fulfils `etcd3`'s promise, so a program with no listener for errors would lose a refusal that it gets today. So the node goes by the user agent.
 - A new watch of a quiet key still dies at its first reconnection, since Go's client resumes at the revision of its creation and not the next. Serving that without history was dropped, because the write at that revision may have deleted a watched key. A report of progress after each creation was dropped too, because programs would see it as an empty first response.
 

@@ -158,7 +158,11 @@ func (w *watch) finish(ctx context.Context, err error) {
 		defer close(w.answered)
 		resp.WatchId, resp.Created = noWatchID, true
 	}
-	if code := status.Code(err); w.created && (code == codes.ResourceExhausted || code == codes.FailedPrecondition) {
+	switch code := status.Code(err); {
+	case w.created && code == codes.FailedPrecondition:
+		// Its keys are lost. The client reads them again, and is told so.
+		err = compactedError{w.revision + 1, status.Convert(err).Message()}
+	case w.created && code == codes.ResourceExhausted:
 		// The client then resumes its watches, and only this one is refused.
 		err = unavailable(status.Convert(err).Message())
 	}

@@ -102,7 +102,7 @@ func (c *watchCall) Recv() (*pb.WatchRequest, error) {
 func (r quietRange) watch(ctx context.Context, creates ...*pb.WatchCreateRequest) *watchCall {
 	call := &watchCall{ctx: ctx, creates: creates}
 	go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(call) }()
-	time.Sleep(5 * time.Second)
+	time.Sleep(3 * time.Second)
 	synctest.Wait()
 	return call
 }
@@ -226,6 +226,16 @@ func TestEtcd3CannotResumePastEventsThatItHasYetToGet(t *testing.T) {
 		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs("user-agent", "grpc-node-js/1.14.0"))
 		if got := (quietRange{kept: time.Hour}).watch(ctx, &pb.WatchCreateRequest{Key: []byte("a"), StartRevision: 3}).responses[0]; got.Header.Revision != 2 {
 			t.Errorf("a watch from revision 3 was answered with %v", got)
+		}
+	})
+}
+
+func TestARunningWatchWhoseKeysAreLostEndsAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := quietRange{written: time.Minute, kept: time.Hour, broken: make(chan error, 1)}
+		r.broken <- status.Error(codes.FailedPrecondition, "the keys are lost")
+		if call := r.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a")}); call.ended != nil || call.responses[1].CompactRevision == 0 {
+			t.Errorf("the stream gave %v, and ended with %v", call.responses, call.ended)
 		}
 	})
 }
