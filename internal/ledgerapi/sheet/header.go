@@ -44,7 +44,7 @@ func findHeader(lines []string) (header, error) {
 		for _, separator := range separators {
 			names, _ := newReader(strings.ToLower(line), separator, true).Read() // A title need not be CSV.
 			for j := range names {
-				names[j] = currencyColumn.ReplaceAllLiteralString(strings.TrimSpace(names[j]), "currency")
+				names[j] = strings.TrimSpace(names[j])
 			}
 			missing := slices.DeleteFunc(slices.Clone(requiredColumns), func(name string) bool { return slices.Contains(names, name) })
 			if len(missing) == 0 {
@@ -67,6 +67,9 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 				return header{}, fmt.Errorf("line %d looks like a post, but comes before the columns' names on line %d", i+1, len(above)+1)
 			}
 		}
+	}
+	if i := slices.IndexFunc(names, currencyColumn.MatchString); i >= 0 && !slices.Contains(names, "currency") {
+		names[i] = "currency"
 	}
 	width := len(names)
 	for names[len(names)-1] == "" {

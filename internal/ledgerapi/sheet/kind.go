@@ -32,7 +32,7 @@ func KindOf(e *api.LedgerEntry) Kind {
 // isStatement reports whether columns are those of one of our statements. In any other file, "kind" could mean anything.
 func isStatement(names []string) bool {
 	has := func(name string) bool { return slices.Contains(names, name) }
-	return has("kind") && has("transfer") || (has("seq") || has("kind") && has("time")) && has("date") && has("balance")
+	return has("kind") && has("transfer") || (has("seq") || has("kind") && has("time") && has("currency") && has("data")) && has("date") && has("balance")
 }
 
 var errNoKinds = errors.New("this statement has no column kind, so it does not tell legs from posts: export it again with this release, or remove the column seq if every row is a plain post")

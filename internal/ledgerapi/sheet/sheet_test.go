@@ -52,40 +52,40 @@ func TestEveryWayOfSavingAFileGivesTheSamePosts(t *testing.T) {
 func TestABadRowIsNamed(t *testing.T) {
 	const start = "title\naccount,id,amount,time\neast/1,\"two\nlines\",5,\n"
 	for file, want := range map[string]string{
-		"":                                                               "no column named account or id or amount",
-		"account;id;sum\n":                                               "no column named amount",
-		"account,id,amount,Amount\n":                                     "two columns are named amount",
-		"a/1,x,5\naccount,id,amount\n":                                   "line 1 looks like a post",
-		start + "east/1,a,12.00,":                                        `line 5: the amount "12.00"`,
-		start + "east/1,a,\"1,250\",":                                    `line 5: the amount "1,250"`,
-		start + "east/1,a,1.2E+11,":                                      `line 5: the amount "1.2E+11"`,
-		start + "east/1,a,,":                                             `line 5: the amount ""`,
-		start + "east/1,a,9223372036854775808,":                          "does not fit 64 bits",
-		start + "east/1,a,1,250,2027-01-01":                              "line 5: it has 5 cells",
-		"account,id,amount,data\neast/1,a,1,250,":                        "line 2: it has 5 cells",
-		start + "east/1,a,12":                                            "line 5: it has 3 cells",
-		start + "east/1,a,1,01/02/2027":                                  `line 5: the time "01/02/2027"`,
-		start + "east/1,a,1,1969-01-01":                                  "1970 to 9999",
-		start + "east/1,1.23457E+15,1,":                                  "line 5: the ID",
-		start + "east/1,,1,":                                             "an ID has 1 to 128 bytes",
-		start + "Total,,1,":                                              `"Total" is not an account`,
-		start + "east/1,\"two\nlines\",6,":                               "line 5: line 3 has the same account",
-		start + "east/1,\"open,1,\neast/1,b,1,":                          "line 5: extraneous or missing",
-		start + "east/1,caf\xe9,1,":                                      "line 5 is not in the UTF-8",
-		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,":                       "line 7:",
-		start + "east/1,'2027-001,1,":                                    "line 5: the apostrophe may or may not belong",
-		"account,date,time,id,amount,balance,kind\neast/1,,,a,1,1,sale":  `the kind "sale" is not`,
-		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":    "line 3: its type is DEBIT",
-		"account,id,amount,Currency Code,ccy\n":                          "two columns are named currency",
-		start + "east/1,#N/A,1,":                                         "line 5: the ID",
-		start + "east/1,#DIV/0!,1,":                                      "line 5: the ID",
-		start + "east/1,1.23457e+17,1,":                                  "line 5: the ID",
-		start + "east/1,1.23457E15,1,":                                   "line 5: the ID",
-		start + "east/1,\"inv-7  \",1,":                                  `write the cell as """inv-7  """`,
-		start + "east/1, inv-7,1,":                                       "line 5: the ID",
-		start + "east/1,1234567890123450,1,\neast/1,1234567890123450,1,": "line 6: line 5 has the same account",
-		"account,id,amount,Debit/Credit\n":                               "debits could be posted as credits",
-		"a\x00c\x00c\x00":                                                "line 1 is not in the UTF-8",
+		"":                                         "no column named account or id or amount",
+		"account;id;sum\n":                         "no column named amount",
+		"account,id,amount,Amount\n":               "two columns are named amount",
+		"a/1,x,5\naccount,id,amount\n":             "line 1 looks like a post",
+		start + "east/1,a,12.00,":                  `line 5: the amount "12.00"`,
+		start + "east/1,a,\"1,250\",":              `line 5: the amount "1,250"`,
+		start + "east/1,a,1.2E+11,":                `line 5: the amount "1.2E+11"`,
+		start + "east/1,a,,":                       `line 5: the amount ""`,
+		start + "east/1,a,9223372036854775808,":    "does not fit 64 bits",
+		start + "east/1,a,1,250,2027-01-01":        "line 5: it has 5 cells",
+		"account,id,amount,data\neast/1,a,1,250,":  "line 2: it has 5 cells",
+		start + "east/1,a,12":                      "line 5: it has 3 cells",
+		start + "east/1,a,1,01/02/2027":            `line 5: the time "01/02/2027"`,
+		start + "east/1,a,1,1969-01-01":            "1970 to 9999",
+		start + "east/1,1.23457E+15,1,":            "line 5: the ID",
+		start + "east/1,,1,":                       "an ID has 1 to 128 bytes",
+		start + "Total,,1,":                        `"Total" is not an account`,
+		start + "east/1,\"two\nlines\",6,":         "line 5: line 3 has the same account",
+		start + "east/1,\"open,1,\neast/1,b,1,":    "line 5: extraneous or missing",
+		start + "east/1,caf\xe9,1,":                "line 5 is not in the UTF-8",
+		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,": "line 7:",
+		start + "east/1,'2027-001,1,":              "line 5: the apostrophe may or may not belong",
+		"account,date,time,id,amount,balance,currency,data,kind\neast/1,,,a,1,1,,,sale": `the kind "sale" is not`,
+		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":                   "line 3: its type is DEBIT",
+		"account,id,amount,Currency,currency\n":                                         "two columns are named currency",
+		start + "east/1,#N/A,1,":                                                        "line 5: the ID",
+		start + "east/1,#DIV/0!,1,":                                                     "line 5: the ID",
+		start + "east/1,1.23457e+17,1,":                                                 "line 5: the ID",
+		start + "east/1,1.23457E15,1,":                                                  "line 5: the ID",
+		start + "east/1,\"inv-7  \",1,":                                                 `write the cell as """inv-7  """`,
+		start + "east/1, inv-7,1,":                                                      "line 5: the ID",
+		start + "east/1,1234567890123450,1,\neast/1,1234567890123450,1,":                "line 6: line 5 has the same account",
+		"account,id,amount,Debit/Credit\n":                                              "debits could be posted as credits",
+		"a\x00c\x00c\x00":                                                               "line 1 is not in the UTF-8",
 	} {
 		if got, err := Read([]byte(file)); err == nil || !strings.Contains(err.Error(), want) || len(got.Rows) > 0 {
 			t.Errorf("%q: got %q and %v, want an error with %q", file, describe(got), err, want)
@@ -184,4 +184,14 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestOtherFilesMayHaveColumnsLikeAStatements(t *testing.T) {
+	const file = "account,id,date,time,kind,amount,balance,currency,currency_code\neast/1,a,,,sale,5,5,EUR,978\n"
+	if got, err := Read([]byte(file)); err != nil || got.Rows[0].Currency != "EUR" {
+		t.Errorf("got %q, %v", describe(got), err)
+	}
+	if got, err := Read([]byte("account,id,amount,Currency Code\neast/1,a,5,JPY\n")); err != nil || got.Rows[0].Currency != "JPY" {
+		t.Errorf("got %q, %v", describe(got), err)
+	}
 }
