@@ -52,6 +52,7 @@ It becomes the better design once version 2 is no longer supported, since lineag
 - That a copy which is too old for a lineage should always be saved. With lineages kept for good, the same test got a false alarm long after an upgrade was final.
 - That every voter of an upgrade returns. A run of random faults emptied one disk and killed another node, which then kept 44 files for good. A fork needs the restored disk in a bare majority on both sides, so `log/trust` now also lists
   the peers that no range has needed in that way since all last met. A file need not await one of those, and is quiet at once if all its other voters are such. The price is that a fork by two restored disks, of which no node has word, may be saved with no alarm.
+  An independent test of this rule, by a model, showed that one disk is enough if its node was cut off from two others. A node judges by whom it hears itself, and not by who acknowledged the write. That is open.
 
 ## What it costs
 
